@@ -1,0 +1,82 @@
+//! Tunable settings and injected conditions.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// The structure that bounds each page's last change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LastWritten {
+    /// An index of every page changed in the page service's lag window.
+    #[default]
+    Window,
+    /// The baseline: an LRU map of 131,072 entries with one global floor.
+    GlobalFloor,
+}
+
+/// Settings of the computes and the services.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Bounds a compute's page images, old versions included.
+    pub cache_size: ByteSize,
+    /// Bounds a compute's log tail and last-written index.
+    pub log_memory: ByteSize,
+    /// Whether a miss may be served from an older image and the page's later records.
+    pub roll_forward: bool,
+    /// The last-written structure.
+    pub last_written: LastWritten,
+    /// Whether the log service answers per-page reads.
+    pub log_page_reads: bool,
+    /// How long after confirming the log's end a compute still serves `MIN` reads.
+    #[serde(with = "humantime_serde")]
+    pub max_staleness: Duration,
+    /// How long an LSN stays readable after it is superseded.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// How long the log keeps records that the page service has applied.
+    #[serde(with = "humantime_serde")]
+    pub log_retention: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            cache_size: ByteSize::mib(256),
+            log_memory: ByteSize::mib(256),
+            roll_forward: true,
+            last_written: LastWritten::default(),
+            log_page_reads: true,
+            max_staleness: Duration::from_secs(5),
+            retention: Duration::from_secs(60),
+            log_retention: Duration::from_secs(120),
+        }
+    }
+}
+
+/// A delay drawn uniformly between two bounds, written as `["1ms", "5ms"]`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayRange(
+    #[serde(with = "humantime_serde")] pub Duration,
+    #[serde(with = "humantime_serde")] pub Duration,
+);
+
+/// Delays and capacities that the services impose on themselves. The default is none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Injection {
+    /// Added to each page fetch.
+    pub fetch_delay: DelayRange,
+    /// Fetches a second, for the whole page service.
+    pub fetch_rate_limit: Option<u64>,
+    /// Added to each append.
+    pub log_append_delay: DelayRange,
+    /// Added to each batch of a subscription.
+    pub log_stream_delay: DelayRange,
+    /// Added to each per-page log read. Defaults to `fetch_delay`.
+    pub log_read_delay: Option<DelayRange>,
+    /// Per-page reads a second, for the whole log service.
+    pub log_read_rate_limit: Option<u64>,
+}

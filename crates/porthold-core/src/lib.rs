@@ -1,0 +1,38 @@
+//! Types, log records and service traits shared by every Porthold crate.
+
+mod error;
+mod file_format;
+mod ids;
+mod initial_page;
+mod log_service;
+mod page_service;
+mod patch;
+mod record;
+mod redo;
+
+pub use error::{Error, Result};
+pub use file_format::FileFormat;
+pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};
+pub use initial_page::fill_initial_page;
+pub use log_service::{
+    ChangedPages, CommitIdBatch, CommitIdEntry, LogIndex, LogService, LogStatus, LogWriter,
+    PageChanges, PageChangesRequest, PageRecord, REMEMBERED_COMMIT_IDS, WriterIdentity,
+};
+pub use page_service::{PageImage, PageRequest, PageService, Priority};
+pub use patch::{Patch, PatchRedo, PatchView};
+pub use record::{
+    CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,
+    encode_commit, encode_epoch, encode_retention,
+};
+pub use redo::{Change, PageMut, Redo};
+
+/// Page size of the bundled log service, page service and compute, in bytes.
+pub const PAGE_SIZE: usize = 8192;
+
+/// The instant at which a request fails. It follows Tokio's clock, which a simulation controls.
+pub type Deadline = tokio::time::Instant;
+
+/// Computes the CRC-32C used by every record, message and file.
+pub fn compute_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

@@ -1,0 +1,196 @@
+//! The interface of a durable log.
+
+use bytes::Bytes;
+use futures::future::{self, BoxFuture};
+use futures::stream::BoxStream;
+
+use crate::{
+    CommitId, Deadline, Epoch, Error, LogBatch, Lsn, PageId, PageRange, Priority, Result, Retention,
+};
+
+/// The minimum number of recent commit ids that a log service and a primary remember.
+pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
+
+/// A request for the changes to `page` in `(after_lsn, through_lsn]`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageChangesRequest {
+    /// The requested page.
+    pub page: PageId,
+    /// The exclusive start of the interval.
+    pub after_lsn: Lsn,
+    /// The inclusive end of the interval. It is durable, and may be inside a record.
+    pub through_lsn: Lsn,
+    /// The request's priority under overload.
+    pub priority: Priority,
+    /// When the service may drop the request.
+    pub deadline: Deadline,
+}
+
+/// One change to a page.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageRecord {
+    /// The LSN of the change, or of the last change if several are folded into one record.
+    pub lsn: Lsn,
+    /// The input of [`Redo::apply`](crate::Redo::apply), or `None` if the page was discarded.
+    pub record: Option<Bytes>,
+}
+
+/// Every change to `page` in `(after_lsn, through_lsn]` (invariant 6).
+///
+/// The caller applies the records whose LSN is above its base image's. A service may fold several
+/// changes into one record only if that record gives the right result on each version it spans.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageChanges {
+    /// The page that the records belong to.
+    pub page: PageId,
+    /// The exclusive start of the interval: at most the requested one.
+    pub after_lsn: Lsn,
+    /// The inclusive end of the interval: exactly the requested one.
+    pub through_lsn: Lsn,
+    /// The changes, oldest first.
+    pub records: Vec<PageRecord>,
+}
+
+/// A superset of the pages changed in `(after_lsn, through_lsn]` (invariant 6).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChangedPages {
+    /// The exclusive start of the interval.
+    pub after_lsn: Lsn,
+    /// The inclusive end of the interval.
+    pub through_lsn: Lsn,
+    /// The pages with a page record, ascending.
+    pub pages: Vec<PageId>,
+    /// The discarded ranges.
+    pub discards: Vec<PageRange>,
+}
+
+/// The optional capabilities of a log that indexes its records by page.
+///
+/// Each call resolves by its deadline. A truncated interval gives [`Error::TooOld`], and a missing
+/// capability [`Error::Unsupported`].
+pub trait LogIndex: Send + Sync + 'static {
+    /// Returns the changes to one page.
+    fn read_page_changes(
+        &self,
+        _request: PageChangesRequest,
+    ) -> BoxFuture<'_, Result<PageChanges>> {
+        Box::pin(future::ready(Err(Error::Unsupported("per-page log reads"))))
+    }
+
+    /// Returns the page set of the newest part of `(after_lsn, through_lsn]`, which is not empty.
+    ///
+    /// The reply ends at `through_lsn` and starts below it, above or below `after_lsn`. The caller
+    /// walks backwards by repeating the call with the reply's `after_lsn` as `through_lsn`.
+    fn read_changed_pages(
+        &self,
+        _after_lsn: Lsn,
+        _through_lsn: Lsn,
+        _deadline: Deadline,
+    ) -> BoxFuture<'_, Result<ChangedPages>> {
+        Box::pin(future::ready(Err(Error::Unsupported("log page sets"))))
+    }
+}
+
+/// The compute that opened an epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WriterIdentity {
+    /// The node name.
+    pub name: String,
+    /// The `host:port` of its client port, if it has one.
+    pub address: Option<String>,
+}
+
+/// The state of the log at `end_lsn`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogStatus {
+    /// The durable end: at least every append acknowledged before the call (invariant 9).
+    pub end_lsn: Lsn,
+    /// The current epoch, or 0 if no writer was ever opened.
+    pub epoch: Epoch,
+    /// The compute that opened `epoch`.
+    pub writer: Option<WriterIdentity>,
+    /// A hint for failover: false once the writer has closed, or has been silent for a second.
+    pub is_writer_active: bool,
+    /// The last retention record.
+    pub retention: Retention,
+}
+
+/// The outcome of one committed id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitIdEntry {
+    /// The hash of the client's id.
+    pub id: CommitId,
+    /// The hash of the client's operations.
+    pub digest: u64,
+    /// The commit's LSN.
+    pub lsn: Lsn,
+}
+
+/// Every commit in `(after_lsn, through_lsn]`, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CommitIdBatch {
+    /// The exclusive start of the interval.
+    pub after_lsn: Lsn,
+    /// The inclusive end of the interval.
+    pub through_lsn: Lsn,
+    /// The commits.
+    pub entries: Vec<CommitIdEntry>,
+}
+
+/// A durable, single-writer log of [`Record`](crate::Record)s.
+pub trait LogService: LogIndex {
+    /// Returns a linearizable status, by the deadline.
+    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>>;
+
+    /// Streams durable records, without gaps, from the record boundary `start_lsn`.
+    ///
+    /// The stream reconnects by itself and buffers a bounded amount. It ends only after an error
+    /// that retrying cannot fix, such as [`Error::TooOld`] when the position was truncated.
+    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>>;
+
+    /// Commits an epoch record for `previous_epoch + 1`, which fences earlier writers.
+    ///
+    /// Fails with [`Error::Fenced`] if the log's epoch is not `previous_epoch`. At most one call
+    /// succeeds for each epoch.
+    fn open_writer(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>>;
+
+    /// Streams adjacent batches, oldest first, whose last ends at the durable LSN `through_lsn`.
+    ///
+    /// They hold every commit above `after_lsn`, or at least the last [`REMEMBERED_COMMIT_IDS`] of
+    /// them, even if the log was truncated. There is at least one batch, unless an error ends it.
+    fn read_commit_ids(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxStream<'static, Result<CommitIdBatch>>;
+
+    /// Tells the log that page node `node` has durably applied `lsn`. It never blocks.
+    fn report_durable_lsn(&self, _node: &str, _lsn: Lsn) {}
+}
+
+/// The right to append in one epoch (invariant 8). Dropping it closes the writer.
+pub trait LogWriter: Send + Sync + 'static {
+    /// Returns the writer's epoch.
+    fn epoch(&self) -> Epoch;
+
+    /// Returns the LSN of the epoch record, where the first append starts.
+    fn start_lsn(&self) -> Lsn;
+
+    /// Queues `batch`, which starts where the previous one ended, before returning.
+    ///
+    /// The future resolves once the batch is durable. The writer resends across failures, in
+    /// order, until then or until [`Error::Fenced`]. Dropping the future does not withdraw the
+    /// batch. The caller bounds the bytes in flight.
+    fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>>;
+
+    /// Returns whether the log asks the writer to refuse new commits, as when a disk is nearly full.
+    fn is_overloaded(&self) -> bool {
+        false
+    }
+}

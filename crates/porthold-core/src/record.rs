@@ -1,0 +1,231 @@
+//! The log record format. All integers are little-endian.
+//!
+//! | Field | Encoding |
+//! |---|---|
+//! | Header | `u32` total length, `u32` CRC-32C of the rest, `u8` kind |
+//! | Commit (1) | 16-byte id, `u64` digest, `u32` discard count, discards (`u64` first, `u64` count), then pages (`u64` page, `u16` length, patch) to the end |
+//! | Epoch (2) | `u64` epoch |
+//! | Retention (3) | `u64` horizon, then pins (`u64` id, `u64` LSN, `u64` expiry) to the end |
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::{
+    Change, CommitId, Epoch, Error, Lsn, PageId, PageRange, PatchView, Result, compute_checksum,
+};
+
+/// The length of a record's header.
+pub const RECORD_HEADER_BYTES: usize = 9;
+/// The largest record, and so the largest commit.
+pub const MAX_RECORD_BYTES: usize = 1 << 30;
+
+const COMMIT: u8 = 1;
+const EPOCH: u8 = 2;
+const RETENTION: u8 = 3;
+
+/// A snapshot pin, which keeps the retention horizon at or below `lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pin {
+    /// The pin's cluster-wide id.
+    pub id: u64,
+    /// The pinned LSN.
+    pub lsn: Lsn,
+    /// When the primary may remove the pin, in milliseconds since the Unix epoch.
+    pub expires_unix_ms: u64,
+}
+
+/// The complete retention state. Each retention record replaces the previous one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// The lowest readable LSN (invariant 10). It never decreases and is at most every pin's LSN.
+    pub horizon: Lsn,
+    /// Every live pin.
+    pub pins: Vec<Pin>,
+}
+
+/// A decoded record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// One atomic commit.
+    Commit(CommitView<'a>),
+    /// The first record of a writer's epoch, appended by the log service.
+    Epoch(Epoch),
+    /// A new horizon or set of pins, appended by the primary.
+    Retention(Retention),
+}
+
+/// A validated commit record. Its discards apply first. A page has at most one patch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitView<'a> {
+    /// The hash of the client's id.
+    pub id: CommitId,
+    /// A hash of the client's operations, to detect an id reused for another commit.
+    pub digest: u64,
+    discards: &'a [u8],
+    pages: &'a [u8],
+}
+
+impl<'a> CommitView<'a> {
+    /// Returns the discarded ranges.
+    pub fn discards(self) -> impl Iterator<Item = PageRange> + 'a {
+        self.discards.chunks_exact(16).map(|mut fields| PageRange {
+            first: PageId(fields.get_u64_le()),
+            count: fields.get_u64_le(),
+        })
+    }
+
+    /// Returns each changed page and its encoded patch, which [`PatchView::parse`] accepts.
+    pub fn pages(self) -> impl Iterator<Item = (PageId, &'a [u8])> {
+        let mut rest = self.pages;
+        std::iter::from_fn(move || split_page(&mut rest))
+    }
+
+    /// Returns the changes in the order that they apply. `lsn` is the record's LSN.
+    pub fn changes(self, lsn: Lsn) -> impl Iterator<Item = Change<'a>> {
+        let discards = self.discards().map(move |range| Change::Discard { lsn, range });
+        discards.chain(self.pages().map(move |(page, record)| Change::Page { lsn, page, record }))
+    }
+
+    fn parse(mut body: &'a [u8]) -> Option<Self> {
+        let mut id = CommitId::default();
+        body.try_copy_to_slice(&mut id.0).ok()?;
+        let digest = body.try_get_u64_le().ok()?;
+        let discard_count = body.try_get_u32_le().ok()? as usize;
+        let (discards, pages) = body.split_at_checked(discard_count.checked_mul(16)?)?;
+        let mut rest = pages;
+        while !rest.is_empty() {
+            PatchView::parse(split_page(&mut rest)?.1).ok()?;
+        }
+        Some(Self { id, digest, discards, pages })
+    }
+}
+
+fn split_page<'a>(rest: &mut &'a [u8]) -> Option<(PageId, &'a [u8])> {
+    let page = PageId(rest.try_get_u64_le().ok()?);
+    let length = rest.try_get_u16_le().ok()?;
+    Some((page, rest.split_off(..usize::from(length))?))
+}
+
+impl<'a> Record<'a> {
+    /// Validates the record at the start of `bytes` and returns it with its length.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Corrupt`] if it is truncated, fails its checksum or is malformed.
+    pub fn decode(bytes: &'a [u8]) -> Result<(Self, usize)> {
+        let mut header = bytes;
+        let length = header.try_get_u32_le().map_or(0, |length| length as usize);
+        if !(RECORD_HEADER_BYTES..=bytes.len().min(MAX_RECORD_BYTES)).contains(&length) {
+            return Err(Error::Corrupt(format!(
+                "record has length {length} with {} bytes available",
+                bytes.len()
+            )));
+        }
+        if header.get_u32_le() != compute_checksum(&bytes[8..length]) {
+            return Err(Error::Corrupt("record checksum mismatch".into()));
+        }
+        let (kind, mut body) = (header.get_u8(), &bytes[RECORD_HEADER_BYTES..length]);
+        let record = match kind {
+            COMMIT => CommitView::parse(body).map(Self::Commit),
+            EPOCH if body.len() == 8 => Some(Self::Epoch(Epoch(body.get_u64_le()))),
+            RETENTION if body.len() % 24 == 8 => Some(Self::Retention(Retention {
+                horizon: Lsn(body.get_u64_le()),
+                pins: body.chunks_exact(24).map(decode_pin).collect(),
+            })),
+            _ => None,
+        };
+        record
+            .map(|record| (record, length))
+            .ok_or_else(|| Error::Corrupt(format!("malformed record of kind {kind}")))
+    }
+}
+
+fn decode_pin(mut fields: &[u8]) -> Pin {
+    Pin {
+        id: fields.get_u64_le(),
+        lsn: Lsn(fields.get_u64_le()),
+        expires_unix_ms: fields.get_u64_le(),
+    }
+}
+
+fn encode_record(output: &mut Vec<u8>, kind: u8, encode_body: impl FnOnce(&mut Vec<u8>)) -> usize {
+    let start = output.len();
+    output.put_u64_le(0);
+    output.put_u8(kind);
+    encode_body(output);
+    let length = output.len() - start;
+    let checksum = compute_checksum(&output[start + 8..]);
+    let mut header = &mut output[start..];
+    header.put_u32_le(length as u32);
+    header.put_u32_le(checksum);
+    length
+}
+
+/// Appends a commit record to `output` and returns its length. The caller must refuse a commit
+/// whose length exceeds [`MAX_RECORD_BYTES`].
+pub fn encode_commit<'a>(
+    output: &mut Vec<u8>,
+    id: CommitId,
+    digest: u64,
+    discards: &[PageRange],
+    pages: impl IntoIterator<Item = (PageId, PatchView<'a>)>,
+) -> usize {
+    encode_record(output, COMMIT, |output| {
+        output.put_slice(&id.0);
+        output.put_u64_le(digest);
+        output.put_u32_le(discards.len() as u32);
+        for range in discards {
+            output.put_u64_le(range.first.0);
+            output.put_u64_le(range.count);
+        }
+        for (page, patch) in pages {
+            let bytes = patch.as_bytes();
+            output.put_u64_le(page.0);
+            output.put_u16_le(bytes.len().try_into().expect("a folded patch is under 64 KiB"));
+            output.put_slice(bytes);
+        }
+    })
+}
+
+/// Appends an epoch record to `output` and returns its length.
+pub fn encode_epoch(output: &mut Vec<u8>, epoch: Epoch) -> usize {
+    encode_record(output, EPOCH, |output| output.put_u64_le(epoch.0))
+}
+
+/// Appends a retention record to `output` and returns its length.
+pub fn encode_retention(output: &mut Vec<u8>, retention: &Retention) -> usize {
+    encode_record(output, RETENTION, |output| {
+        output.put_u64_le(retention.horizon.0);
+        for pin in &retention.pins {
+            output.put_u64_le(pin.id);
+            output.put_u64_le(pin.lsn.0);
+            output.put_u64_le(pin.expires_unix_ms);
+        }
+    })
+}
+
+/// Consecutive whole records.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogBatch {
+    /// The byte offset at which the first record starts.
+    pub start_lsn: Lsn,
+    /// The encoded records.
+    pub bytes: Bytes,
+}
+
+impl LogBatch {
+    /// Returns the LSN of the last record.
+    pub fn end_lsn(&self) -> Lsn {
+        Lsn(self.start_lsn.0 + self.bytes.len() as u64)
+    }
+
+    /// Returns each record with its LSN. The iterator ends after the first error.
+    pub fn records(&self) -> impl Iterator<Item = Result<(Lsn, Record<'_>)>> {
+        let mut offset = 0;
+        std::iter::from_fn(move || {
+            let rest = self.bytes.get(offset..).filter(|rest| !rest.is_empty())?;
+            let decoded = Record::decode(rest);
+            offset += decoded.as_ref().map_or(rest.len(), |(_, length)| *length);
+            Some(decoded.map(|(record, _)| (Lsn(self.start_lsn.0 + offset as u64), record)))
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! How a log record changes one page.
+
+use std::ops::Range;
+
+use crate::{Lsn, PageId, PageRange, Result};
+
+/// Applies an engine's page records.
+pub trait Redo: Send + Sync + 'static {
+    /// Applies one `record` to one `page`. The result must depend on nothing else.
+    ///
+    /// # Errors
+    ///
+    /// Returns an error if `record` is malformed. The caller then discards the image.
+    fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()>;
+}
+
+/// A page image being changed. The cache saves the previous contents of each modified range, so
+/// narrow ranges make older versions cheaper to keep.
+pub trait PageMut {
+    /// Returns the whole image.
+    fn as_bytes(&self) -> &[u8];
+
+    /// Returns `range` of the image for writing. Panics if it is out of bounds.
+    fn modify(&mut self, range: Range<usize>) -> &mut [u8];
+}
+
+impl PageMut for &mut [u8] {
+    fn as_bytes(&self) -> &[u8] {
+        self
+    }
+
+    fn modify(&mut self, range: Range<usize>) -> &mut [u8] {
+        &mut self[range]
+    }
+}
+
+/// One part of a durable log record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change<'a> {
+    /// Applies `record` to `page` through [`Redo`].
+    Page {
+        /// The LSN of the log record.
+        lsn: Lsn,
+        /// The changed page.
+        page: PageId,
+        /// The input of [`Redo::apply`].
+        record: &'a [u8],
+    },
+    /// Changes every page of `range` to zeros. Precedes the page changes that have the same LSN.
+    Discard {
+        /// The LSN of the log record.
+        lsn: Lsn,
+        /// The discarded pages.
+        range: PageRange,
+    },
+}
+
+impl Change<'_> {
+    /// Returns the LSN of the log record.
+    pub fn lsn(&self) -> Lsn {
+        match *self {
+            Self::Page { lsn, .. } | Self::Discard { lsn, .. } => lsn,
+        }
+    }
+}

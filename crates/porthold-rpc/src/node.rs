@@ -1,0 +1,84 @@
+//! What a node process gives its role, and what the role reports back.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::{Lsn, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::Transport;
+
+/// The inputs of a role's `start_node` function.
+#[derive(Debug)]
+pub struct NodeContext {
+    /// The cluster file.
+    pub cluster: Arc<ClusterConfig>,
+    /// This node's entry in it.
+    pub node: NodeConfig,
+    /// An existing directory that this process has locked for itself.
+    pub data_directory: PathBuf,
+    /// Whether the operator asked to create a new database. Otherwise an empty directory is a
+    /// lost disk.
+    pub create: bool,
+    /// The process's transport.
+    pub transport: Transport,
+    /// The bound, non-blocking socket of `node.address`.
+    pub listener: std::net::TcpListener,
+}
+
+/// Whether a node serves requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// Starting, catching up or rebuilding.
+    Loading,
+    /// Serving.
+    Running,
+    /// Refusing service after an error that needs an operator, such as a failed fsync.
+    Failed,
+}
+
+/// A node's report about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The current role, which failover changes.
+    pub role: Role,
+    /// Whether the node serves requests.
+    pub state: NodeState,
+    /// A compute's visible LSN, a log node's durable LSN, or a page node's applied LSN.
+    pub lsn: Lsn,
+    /// Measurements by Prometheus name, without a prefix. Counters end in `_total`.
+    pub metrics: BTreeMap<String, f64>,
+}
+
+/// An operator's command to one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "command")]
+pub enum AdminCommand {
+    /// Makes a replica the primary.
+    Promote,
+    /// Empties a compute's cache.
+    WipeCache,
+    /// Stops a page node's ingest, a replica's replay, or a log node's acceptance of entries.
+    StopIngest,
+    /// Holds a page node's ingest about `bytes` behind the log's end. Zero resumes any node.
+    HoldLag {
+        /// The distance in log bytes.
+        bytes: u64,
+    },
+}
+
+/// A running role.
+pub trait Node: Send + Sync + 'static {
+    /// Returns the current status without blocking.
+    fn get_status(&self) -> NodeStatus;
+
+    /// Executes `command`, or fails with `Error::Invalid` if it does not apply to this role.
+    fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>>;
+
+    /// Finishes or refuses the work in progress, before the process exits.
+    fn shut_down(&self) -> BoxFuture<'_, ()>;
+}

@@ -1,0 +1,3 @@
+//! The `porthold` command.
+
+fn main() {}
