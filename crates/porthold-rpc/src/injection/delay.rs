@@ -1,0 +1,198 @@
+//! Injected delay, and the distribution that was delivered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use futures::stream::{self, BoxStream, Stream, StreamExt};
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use porthold_config::DelayRange;
+use porthold_core::{Error, Result};
+use rand::Rng;
+
+use super::timer::Timer;
+
+/// Due times are rounded to the nearest tick, so that one wakeup releases several items.
+const TICK_NANOS: u64 = 100_000;
+
+/// A source of delays drawn uniformly from a range. Clones share their statistics.
+#[derive(Clone, Debug)]
+pub struct Delay {
+    min_nanos: u64,
+    max_nanos: u64,
+    origin: Instant,
+    statistics: Arc<Mutex<Statistics>>,
+}
+
+#[derive(Debug)]
+struct Statistics {
+    delivered_micros: Histogram<u64>,
+    overshoot_micros: Histogram<u64>,
+}
+
+impl Delay {
+    /// Creates a source of delays in `range`.
+    pub fn new(range: DelayRange) -> Self {
+        let create_histogram =
+            || Histogram::new_with_max(3_600_000_000, 2).expect("the bounds are valid");
+        Self {
+            min_nanos: range.0.as_nanos() as u64,
+            max_nanos: range.1.max(range.0).as_nanos() as u64,
+            origin: Instant::now(),
+            statistics: Arc::new(Mutex::new(Statistics {
+                delivered_micros: create_histogram(),
+                overshoot_micros: create_histogram(),
+            })),
+        }
+    }
+
+    /// Returns whether every delay is zero.
+    pub fn is_zero(&self) -> bool {
+        self.max_nanos == 0
+    }
+
+    /// Creates a queue. Fails if the process has no file descriptor left for its timer.
+    pub fn create_queue<T>(&self) -> Result<DelayQueue<T>> {
+        let timer = Timer::new()
+            .map_err(|error| Error::Unavailable(format!("cannot create a timer: {error}")))?;
+        Ok(DelayQueue { delay: self.clone(), timer, items: BTreeMap::new(), push_count: 0 })
+    }
+
+    /// Delays each item of `input` from its arrival, keeping their order. At most `max_items` are
+    /// held at a time. Fails as [`Self::create_queue`] does.
+    pub fn delay_stream<T: Send + 'static>(
+        &self,
+        input: impl Stream<Item = T> + Send + 'static,
+        max_items: usize,
+    ) -> Result<BoxStream<'static, T>> {
+        if self.is_zero() {
+            return Ok(input.boxed());
+        }
+        let mut queue = self.create_queue()?;
+        let mut input = input.boxed().fuse();
+        let output = stream::poll_fn(move |context| {
+            while queue.len() < max_items
+                && let Poll::Ready(Some(item)) = input.poll_next_unpin(context)
+            {
+                queue.push_in_order(item);
+            }
+            if queue.is_empty() && input.is_done() {
+                return Poll::Ready(None);
+            }
+            queue.poll_due(context).map(Some)
+        });
+        Ok(output.boxed())
+    }
+
+    /// Adds quantiles of the delivered delay, and of the time from due to released, under `prefix`.
+    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+        let statistics = self.statistics.lock();
+        for (name, histogram, quantile) in [
+            ("p1", &statistics.delivered_micros, 0.01),
+            ("p50", &statistics.delivered_micros, 0.5),
+            ("p99", &statistics.delivered_micros, 0.99),
+            ("overshoot_p50", &statistics.overshoot_micros, 0.5),
+            ("overshoot_p99", &statistics.overshoot_micros, 0.99),
+        ] {
+            let seconds = histogram.value_at_quantile(quantile) as f64 / 1e6;
+            metrics.insert(format!("{prefix}_{name}_seconds"), seconds);
+        }
+    }
+
+    fn read_clock_nanos(&self) -> u64 {
+        self.origin.elapsed().as_nanos() as u64
+    }
+
+    fn draw_due_nanos(&self, now_nanos: u64) -> u64 {
+        if self.is_zero() {
+            return now_nanos;
+        }
+        let drawn = rand::rng().random_range(self.min_nanos..=self.max_nanos);
+        let earliest = now_nanos + drawn.saturating_sub(TICK_NANOS / 2).max(self.min_nanos);
+        earliest.next_multiple_of(TICK_NANOS)
+    }
+}
+
+/// Holds each item for its own delay. One task owns and polls it, and bounds its length.
+#[derive(Debug)]
+pub struct DelayQueue<T> {
+    delay: Delay,
+    timer: Timer,
+    /// Maps the due time and a sequence number to the arrival time and the item.
+    items: BTreeMap<(u64, u64), (u64, T)>,
+    push_count: u64,
+}
+
+impl<T> DelayQueue<T> {
+    /// Adds an item that may overtake earlier ones. Call [`Self::poll_due`] afterwards.
+    pub fn push(&mut self, item: T) {
+        self.insert(item, 0);
+    }
+
+    /// Adds an item that is released after every item now in the queue.
+    pub fn push_in_order(&mut self, item: T) {
+        self.insert(item, self.items.last_key_value().map_or(0, |((due_nanos, _), _)| *due_nanos));
+    }
+
+    /// Returns the number of items held.
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Returns whether no item is held.
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    /// Removes the next item once it is due. An empty queue is pending and registers no waker.
+    pub fn poll_due(&mut self, context: &mut Context<'_>) -> Poll<T> {
+        let Some(entry) = self.items.first_entry() else {
+            return Poll::Pending;
+        };
+        let due_nanos = entry.key().0;
+        ready!(self.timer.poll_until(context, self.delay.origin + Duration::from_nanos(due_nanos)));
+        let (arrival_nanos, item) = entry.remove();
+        if !self.delay.is_zero() {
+            let now_nanos = self.delay.read_clock_nanos();
+            let mut statistics = self.delay.statistics.lock();
+            statistics.delivered_micros.saturating_record((now_nanos - arrival_nanos) / 1000);
+            statistics.overshoot_micros.saturating_record((now_nanos - due_nanos) / 1000);
+        }
+        Poll::Ready(item)
+    }
+
+    fn insert(&mut self, item: T, min_due_nanos: u64) {
+        let now_nanos = self.delay.read_clock_nanos();
+        let due_nanos = self.delay.draw_due_nanos(now_nanos).max(min_due_nanos);
+        self.push_count += 1;
+        self.items.insert((due_nanos, self.push_count), (now_nanos, item));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RANGE: DelayRange = DelayRange(Duration::from_millis(1), Duration::from_millis(5));
+
+    #[tokio::test]
+    async fn keeps_stream_order_and_never_releases_early() {
+        let input = stream::iter(0..200).map(|index| (index, Instant::now()));
+        let output = Delay::new(RANGE).delay_stream(input, 50).unwrap();
+        let indexes = output.map(|(index, arrival)| {
+            assert!(arrival.elapsed() >= RANGE.0);
+            index
+        });
+        assert_eq!(indexes.collect::<Vec<_>>().await, Vec::from_iter(0..200));
+    }
+
+    #[test]
+    fn rounding_to_ticks_keeps_the_mean() {
+        let delay = Delay::new(RANGE);
+        let arrivals = (0..200_000).map(|index| index * 7_919);
+        let total: u64 = arrivals.map(|now| delay.draw_due_nanos(now) - now).sum();
+        assert!((total / 200_000).abs_diff(3_000_000) < 20_000, "total_nanos={total}");
+    }
+}

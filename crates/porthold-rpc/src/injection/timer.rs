@@ -1,0 +1,86 @@
+//! A one-shot timer that is precise to microseconds on Linux.
+//!
+//! Tokio's timer rounds up to a millisecond and then sleeps in whole milliseconds. A timerfd wakes
+//! the runtime's `epoll_wait` directly, with no hand-over between threads.
+
+#[cfg(target_os = "linux")]
+pub(super) use linux::Timer;
+#[cfg(not(target_os = "linux"))]
+pub(super) use portable::Timer;
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::os::fd::OwnedFd;
+    use std::task::{Context, Poll, ready};
+    use std::time::Instant;
+
+    use rustix::time::{
+        Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+        timerfd_settime,
+    };
+    use tokio::io::Interest;
+    use tokio::io::unix::AsyncFd;
+
+    #[derive(Debug)]
+    pub struct Timer {
+        descriptor: AsyncFd<OwnedFd>,
+        armed_for: Option<Instant>,
+    }
+
+    impl Timer {
+        pub fn new() -> std::io::Result<Self> {
+            let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+            let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+            // SAFETY: an `OwnedFd` keeps one descriptor open until the `AsyncFd` that owns it drops.
+            #[allow(unsafe_code)]
+            let descriptor =
+                unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+            Ok(Self { descriptor, armed_for: None })
+        }
+
+        /// Resolves once `expiry` has passed. Each call may name a different instant.
+        pub fn poll_until(&mut self, context: &mut Context<'_>, expiry: Instant) -> Poll<()> {
+            loop {
+                let remaining = expiry.saturating_duration_since(Instant::now());
+                if remaining.is_zero() {
+                    return Poll::Ready(());
+                }
+                // Arming resets the expiration count, so the descriptor is never read.
+                if self.armed_for.replace(expiry) != Some(expiry) {
+                    let setting = Itimerspec {
+                        it_interval: Timespec::default(),
+                        it_value: remaining.try_into().expect("a delay fits a timespec"),
+                    };
+                    timerfd_settime(&self.descriptor, TimerfdTimerFlags::empty(), &setting)
+                        .expect("the descriptor and the setting are valid");
+                }
+                match ready!(self.descriptor.poll_read_ready(context)) {
+                    Ok(mut readiness) => readiness.clear_ready(),
+                    // The runtime is shutting down and is about to drop this task.
+                    Err(_) => return Poll::Pending,
+                }
+            }
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod portable {
+    use std::pin::Pin;
+    use std::task::{Context, Poll};
+    use std::time::{Duration, Instant};
+
+    #[derive(Debug)]
+    pub struct Timer(Pin<Box<tokio::time::Sleep>>);
+
+    impl Timer {
+        pub fn new() -> std::io::Result<Self> {
+            Ok(Self(Box::pin(tokio::time::sleep(Duration::ZERO))))
+        }
+
+        pub fn poll_until(&mut self, context: &mut Context<'_>, expiry: Instant) -> Poll<()> {
+            self.0.as_mut().reset(expiry.into());
+            self.0.as_mut().poll(context)
+        }
+    }
+}
