@@ -1,0 +1,234 @@
+//! The in-memory log: its state and the controls of a test.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use porthold_core::{
+    CommitId, Epoch, Error, LogBatch, LogStatus, Lsn, PageChangesRequest, PageId, PageRange, Patch,
+    REMEMBERED_COMMIT_IDS, Result, Retention, WriterIdentity, encode_commit, encode_epoch,
+    encode_retention,
+};
+
+use crate::history::History;
+use crate::monitor::Monitor;
+use crate::{CallGates, Gate};
+
+/// The capabilities and limits of a [`MemoryLog`].
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// Whether `read_page_changes` is supported. Default: true.
+    pub supports_page_changes: bool,
+    /// Whether `read_changed_pages` is supported. Default: true.
+    pub supports_changed_pages: bool,
+    /// Whether `read_page_changes` folds a page's changes into one patch. Default: false.
+    pub folds_page_changes: bool,
+    /// A page set starts at a multiple of this many bytes of log. Default: 4,096.
+    pub segment_bytes: u64,
+    /// The most records in a batch of a subscription, or ids in a batch of ids. Default: 1,024.
+    pub max_batch_records: usize,
+    /// How many commit ids `read_commit_ids` returns. Default: [`REMEMBERED_COMMIT_IDS`].
+    pub commit_id_limit: usize,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self {
+            supports_page_changes: true,
+            supports_changed_pages: true,
+            folds_page_changes: false,
+            segment_bytes: 4096,
+            max_batch_records: 1024,
+            commit_id_limit: REMEMBERED_COMMIT_IDS,
+        }
+    }
+}
+
+/// The gates of one connection to a [`MemoryLog`].
+#[derive(Default)]
+pub struct LogGates {
+    /// `read_status`.
+    pub status: CallGates<()>,
+    /// `open_writer`, described by `previous_epoch`.
+    pub open_writer: CallGates<Epoch>,
+    /// `append`. A held request also delays the writer's later appends.
+    pub append: CallGates<LogBatch>,
+    /// The batches of each subscription. A failure ends the subscription.
+    pub stream: Gate<LogBatch>,
+    /// `read_page_changes`.
+    pub page_changes: CallGates<PageChangesRequest>,
+    /// `read_changed_pages`, described by `(after_lsn, through_lsn)`.
+    pub changed_pages: CallGates<(Lsn, Lsn)>,
+    /// `read_commit_ids`, described by `(after_lsn, through_lsn)`.
+    pub commit_ids: CallGates<(Lsn, Lsn)>,
+}
+
+#[derive(Default)]
+pub(crate) struct LogState {
+    pub history: History,
+    pub options: LogOptions,
+    /// Clients can read only the records above this boundary.
+    pub start_lsn: Lsn,
+    pub writer: Option<WriterIdentity>,
+    pub is_writer_active: bool,
+    pub is_overloaded: bool,
+}
+
+impl LogState {
+    fn append_record(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> usize) -> Lsn {
+        let mut bytes = Vec::new();
+        encode(&mut bytes);
+        let batch = LogBatch { start_lsn: self.history.end_lsn(), bytes: bytes.into() };
+        self.history.append(&batch).expect("the record is well formed and at the end of the log");
+        batch.end_lsn()
+    }
+
+    pub fn check_retained(&self, lsn: Lsn) -> Result<()> {
+        if lsn < self.start_lsn {
+            return Err(Error::TooOld { lsn, horizon: self.start_lsn });
+        }
+        Ok(())
+    }
+}
+
+/// A connection to an in-memory log. Clones share the log and the gates.
+///
+/// The inherent methods act at once and bypass the gates. The `commit_*` methods append without a
+/// writer, so do not use them while a primary is running.
+#[derive(Clone, Default)]
+pub struct MemoryLog {
+    pub(crate) state: Arc<Monitor<LogState>>,
+    gates: Arc<LogGates>,
+}
+
+impl MemoryLog {
+    /// Creates an empty log.
+    pub fn new(options: LogOptions) -> Self {
+        let log = Self::default();
+        log.set_options(options);
+        log
+    }
+
+    /// Returns another connection to the same log, with its own gates.
+    pub fn connect(&self) -> Self {
+        Self { state: self.state.clone(), gates: Arc::default() }
+    }
+
+    /// Returns the gates of this connection.
+    pub fn gates(&self) -> &LogGates {
+        &self.gates
+    }
+
+    /// Replaces the options, for every connection.
+    pub fn set_options(&self, options: LogOptions) {
+        self.state.modify(|state| state.options = options);
+    }
+
+    /// Returns the LSN of the last record.
+    pub fn end_lsn(&self) -> Lsn {
+        self.state.lock().history.end_lsn()
+    }
+
+    /// Returns the current status.
+    pub fn get_status(&self) -> LogStatus {
+        let state = self.state.lock();
+        let end_lsn = state.history.end_lsn();
+        LogStatus {
+            end_lsn,
+            epoch: state.history.epoch,
+            writer: state.writer.clone(),
+            is_writer_active: state.is_writer_active,
+            retention: state.history.get_retention(end_lsn),
+        }
+    }
+
+    /// Returns the records from the boundary `start_lsn` through `through_lsn`, truncated or not.
+    pub fn read_records(&self, start_lsn: Lsn, through_lsn: Lsn) -> LogBatch {
+        self.state.lock().history.read_batch(start_lsn, through_lsn, usize::MAX)
+    }
+
+    /// Appends one commit of `(page, offset, bytes)` writes and returns its LSN.
+    pub fn commit_writes(&self, writes: &[(u64, usize, &[u8])]) -> Lsn {
+        self.commit_changes(&[], writes)
+    }
+
+    /// Appends one commit that discards `count` pages from `first_page` and returns its LSN.
+    pub fn commit_discard(&self, first_page: u64, count: u64) -> Lsn {
+        self.commit_changes(&[PageRange { first: PageId(first_page), count }], &[])
+    }
+
+    /// Appends one commit that applies `discards` and then `writes`, and returns its LSN.
+    pub fn commit_changes(&self, discards: &[PageRange], writes: &[(u64, usize, &[u8])]) -> Lsn {
+        let mut patches = BTreeMap::<PageId, Patch>::new();
+        for &(page, offset, bytes) in writes {
+            patches.entry(PageId(page)).or_default().write(offset, bytes);
+        }
+        let pages = patches.iter().map(|(page, patch)| (*page, patch.view()));
+        self.state.modify(|state| {
+            let id = CommitId(u128::from(state.history.end_lsn().0).to_le_bytes());
+            state.append_record(|output| encode_commit(output, id, 0, discards, pages))
+        })
+    }
+
+    /// Appends a retention record and returns its LSN.
+    pub fn commit_retention(&self, retention: &Retention) -> Lsn {
+        self.state.modify(|state| state.append_record(|output| encode_retention(output, retention)))
+    }
+
+    /// Opens epoch `previous_epoch + 1`, which fences the current writer, and returns the LSN of
+    /// its epoch record.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Fenced`] if the log's epoch is not `previous_epoch`.
+    pub fn open_epoch(&self, previous_epoch: Epoch, identity: WriterIdentity) -> Result<Lsn> {
+        self.state.modify(|state| {
+            if state.history.epoch != previous_epoch {
+                return Err(Error::Fenced { epoch: state.history.epoch });
+            }
+            state.writer = Some(identity);
+            state.is_writer_active = true;
+            Ok(state.append_record(|output| encode_epoch(output, Epoch(previous_epoch.0 + 1))))
+        })
+    }
+
+    /// Appends `batch` for the writer of `epoch` (invariant 8). A duplicate succeeds.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Fenced`] if `epoch` is not current, [`Error::Invalid`] if `batch` does not start
+    /// at the end of the log, and [`Error::Corrupt`] if it is malformed.
+    pub fn append_batch(&self, epoch: Epoch, batch: &LogBatch) -> Result<()> {
+        self.state.modify(|LogState { history, .. }| {
+            if history.epoch != epoch {
+                Err(Error::Fenced { epoch: history.epoch })
+            } else if history.read_batch(batch.start_lsn, batch.end_lsn(), usize::MAX) == *batch {
+                Ok(())
+            } else {
+                history.append(batch)
+            }
+        })
+    }
+
+    /// Hides the records at or below `lsn` from subscriptions and index reads.
+    pub fn truncate(&self, lsn: Lsn) {
+        self.state.modify(|state| {
+            state.start_lsn = state.start_lsn.max(state.history.round_down(lsn));
+        });
+    }
+
+    /// Sets [`LogStatus::is_writer_active`], which is otherwise true from the opening of a writer
+    /// until it is dropped.
+    pub fn set_writer_active(&self, is_active: bool) {
+        self.state.modify(|state| state.is_writer_active = is_active);
+    }
+
+    /// Sets what [`LogWriter::is_overloaded`](porthold_core::LogWriter::is_overloaded) returns.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.state.modify(|state| state.is_overloaded = is_overloaded);
+    }
+
+    /// Waits until the log ends at or above `lsn`. Cancel safe.
+    pub async fn wait_for_lsn(&self, lsn: Lsn) {
+        self.state.wait_for(|state| (state.history.end_lsn() >= lsn).then_some(())).await;
+    }
+}
