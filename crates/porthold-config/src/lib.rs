@@ -1,11 +1,21 @@
 //! The cluster file: one database's identity, nodes and settings.
 
+mod file;
 mod settings;
+mod spec;
+mod validation;
 
-use porthold_core::{DatabaseId, PageId};
+use std::fmt;
+use std::path::PathBuf;
+
+use porthold_core::{DatabaseId, Error, PageId, Result};
 use serde::{Deserialize, Serialize};
+use wildmatch::WildMatch;
 
+pub use file::{parse_toml, read_toml};
 pub use settings::{DelayRange, Injection, LastWritten, Settings};
+pub use spec::ClusterSpec;
+pub use validation::split_address;
 
 /// Consecutive pages on one shard, so that the misses of one read usually share a message.
 const STRIPE_PAGES: u64 = 64;
@@ -22,11 +32,17 @@ pub struct ClusterConfig {
     pub fill_seed: Option<u64>,
     /// The number of page shards.
     pub shard_count: u32,
+    /// The directory of tokens and certificates, relative to the cluster file. If it is set, every
+    /// port requires a token.
+    pub credentials: Option<PathBuf>,
+    /// Whether every port uses TLS. Requires `credentials`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub tls: bool,
     /// Settings of the computes and the services.
     #[serde(default)]
     pub settings: Settings,
     /// Injected delays and capacities.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub injection: Injection,
     /// Every node.
     #[serde(rename = "node")]
@@ -62,14 +78,90 @@ pub struct NodeConfig {
     /// The shard that a page node holds.
     pub shard: Option<u32>,
     /// Whether a replica takes over by itself when the primary is lost.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub candidate: bool,
+    /// Settings that only this node's process reads.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub process: ProcessConfig,
+}
+
+/// How one node's process uses its machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProcessConfig {
+    /// The `host:port` to bind, if it differs from the advertised `address`.
+    pub listen_address: Option<String>,
+    /// The `host:port` to bind, if it differs from the advertised `admin_address`.
+    pub admin_listen_address: Option<String>,
+    /// The CPUs that the process may run on. The default is the inherited affinity.
+    pub cpus: Option<Vec<usize>>,
+    /// The number of worker threads. The default depends on the role and the available CPUs.
+    pub thread_count: Option<usize>,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Role {
+    /// Returns whether the role has a cache and a client port.
+    pub fn is_compute(self) -> bool {
+        matches!(self, Self::Primary | Self::Replica)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Primary => "primary",
+            Self::Replica => "replica",
+            Self::Log => "log",
+            Self::Page => "page",
+        })
+    }
+}
+
+impl NodeConfig {
+    /// Returns the entry of a node with no shard and default process settings.
+    pub fn new(name: String, role: Role, [address, admin_address]: [String; 2]) -> Self {
+        let process = ProcessConfig::default();
+        Self { name, role, address, admin_address, shard: None, candidate: false, process }
+    }
+
+    /// Returns the addresses to bind: the client or gRPC port's, then the admin port's.
+    pub fn get_listen_addresses(&self) -> [&str; 2] {
+        [
+            self.process.listen_address.as_deref().unwrap_or(&self.address),
+            self.process.admin_listen_address.as_deref().unwrap_or(&self.admin_address),
+        ]
+    }
 }
 
 impl ClusterConfig {
     /// Returns the node called `name`.
     pub fn find_node(&self, name: &str) -> Option<&NodeConfig> {
         self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Returns the nodes whose names match any of `patterns`, in file order. `*` is a wildcard.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a pattern matches no node.
+    pub fn match_nodes(&self, patterns: &[impl AsRef<str>]) -> Result<Vec<NodeConfig>> {
+        let patterns: Vec<_> = patterns.iter().map(|text| WildMatch::new(text.as_ref())).collect();
+        let is_used =
+            |pattern: &WildMatch| self.nodes.iter().any(|node| pattern.matches(&node.name));
+        if let Some(pattern) = patterns.iter().find(|pattern| !is_used(pattern)) {
+            let names: Vec<_> = self.nodes.iter().map(|node| node.name.as_str()).collect();
+            return Err(Error::Invalid(format!(
+                "no node matches \"{pattern}\"; the nodes are {}",
+                names.join(", ")
+            )));
+        }
+        let is_matched =
+            |node: &&NodeConfig| patterns.iter().any(|pattern| pattern.matches(&node.name));
+        Ok(self.nodes.iter().filter(is_matched).cloned().collect())
     }
 
     /// Returns the nodes whose initial role is `role`, in file order.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// The structure that bounds each page's last change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +21,10 @@ pub enum LastWritten {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Bounds a compute's page images, old versions included.
+    #[serde(serialize_with = "serialize_size")]
     pub cache_size: ByteSize,
     /// Bounds a compute's log tail and last-written index.
+    #[serde(serialize_with = "serialize_size")]
     pub log_memory: ByteSize,
     /// Whether a miss may be served from an older image and the page's later records.
     pub roll_forward: bool,
@@ -54,6 +56,15 @@ impl Default for Settings {
             log_retention: Duration::from_secs(120),
         }
     }
+}
+
+/// Writes a size exactly. `ByteSize` alone rounds it to one decimal.
+fn serialize_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    let (shift, unit) = [(30, "GiB"), (20, "MiB"), (10, "KiB")]
+        .into_iter()
+        .find(|(shift, _)| size.0.trailing_zeros() >= *shift)
+        .unwrap_or((0, "B"));
+    serializer.collect_str(&format_args!("{}{unit}", size.0 >> shift))
 }
 
 /// A delay drawn uniformly between two bounds, written as `["1ms", "5ms"]`.

@@ -1,9 +1,14 @@
 //! gRPC transport, and the clients of the log and page services.
 
+mod credentials;
 pub mod injection;
+mod isolation;
 mod node;
+mod stream;
 mod transport;
 pub mod wire;
 
+pub use credentials::{Access, Credentials};
 pub use node::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
-pub use transport::Transport;
+pub use stream::Stream;
+pub use transport::{Channel, Transport, accept_connection, require_write_access};

@@ -1,0 +1,64 @@
+//! Reading TOML files, with errors that name the file and line.
+
+use std::path::Path;
+
+use porthold_core::{Error, Result};
+use serde::de::DeserializeOwned;
+
+use crate::ClusterConfig;
+
+/// Parses `text`, the contents of `path`. CRLF line endings and a byte-order mark are accepted.
+///
+/// # Errors
+///
+/// [`Error::Invalid`], starting with `path:line`, for bad syntax, a bad value or an unknown key.
+pub fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T> {
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    toml::from_str(text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        let line = text.lines().nth(line_index).unwrap_or_default().trim();
+        Error::Invalid(format!(
+            "{}:{}: {} (in `{line}`)",
+            path.display(),
+            line_index + 1,
+            error.message().trim_end()
+        ))
+    })
+}
+
+/// Reads and parses the file at `path`.
+///
+/// # Errors
+///
+/// As [`parse_toml`], and [`Error::Invalid`] if the file is unreadable or not UTF-8.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = std::fs::read_to_string(path)
+        .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", path.display())))?;
+    parse_toml(&text, path)
+}
+
+impl ClusterConfig {
+    /// Reads and validates the cluster file at `path`.
+    ///
+    /// # Errors
+    ///
+    /// As [`read_toml`] and [`Self::validate`].
+    pub fn load(path: &Path) -> Result<Self> {
+        let config: Self = read_toml(path)?;
+        config
+            .find_violation()
+            .map_err(|text| Error::Invalid(format!("{}: {text}", path.display())))?;
+        Ok(config)
+    }
+
+    /// Returns the text of the cluster file.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a value has no TOML representation.
+    pub fn to_toml(&self) -> Result<String> {
+        toml::to_string(self)
+            .map_err(|error| Error::Invalid(format!("cannot encode the cluster file: {error}")))
+    }
+}

@@ -1,0 +1,221 @@
+//! A cluster's tokens and TLS certificates.
+
+use std::fmt;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_config::{ClusterConfig, split_address};
+use porthold_core::{Error, Result};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Stream;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_TOKEN_BYTES: usize = 16;
+
+/// What an authenticated peer may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    /// Read pages, the log and status.
+    ReadOnly,
+    /// Anything.
+    ReadWrite,
+}
+
+/// The secrets that one process holds. The default requires no token and uses no TLS.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    /// Highest access first.
+    tokens: Vec<(Access, String)>,
+    connector: Option<TlsConnector>,
+    acceptor: Option<TlsAcceptor>,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+impl Credentials {
+    /// The file of the token that grants [`Access::ReadWrite`].
+    pub const READ_WRITE_TOKEN_FILE: &str = "read-write.token";
+    /// The file of the token that grants [`Access::ReadOnly`].
+    pub const READ_ONLY_TOKEN_FILE: &str = "read-only.token";
+    /// The file of the certificate authorities that clients trust.
+    pub const AUTHORITY_FILE: &str = "ca.crt";
+    /// The file of the certificate chain that nodes present.
+    pub const CERTIFICATE_FILE: &str = "node.crt";
+    /// The file of that certificate's private key.
+    pub const KEY_FILE: &str = "node.key";
+
+    /// Loads what a client of `cluster` needs: either token, and the authority if it uses TLS.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a file is missing or malformed.
+    pub fn load_for_client(cluster: &ClusterConfig, cluster_file: &Path) -> Result<Self> {
+        Self::load(cluster, cluster_file, false)
+    }
+
+    /// Loads what a node of `cluster` needs: both tokens, and its certificate if it uses TLS.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a file is missing or malformed.
+    pub fn load_for_node(cluster: &ClusterConfig, cluster_file: &Path) -> Result<Self> {
+        Self::load(cluster, cluster_file, true)
+    }
+
+    fn load(cluster: &ClusterConfig, cluster_file: &Path, is_node: bool) -> Result<Self> {
+        let mut credentials = Self::default();
+        let Some(relative_directory) = &cluster.credentials else {
+            return Ok(credentials);
+        };
+        let directory = cluster_file.with_file_name("").join(relative_directory);
+        for (access, file_name) in [
+            (Access::ReadWrite, Self::READ_WRITE_TOKEN_FILE),
+            (Access::ReadOnly, Self::READ_ONLY_TOKEN_FILE),
+        ] {
+            let path = directory.join(file_name);
+            let is_last_option = access == Access::ReadOnly && credentials.tokens.is_empty();
+            if is_node || is_last_option || path.exists() {
+                credentials.tokens.push((access, read_token(&path)?));
+            }
+        }
+        if matches!(&credentials.tokens[..], [(_, first), (_, second)] if first == second) {
+            return Err(describe_file_error(&directory, "the two tokens are equal"));
+        }
+        if cluster.tls {
+            credentials.connector = Some(load_connector(&directory)?);
+            credentials.acceptor = is_node.then(|| load_acceptor(&directory)).transpose()?;
+        }
+        Ok(credentials)
+    }
+
+    /// Returns the token that this process presents, if the cluster requires one.
+    pub fn get_token(&self) -> Option<&str> {
+        self.tokens.first().map(|(_, token)| token.as_str())
+    }
+
+    /// Returns the access that `token` grants. Without tokens, every peer has full access.
+    pub fn authenticate(&self, token: Option<&[u8]>) -> Option<Access> {
+        if self.tokens.is_empty() {
+            return Some(Access::ReadWrite);
+        }
+        let token = token?;
+        let matched = self.tokens.iter().find(|(_, known)| known.as_bytes().ct_eq(token).into());
+        matched.map(|(access, _)| *access)
+    }
+
+    /// Returns the access that the value of an HTTP `authorization` header grants.
+    pub fn authenticate_header(&self, header: Option<&[u8]>) -> Option<Access> {
+        self.authenticate(header.and_then(|header| header.strip_prefix(b"Bearer ")))
+    }
+
+    /// Returns a node's TLS configuration, if the cluster uses TLS.
+    pub fn get_server_config(&self) -> Option<Arc<ServerConfig>> {
+        self.acceptor.as_ref().map(|acceptor| acceptor.config().clone())
+    }
+
+    /// Connects to `address` (`host:port`), with TLS if the cluster uses it.
+    ///
+    /// # Errors
+    ///
+    /// The connection's or handshake's error, or `TimedOut` after 5 s.
+    pub async fn connect(&self, address: &str) -> io::Result<Stream> {
+        let connect = async {
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            let Some(connector) = &self.connector else {
+                return Ok(Stream::Plain(socket));
+            };
+            let host = split_address(address).map_or(address, |(host, _)| host);
+            let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+            Ok(Stream::Tls(Box::new(connector.connect(name, socket).await?.into())))
+        };
+        timeout(HANDSHAKE_TIMEOUT, connect).await?
+    }
+
+    /// Completes the server side of a connection, with TLS if the cluster uses it.
+    ///
+    /// # Errors
+    ///
+    /// The handshake's error, or `TimedOut` after 5 s.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        let Some(acceptor) = &self.acceptor else {
+            return Ok(Stream::Plain(socket));
+        };
+        Ok(Stream::Tls(Box::new(
+            timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??.into(),
+        )))
+    }
+}
+
+fn describe_file_error(path: &Path, error: impl fmt::Display) -> Error {
+    Error::Invalid(format!(
+        "cannot load {}: {error}; `porthold credentials` creates a cluster's credentials",
+        path.display()
+    ))
+}
+
+fn read_token(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path).map_err(|error| describe_file_error(path, error))?;
+    let token = text.trim_start_matches('\u{feff}').trim();
+    if token.len() < MIN_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let rule = format!("a token is at least {MIN_TOKEN_BYTES} printable ASCII characters");
+        return Err(describe_file_error(path, rule));
+    }
+    Ok(token.to_owned())
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| describe_file_error(path, error))?;
+    if certificates.is_empty() {
+        return Err(describe_file_error(path, "the file has no PEM certificate"));
+    }
+    Ok(certificates)
+}
+
+/// An explicit provider leaves an embedding process's default provider alone.
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
+fn build_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn load_connector(directory: &Path) -> Result<TlsConnector> {
+    let path = directory.join(Credentials::AUTHORITY_FILE);
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(&path)? {
+        roots.add(certificate).map_err(|error| describe_file_error(&path, error))?;
+    }
+    let config = ClientConfig::builder_with_provider(build_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(|error| describe_file_error(&path, error))?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+fn load_acceptor(directory: &Path) -> Result<TlsAcceptor> {
+    let chain = read_certificates(&directory.join(Credentials::CERTIFICATE_FILE))?;
+    let path = directory.join(Credentials::KEY_FILE);
+    let key =
+        PrivateKeyDer::from_pem_file(&path).map_err(|error| describe_file_error(&path, error))?;
+    let config = ServerConfig::builder_with_provider(build_provider())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| describe_file_error(&path, error))?;
+    Ok(Arc::new(config).into())
+}

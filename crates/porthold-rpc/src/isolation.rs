@@ -1,0 +1,117 @@
+//! An injected network partition between one process and every other node.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
+use tonic::transport::server::Connected;
+
+use crate::Stream;
+
+/// Whether the process is isolated.
+#[derive(Debug, Default)]
+pub(crate) struct Isolation {
+    is_active: AtomicBool,
+    changed: Notify,
+}
+
+impl Isolation {
+    pub(crate) fn is_active(&self) -> bool {
+        self.is_active.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn set_active(&self, is_active: bool) {
+        self.is_active.store(is_active, Ordering::SeqCst);
+        self.changed.notify_waiters();
+    }
+
+    pub(crate) async fn wait_until_healed(&self) {
+        loop {
+            // Created before the check, so that a change after the check is not missed.
+            let changed = self.changed.notified();
+            if !self.is_active() {
+                return;
+            }
+            changed.await;
+        }
+    }
+}
+
+/// A connection whose reads and writes stay pending during isolation. As with TCP across a
+/// partition, bytes are delayed, and lost only if either side gives up on the connection.
+///
+/// One task must drive both directions, as HTTP/2 does, because one waker is kept.
+pub(crate) struct PeerStream {
+    stream: Stream,
+    isolation: Arc<Isolation>,
+    healed: Option<BoxFuture<'static, ()>>,
+}
+
+impl PeerStream {
+    pub(crate) fn new(stream: Stream, isolation: Arc<Isolation>) -> Self {
+        Self { stream, isolation, healed: None }
+    }
+
+    fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<Pin<&mut Stream>> {
+        if self.isolation.is_active() {
+            let isolation = self.isolation.clone();
+            let healed = (self.healed).get_or_insert_with(|| {
+                Box::pin(async move { isolation.wait_until_healed().await })
+            });
+            ready!(healed.as_mut().poll(context));
+            self.healed = None;
+        }
+        Poll::Ready(Pin::new(&mut self.stream))
+    }
+}
+
+impl Connected for PeerStream {
+    type ConnectInfo = ();
+
+    fn connect_info(&self) {}
+}
+
+impl AsyncRead for PeerStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.get_mut().poll_stream(context)).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for PeerStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.get_mut().poll_stream(context)).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.get_mut().poll_stream(context)).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.get_mut().poll_stream(context)).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.get_mut().poll_stream(context)).poll_shutdown(context)
+    }
+}
