@@ -4,11 +4,14 @@ mod credentials;
 pub mod injection;
 mod isolation;
 mod node;
+mod page_client;
+pub mod page_reads;
 mod stream;
 mod transport;
 pub mod wire;
 
 pub use credentials::{Access, Credentials};
 pub use node::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
+pub use page_client::PageClient;
 pub use stream::Stream;
 pub use transport::{Channel, Transport, accept_connection, require_write_access};

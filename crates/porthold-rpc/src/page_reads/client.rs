@@ -1,0 +1,185 @@
+//! The caller's side of a group's reads, and the task that drives their timers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_config::NodeConfig;
+use porthold_core::{DatabaseId, Error, Lsn, Result};
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tracing::Instrument;
+
+use super::connection::maintain_connection;
+use super::dispatcher::Dispatcher;
+use super::routing::{NodeSet, Router};
+use super::{Progress, ReadReply, ReadRequest};
+use crate::Transport;
+
+const UNKNOWN_LSN: u64 = u64::MAX;
+
+/// Reads from whichever of a group of equivalent nodes can answer soonest.
+///
+/// Its tasks run on the runtime that created it, until it is dropped. Reads may be polled anywhere.
+pub struct ReadClient {
+    shared: Arc<Shared>,
+    _tasks: JoinSet<()>,
+}
+
+pub(super) struct Shared {
+    pub database: DatabaseId,
+    dispatcher: Mutex<Dispatcher>,
+    has_checks: Notify,
+    /// The router's summary, for readers that must not take the lock.
+    applied_lsn: AtomicU64,
+    durable_lsn: AtomicU64,
+}
+
+impl ReadClient {
+    /// Starts connecting to `nodes`. Must be called inside a Tokio runtime.
+    pub fn new<'a>(
+        database: DatabaseId,
+        nodes: impl Iterator<Item = &'a NodeConfig>,
+        transport: &Transport,
+    ) -> Result<Self> {
+        let nodes: Vec<_> = nodes.collect();
+        if !(1..=NodeSet::MAX_NODES).contains(&nodes.len()) {
+            let (node_count, limit) = (nodes.len(), NodeSet::MAX_NODES);
+            return Err(Error::Invalid(format!("{node_count} copies, expected 1 to {limit}")));
+        }
+        let now = Instant::now();
+        let router = Router::new(nodes.iter().map(|node| node.name.clone()), now);
+        let shared = Arc::new(Shared {
+            database,
+            dispatcher: Mutex::new(Dispatcher::new(router, now)),
+            has_checks: Notify::new(),
+            applied_lsn: AtomicU64::new(UNKNOWN_LSN),
+            durable_lsn: AtomicU64::new(UNKNOWN_LSN),
+        });
+        let mut tasks = JoinSet::new();
+        for (index, node) in nodes.into_iter().enumerate() {
+            // Reports a malformed address now, instead of on every attempt to connect.
+            transport.connect(&node.address)?;
+            let task = maintain_connection(shared.clone(), index, node.clone(), transport.clone());
+            tasks.spawn(task.in_current_span());
+        }
+        tasks.spawn(run_checks(shared.clone()));
+        Ok(Self { shared, _tasks: tasks })
+    }
+
+    /// Sends `request`, and resolves by its deadline. While no node is serving, it waits for one.
+    ///
+    /// Dropping the future cancels the request and affects no other.
+    pub async fn read(&self, request: ReadRequest) -> Result<ReadReply> {
+        let mut registration = Registration { shared: &self.shared, id: None };
+        std::future::poll_fn(move |context| registration.poll_outcome(request, context.waker()))
+            .await
+    }
+
+    /// Returns the highest applied LSN and the lowest durable LSN of the nodes that are serving,
+    /// or `None` if none is. It never blocks.
+    pub fn get_progress(&self) -> Option<Progress> {
+        let load =
+            |lsn: &AtomicU64| Some(Lsn(lsn.load(Relaxed))).filter(|lsn| lsn.0 != UNKNOWN_LSN);
+        let (applied_lsn, durable_lsn) = (&self.shared.applied_lsn, &self.shared.durable_lsn);
+        Some(Progress { applied_lsn: load(applied_lsn)?, durable_lsn: load(durable_lsn)? })
+    }
+
+    /// Adds the client's measurements to any already present, with names that start with `prefix`.
+    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+        let dispatcher = self.shared.dispatcher.lock();
+        let serving_nodes = dispatcher.router.nodes.iter().filter(|node| node.progress.is_some());
+        let values = [
+            ("requests_total", dispatcher.counters.requests),
+            ("hedges_total", dispatcher.counters.hedges),
+            ("retries_total", dispatcher.counters.retries),
+            ("timeouts_total", dispatcher.counters.timeouts),
+            ("overloaded_total", dispatcher.counters.overloads),
+            ("in_flight", dispatcher.count_requests() as u64),
+            ("serving_nodes", serving_nodes.count() as u64),
+        ];
+        drop(dispatcher);
+        for (name, value) in values {
+            *metrics.entry(format!("{prefix}_{name}")).or_default() += value as f64;
+        }
+    }
+}
+
+impl Shared {
+    /// Runs `change` under the lock, then wakes the tasks that it made ready.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher) -> T) -> T {
+        let mut dispatcher = self.dispatcher.lock();
+        let had_checks = dispatcher.has_checks();
+        let output = change(&mut dispatcher);
+        let has_first_check = !had_checks && dispatcher.has_checks();
+        let wakers: SmallVec<[Waker; 16]> = dispatcher.wakers.drain(..).collect();
+        drop(dispatcher);
+        if has_first_check {
+            self.has_checks.notify_one();
+        }
+        wakers.into_iter().for_each(Waker::wake);
+        output
+    }
+
+    /// As [`Self::update`], for a change that may alter a node's progress.
+    pub fn update_progress(&self, change: impl FnOnce(&mut Dispatcher, Instant)) {
+        let now = Instant::now();
+        self.update(|dispatcher| {
+            change(dispatcher, now);
+            let summary = dispatcher.router.summarize_progress();
+            self.applied_lsn.store(summary.map_or(UNKNOWN_LSN, |all| all.applied_lsn.0), Relaxed);
+            self.durable_lsn.store(summary.map_or(UNKNOWN_LSN, |all| all.durable_lsn.0), Relaxed);
+        });
+    }
+}
+
+async fn run_checks(shared: Arc<Shared>) {
+    loop {
+        shared.has_checks.notified().await;
+        loop {
+            // Tokio rounds up to its next millisecond, so this ticks about once a millisecond.
+            tokio::time::sleep(Duration::from_micros(500)).await;
+            let has_checks = shared.update(|dispatcher| {
+                dispatcher.run_checks(Instant::now());
+                dispatcher.has_checks()
+            });
+            if !has_checks {
+                break;
+            }
+        }
+    }
+}
+
+/// A request's entry in the dispatcher, which dropping removes.
+struct Registration<'a> {
+    shared: &'a Shared,
+    id: Option<u64>,
+}
+
+impl Registration<'_> {
+    fn poll_outcome(&mut self, request: ReadRequest, waker: &Waker) -> Poll<Result<ReadReply>> {
+        let Some(id) = self.id else {
+            let now = Instant::now();
+            self.id =
+                Some(self.shared.update(|dispatcher| dispatcher.submit(request, waker, now))?);
+            return Poll::Pending;
+        };
+        let outcome = std::task::ready!(self.shared.dispatcher.lock().poll_outcome(id, waker));
+        self.id = None;
+        Poll::Ready(outcome)
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.shared.dispatcher.lock().cancel(id);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Per-page reads, multiplexed over one gRPC stream to each of a group of equivalent nodes.
+//!
+//! The page service reads images this way, and the log service a page's changes. This module does
+//! what they share: batching, checksums, deadlines, waiting for an LSN, injected delay and
+//! capacity, failover, hedging and retries.
+
+mod client;
+mod connection;
+mod dispatcher;
+mod lsn_gate;
+mod routing;
+mod server;
+mod session;
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use porthold_core::{DatabaseId, Deadline, Lsn, PageId, Priority, Result, compute_checksum};
+use prost::Message;
+
+pub use self::client::ReadClient;
+pub use self::server::ReadServer;
+use crate::wire;
+
+/// A node sends a batch in every second interval of this length, at least.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// The largest gRPC message that a client accepts.
+const MAX_REPLY_BATCH_BYTES: usize = 256 << 20;
+
+/// A read of one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadRequest {
+    /// The requested page.
+    pub page: PageId,
+    /// The node waits until it has applied this LSN.
+    pub need_lsn: Lsn,
+    /// The start of an interval whose meaning the service defines.
+    pub low_lsn: Lsn,
+    /// The end of that interval.
+    pub high_lsn: Lsn,
+    /// The request's priority under overload.
+    pub priority: Priority,
+    /// When the request fails.
+    pub deadline: Deadline,
+}
+
+/// The answer to a [`ReadRequest`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReadReply {
+    /// The start of the interval that `bytes` covers completely (invariant 6).
+    pub low_lsn: Lsn,
+    /// The end of that interval.
+    pub high_lsn: Lsn,
+    /// The payload, in the service's own encoding.
+    pub bytes: Bytes,
+}
+
+/// How far a node has followed the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The highest LSN that the node can serve.
+    pub applied_lsn: Lsn,
+    /// The highest LSN that the node would still have after a power loss.
+    pub durable_lsn: Lsn,
+}
+
+/// Answers requests whose `need_lsn` the node has applied.
+///
+/// A client retries `Unavailable` and `Corrupt` on another node, and returns any other error.
+pub trait ReadHandler: Send + Sync + 'static {
+    /// Answers `request` on a thread that may block.
+    fn read(&self, request: &ReadRequest) -> Result<ReadReply>;
+
+    /// Answers `request` on the connection's task, or returns `None` if that would block.
+    fn try_read(&self, _request: &ReadRequest) -> Option<Result<ReadReply>> {
+        None
+    }
+}
+
+/// Computes the value of `reply.checksum`.
+pub fn compute_reply_checksum(database: DatabaseId, reply: &wire::PageReply) -> u32 {
+    let mut fields = [0; 56];
+    let mut output = &mut fields[..];
+    output.put_u128_le(database.0);
+    for field in [reply.id, reply.page, reply.low_lsn, reply.high_lsn] {
+        output.put_u64_le(field);
+    }
+    output.put_u32_le(compute_checksum(&reply.bytes));
+    output.put_u32_le(
+        reply.error.as_ref().map_or(0, |error| compute_checksum(&error.encode_to_vec())),
+    );
+    compute_checksum(&fields)
+}

@@ -1,0 +1,184 @@
+//! The node's end of one client's stream.
+//!
+//! The reply stream does all the work when the HTTP/2 task polls it, so a read that need not wait
+//! crosses no task or channel. A client that stops reading stops its own requests and no other's.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
+use porthold_core::{Error, Lsn, PageId, Result};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tonic::{Status, Streaming};
+
+use super::server::{Client, MAX_CLIENT_WAITERS, Shared, Started};
+use super::{HEARTBEAT_INTERVAL, ReadReply, ReadRequest, compute_reply_checksum};
+use crate::injection::DelayQueue;
+use crate::wire::{self, encode_status};
+
+/// Requests started or resumed in one poll, so that a burst does not delay the replies that are due.
+const MAX_READS_PER_POLL: usize = 16;
+/// A batch is sent once its payload reaches this size.
+const BATCH_BYTES: usize = 256 << 10;
+/// With this many requests unanswered, the session stops reading more. Waiters cannot fill it.
+const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
+/// A request with a later deadline times out after this long, and its client sends it again.
+const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct Session {
+    shared: Arc<Shared>,
+    client: Client,
+    database: Bytes,
+    inbound: Streaming<wire::PageReadBatch>,
+    /// The rest of the last inbound batch, and when it arrived.
+    backlog: std::vec::IntoIter<wire::PageRead>,
+    backlog_arrival: Instant,
+    pending: FuturesUnordered<BoxFuture<'static, (wire::PageRead, Result<ReadReply>)>>,
+    delayed: DelayQueue<wire::PageReply>,
+    ready: Vec<wire::PageReply>,
+    heartbeat: Interval,
+    has_sent_since_heartbeat: bool,
+}
+
+impl Session {
+    pub fn new(
+        shared: Arc<Shared>,
+        client: Client,
+        inbound: Streaming<wire::PageReadBatch>,
+    ) -> Result<Self> {
+        let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            client,
+            database: Bytes::copy_from_slice(&shared.database.0.to_le_bytes()),
+            inbound,
+            backlog: Vec::new().into_iter(),
+            backlog_arrival: Instant::now(),
+            pending: FuturesUnordered::new(),
+            delayed: shared.delay.create_queue()?,
+            ready: Vec::new(),
+            heartbeat,
+            has_sent_since_heartbeat: false,
+            shared,
+        })
+    }
+
+    /// Starts some requests. Returns `Ready` when the client has closed the stream or broken it.
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Status>> {
+        let progress = self.shared.gate.get_progress();
+        let mut started_count = 0;
+        while self.pending.len() + self.delayed.len() < MAX_UNANSWERED {
+            if started_count == MAX_READS_PER_POLL {
+                context.waker().wake_by_ref();
+                break;
+            }
+            let Some(message) = self.backlog.next() else {
+                let Some(batch) = std::task::ready!(self.inbound.poll_next_unpin(context)?) else {
+                    return Poll::Ready(Ok(()));
+                };
+                if batch.database != self.database {
+                    let text = format!("this node holds database {}", self.shared.database);
+                    return Poll::Ready(Err(encode_status(Error::Invalid(text))));
+                }
+                self.backlog = batch.requests.into_iter();
+                self.backlog_arrival = Instant::now();
+                continue;
+            };
+            started_count += 1;
+            let timeout = Duration::from_micros(message.timeout_micros).min(MAX_TIMEOUT);
+            let request = ReadRequest {
+                page: PageId(message.page),
+                need_lsn: Lsn(message.need_lsn),
+                low_lsn: Lsn(message.low_lsn),
+                high_lsn: Lsn(message.high_lsn),
+                priority: message.priority().into(),
+                deadline: self.backlog_arrival + timeout,
+            };
+            if request.deadline <= Instant::now() {
+                self.queue_reply(message, Err(self.shared.report_timeout(&request)));
+                continue;
+            }
+            match self.shared.start_read(&self.client, request, progress) {
+                Started::Finished(outcome) => self.queue_reply(message, outcome),
+                Started::Pending(read) => {
+                    self.pending.push(read.map(move |outcome| (message, outcome)).boxed());
+                }
+            }
+        }
+        Poll::Pending
+    }
+
+    fn poll_pending_reads(&mut self, context: &mut Context<'_>) {
+        for _ in 0..MAX_READS_PER_POLL {
+            match self.pending.poll_next_unpin(context) {
+                Poll::Ready(Some((message, outcome))) => self.queue_reply(message, outcome),
+                _ => return,
+            }
+        }
+        context.waker().wake_by_ref();
+    }
+
+    /// Refusals skip the injected delay, which stands for the time to read a page.
+    fn queue_reply(&mut self, request: wire::PageRead, outcome: Result<ReadReply>) {
+        self.shared.count_outcome(&outcome);
+        let (ReadReply { low_lsn, high_lsn, bytes }, error) = match outcome {
+            Ok(reply) => (reply, None),
+            Err(error) => (ReadReply::default(), Some(error.into())),
+        };
+        let mut reply = wire::PageReply {
+            id: request.id,
+            page: request.page,
+            low_lsn: low_lsn.0,
+            high_lsn: high_lsn.0,
+            bytes,
+            error,
+            checksum: 0,
+        };
+        reply.checksum = compute_reply_checksum(self.shared.database, &reply);
+        if reply.error.is_some() || self.shared.delay.is_zero() {
+            self.ready.push(reply);
+        } else {
+            self.delayed.push(reply);
+        }
+    }
+}
+
+impl Stream for Session {
+    type Item = Result<wire::PageReplyBatch, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let session = &mut *self;
+        if let Poll::Ready(outcome) = session.poll_requests(context) {
+            return Poll::Ready(outcome.err().map(Err));
+        }
+        session.poll_pending_reads(context);
+        let mut payload_bytes = 0;
+        while payload_bytes < BATCH_BYTES
+            && let Poll::Ready(reply) = session.delayed.poll_due(context)
+        {
+            payload_bytes += reply.bytes.len();
+            session.ready.push(reply);
+        }
+        let mut is_heartbeat_due = false;
+        while session.heartbeat.poll_tick(context).is_ready() {
+            is_heartbeat_due |= !std::mem::take(&mut session.has_sent_since_heartbeat);
+        }
+        if session.ready.is_empty() && !is_heartbeat_due {
+            return Poll::Pending;
+        }
+        session.has_sent_since_heartbeat = !session.ready.is_empty();
+        let progress = session.shared.gate.get_progress().map(|progress| wire::ReadProgress {
+            applied_lsn: progress.applied_lsn.0,
+            durable_lsn: progress.durable_lsn.0,
+        });
+        Poll::Ready(Some(Ok(wire::PageReplyBatch {
+            database: session.database.clone(),
+            progress,
+            replies: std::mem::take(&mut session.ready),
+        })))
+    }
+}
