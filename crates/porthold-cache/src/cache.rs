@@ -1,0 +1,223 @@
+//! The cache handle and its shared state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
+
+use crossbeam_utils::CachePadded;
+use porthold_core::{Deadline, Error, LogIndex, Lsn, PageId, PageService, Redo, Result};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use crate::config::check_memory_size;
+use crate::frames::{FramePool, FrameTable};
+use crate::history::History;
+use crate::metrics::Metrics;
+use crate::miss::{Admission, FlightTable, Prefetcher};
+use crate::sync::{AtomicU64, Mutex};
+use crate::{CacheConfig, Snapshot};
+
+/// Frames visited for each hold of the lock by an operation on the whole cache.
+const SWEEP_CHUNK_FRAMES: u32 = 1024;
+
+/// What a cache talks to.
+#[derive(Clone)]
+pub struct CacheServices {
+    /// Serves misses.
+    pub pages: Arc<dyn PageService>,
+    /// The log's page index, if it has one.
+    pub log: Option<Arc<dyn LogIndex>>,
+    /// Applies page records.
+    pub redo: Arc<dyn Redo>,
+}
+
+/// A handle to a page cache. Clones share the cache.
+#[derive(Clone)]
+pub struct Cache(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub(crate) frames: Arc<FrameTable>,
+    pub(crate) horizon: AtomicU64,
+    pub(crate) visible_lsn: CachePadded<AtomicU64>,
+    pub(crate) publication: CachePadded<Notify>,
+    pub(crate) state: CachePadded<Mutex<State>>,
+    pub(crate) admission: CachePadded<Admission>,
+    pub(crate) prefetcher: Prefetcher,
+    pub(crate) metrics: Metrics,
+    pub(crate) services: CacheServices,
+    pub(crate) runtime: Handle,
+    /// Held for a whole resize. Taken before `state`.
+    capacity_bytes: Mutex<u64>,
+}
+
+/// Everything that replay, misses and eviction change.
+pub(crate) struct State {
+    pub(crate) pool: FramePool,
+    pub(crate) history: History,
+    pub(crate) flights: FlightTable,
+    /// The LSN of the last change that replay applied, or the last published LSN if that is higher.
+    pub(crate) replayed_lsn: Lsn,
+}
+
+impl Cache {
+    /// Creates a cache whose visible LSN is the durable `start_lsn`. Replay continues from there.
+    ///
+    /// Must be called inside a Tokio runtime, which supplies the clock and runs background tasks.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a setting is out of range.
+    pub fn new(config: CacheConfig, start_lsn: Lsn, services: CacheServices) -> Result<Self> {
+        config.validate()?;
+        let pool = FramePool::new(config.page_size, config.capacity_bytes)?;
+        let shared = Shared {
+            frames: pool.table().clone(),
+            horizon: AtomicU64::default(),
+            visible_lsn: CachePadded::default(),
+            publication: CachePadded::default(),
+            state: CachePadded::new(Mutex::new(State {
+                pool,
+                history: History::new(&config, start_lsn),
+                flights: FlightTable::default(),
+                replayed_lsn: start_lsn,
+            })),
+            admission: CachePadded::new(Admission::new(config.seed)),
+            prefetcher: Prefetcher::default(),
+            metrics: Metrics::new(),
+            services,
+            runtime: Handle::current(),
+            capacity_bytes: Mutex::new(config.capacity_bytes),
+        };
+        shared.visible_lsn.set(start_lsn.0);
+        Ok(Self(Arc::new(shared)))
+    }
+
+    /// Returns the size of a page.
+    pub fn page_size(&self) -> usize {
+        self.0.frames.page_size()
+    }
+
+    /// Returns the newest published LSN.
+    #[inline]
+    pub fn visible_lsn(&self) -> Lsn {
+        Lsn(self.0.visible_lsn.load(Acquire))
+    }
+
+    /// Returns the lowest readable LSN.
+    #[inline]
+    pub fn horizon(&self) -> Lsn {
+        Lsn(self.0.horizon.get())
+    }
+
+    /// Waits until `lsn` is published. Cancel safe.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Timeout`] at the deadline.
+    pub async fn wait_for_lsn(&self, lsn: Lsn, deadline: Deadline) -> Result<()> {
+        let wait = async {
+            loop {
+                let publication = self.0.publication.notified();
+                if self.visible_lsn() >= lsn {
+                    return;
+                }
+                publication.await;
+            }
+        };
+        tokio::time::timeout_at(deadline, wait).await.map_err(|_| self.describe_replay_timeout(lsn))
+    }
+
+    fn describe_replay_timeout(&self, need_lsn: Lsn) -> Error {
+        Error::Timeout { waiting_on: "replay".into(), need_lsn, have_lsn: self.visible_lsn() }
+    }
+
+    /// Returns a snapshot at the newest published LSN.
+    #[inline]
+    pub fn snapshot(&self) -> Snapshot<'_> {
+        Snapshot { cache: self, lsn: self.visible_lsn() }
+    }
+
+    /// Returns a snapshot at exactly `lsn`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] below the horizon, and [`Error::Timeout`] if `lsn` is not yet published.
+    #[inline]
+    pub fn snapshot_at(&self, lsn: Lsn) -> Result<Snapshot<'_>> {
+        if lsn > self.visible_lsn() {
+            return Err(self.describe_replay_timeout(lsn));
+        }
+        let snapshot = Snapshot { cache: self, lsn };
+        snapshot.check_horizon()?;
+        Ok(snapshot)
+    }
+
+    /// Loads `pages` in the background, at the lowest priority. It is a hint: pages are skipped
+    /// under overload.
+    pub fn prefetch(&self, pages: impl IntoIterator<Item = PageId>) {
+        self.0.prefetcher.enqueue(self, pages);
+    }
+
+    /// Drops every cached page. Reads in progress and guards are unaffected.
+    pub fn clear(&self) {
+        self.sweep_frames(0, |pool, frames| pool.remove_pages(frames, |_| true));
+    }
+
+    /// Changes the capacity. When it shrinks, blocks until the excess memory is freed.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if `capacity_bytes` exceeds the machine's memory.
+    pub fn resize(&self, capacity_bytes: u64) -> Result<()> {
+        check_memory_size("cache_size", capacity_bytes)?;
+        let mut current_bytes = self.0.capacity_bytes.lock();
+        let frame_limit = {
+            let pool = &mut self.0.state.lock().pool;
+            pool.set_capacity(capacity_bytes);
+            pool.frame_limit()
+        };
+        self.sweep_frames(frame_limit, FramePool::release_frames);
+        *current_bytes = capacity_bytes;
+        Ok(())
+    }
+
+    /// Calls `visit` on the allocated frames from `start`, releasing the lock between chunks.
+    pub(crate) fn sweep_frames(
+        &self,
+        mut start: u32,
+        mut visit: impl FnMut(&mut FramePool, std::ops::Range<u32>),
+    ) {
+        loop {
+            let mut state = self.0.state.lock();
+            let end =
+                (start + 1).next_multiple_of(SWEEP_CHUNK_FRAMES).min(state.pool.allocated_count());
+            if start >= end {
+                return;
+            }
+            visit(&mut state.pool, start..end);
+            parking_lot::MutexGuard::unlock_fair(state);
+            start = end;
+        }
+    }
+
+    /// Adds the cache's counters and gauges to `output`, by Prometheus name.
+    pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        self.0.metrics.collect(output);
+        self.0.admission.collect_metrics(output);
+        let gauges = {
+            let pool = &self.0.state.lock().pool;
+            [
+                ("cache_resident_pages", pool.resident_count()),
+                ("cache_capacity_pages", pool.frame_limit().into()),
+                ("cache_evictions_total", pool.eviction_count()),
+            ]
+        };
+        output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));
+    }
+}
+
+impl std::fmt::Debug for Cache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Cache").field("visible_lsn", &self.visible_lsn()).finish()
+    }
+}

@@ -1,0 +1,22 @@
+//! Page frames: the memory that lock-free readers share with the single writer.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `region` | Raw mapped memory |
+//! | `table` | Frame headers, the hash table and the read side of the sequence lock |
+//! | `writer` | The write side: the only code that changes a frame |
+//! | `undo` | Previous contents of changed bytes |
+//! | `pool` | Allocation, eviction and applying records |
+//! | `prefault` | Commits memory ahead of use |
+
+mod pool;
+mod prefault;
+mod region;
+mod table;
+mod undo;
+mod writer;
+
+pub(crate) use pool::FramePool;
+pub(crate) use region::prefetch_line;
+pub use table::PageGuard;
+pub(crate) use table::{FrameId, FrameTable};

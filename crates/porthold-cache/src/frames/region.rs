@@ -1,0 +1,147 @@
+//! Mapped memory that one writer and many optimistic readers share.
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+
+use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
+use porthold_core::{Error, Result};
+
+use crate::sync::{AtomicU32, allow_preemption};
+
+pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A multiple of the base page size of every supported kernel.
+const RELEASE_ALIGNMENT: usize = 64 << 10;
+
+/// A type made only of atomic integers.
+///
+/// # Safety
+///
+/// Every bit pattern must be valid, and every byte must allow mutation through `&self`.
+pub(super) unsafe trait Atomics: Sync {}
+
+// SAFETY: it is a transparent wrapper of an atomic integer.
+unsafe impl Atomics for AtomicU32 {}
+
+/// Reserved address space. Memory is committed on first touch and reads as zeros until written.
+pub(super) struct Region {
+    map: MmapRaw,
+    /// The offset in `map` of the region's first byte, which is aligned to a huge page.
+    start: usize,
+    length: usize,
+}
+
+impl Region {
+    pub(super) fn reserve(length: usize) -> Result<Self> {
+        let map = MmapOptions::new().len(length + HUGE_PAGE_BYTES).no_reserve_swap().map_anon();
+        let map = MmapRaw::from(map.map_err(|error| {
+            Error::Invalid(format!("cannot reserve {length} bytes of address space: {error}"))
+        })?);
+        let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
+        Ok(Self { map, start, length })
+    }
+
+    /// Asks for huge pages. A kernel without them leaves the region on base pages.
+    pub(super) fn request_huge_pages(&self) {
+        let _ = self.map.advise(Advice::HugePage);
+    }
+
+    /// Commits `range` now, so that its first use does not fault. Failure only loses that gain.
+    pub(super) fn populate(&self, range: Range<usize>) {
+        let length = range.end.min(self.length).saturating_sub(range.start);
+        if length > 0 {
+            let _ = self.map.advise_range(Advice::PopulateWrite, self.start + range.start, length);
+        }
+    }
+
+    /// Returns the memory of the whole pages in `range` to the kernel.
+    ///
+    /// # Safety
+    ///
+    /// No reference from [`Self::get_bytes`] or [`Self::get_bytes_mut`] may overlap `range`.
+    pub(super) unsafe fn release(&self, range: Range<usize>) {
+        let start = range.start.next_multiple_of(RELEASE_ALIGNMENT);
+        let end = range.end.min(self.length) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT;
+        if start < end {
+            let advice = UncheckedAdvice::DontNeed;
+            // SAFETY: zeroing the range is a write, and the caller excludes references to it.
+            let _ =
+                unsafe { self.map.unchecked_advise_range(advice, self.start + start, end - start) };
+        }
+    }
+
+    #[inline(always)]
+    fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
+        assert!(length <= self.length && offset <= self.length - length);
+        self.map.as_mut_ptr().wrapping_add(self.start + offset)
+    }
+
+    /// Views the region as an array of `T`. A region is used either this way or as bytes.
+    #[inline(always)]
+    pub(super) fn as_atomics<T: Atomics>(&self) -> &[T] {
+        let pointer = self.map.as_ptr().wrapping_add(self.start).cast();
+        // SAFETY: the region is mapped while `self` lives, is aligned to a huge page, and holds a
+        // valid `T` whatever its contents.
+        unsafe { std::slice::from_raw_parts(pointer, self.length / size_of::<T>()) }
+    }
+
+    /// Copies bytes that the writer may be changing. The caller must then check, after an acquire
+    /// fence, that no write overlapped the copy, and must otherwise ignore `output`.
+    #[inline(always)]
+    pub(super) fn copy_optimistically(&self, offset: usize, output: &mut [u8]) {
+        let source = self.get_pointer(offset, output.len());
+        // Under Shuttle a write can land between the two halves, which makes torn reads visible.
+        let split = if cfg!(test) { output.len() / 2 } else { 0 };
+        // SAFETY: both ranges are in bounds and distinct. This is the read side of a sequence lock:
+        // Rust has no bytewise atomic copy, so it is a plain copy whose result is used only after
+        // the caller's validation proves that it did not race. Any value is a valid `u8`.
+        unsafe {
+            source.copy_to_nonoverlapping(output.as_mut_ptr(), split);
+            allow_preemption();
+            let rest = &mut output[split..];
+            source.add(split).copy_to_nonoverlapping(rest.as_mut_ptr(), rest.len());
+        }
+    }
+
+    /// Borrows bytes.
+    ///
+    /// # Safety
+    ///
+    /// Nothing may write to the range while the reference lives.
+    #[inline(always)]
+    pub(super) unsafe fn get_bytes(&self, offset: usize, length: usize) -> &[u8] {
+        // SAFETY: the range is in bounds, and the caller excludes writers.
+        unsafe { std::slice::from_raw_parts(self.get_pointer(offset, length), length) }
+    }
+
+    /// Borrows bytes for writing.
+    ///
+    /// # Safety
+    ///
+    /// No other reference to the range may exist, and optimistic readers must be able to detect the
+    /// write.
+    #[inline(always)]
+    #[allow(clippy::mut_from_ref)]
+    pub(super) unsafe fn get_bytes_mut(&self, offset: usize, length: usize) -> &mut [u8] {
+        allow_preemption();
+        // SAFETY: the range is in bounds, and the caller guarantees exclusive access.
+        unsafe { std::slice::from_raw_parts_mut(self.get_pointer(offset, length), length) }
+    }
+
+    /// Starts loading the cache line at `offset`.
+    #[inline(always)]
+    pub(super) fn prefetch(&self, offset: usize) {
+        prefetch_line(self.map.as_ptr().wrapping_add(self.start + offset));
+    }
+}
+
+/// Starts loading the cache line at `address`, on processors with a stable intrinsic for it.
+#[inline(always)]
+pub(crate) fn prefetch_line<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch has no observable effect, whatever the address, and x86-64 includes SSE.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

@@ -1,0 +1,264 @@
+//! Frame headers, the hash table over them, and lock-free reads.
+//!
+//! A frame whose `stamp` equals the table's holds its page as of replay's position, which is at or
+//! above every snapshot. So its `page_lsn` is the page's last-written LSN, and one lookup decides a
+//! read (invariant 2). The hash chains are only a hint to readers, who validate the frame itself.
+#![allow(unsafe_code)]
+
+use std::ops::Deref;
+use std::sync::atomic::Ordering::{Acquire, SeqCst};
+use std::sync::atomic::fence;
+
+use porthold_core::{Lsn, PageId, Result};
+
+use super::region::{Atomics, Region, prefetch_line};
+use super::undo::{UndoLog, Version};
+use crate::hash_to_index;
+use crate::sync::{AtomicU8, AtomicU32, AtomicU64};
+
+/// The count at which a frame's reads stop being counted, so that hits on it write nothing.
+pub(crate) const MAX_USAGE: u8 = 3;
+pub(super) const BUCKETS_PER_FRAME: usize = 4;
+/// Bounds a reader's walk of a chain that is being relinked.
+const MAX_CHAIN_STEPS: usize = 64;
+/// Bounds a reader's retries against a descheduled writer. It then takes the lock instead.
+const MAX_READ_ATTEMPTS: usize = 128;
+
+/// The index of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FrameId(pub(crate) u32);
+
+impl FrameId {
+    /// Decodes a chain link, in which zero ends the chain.
+    #[inline(always)]
+    pub(super) fn from_link(link: u32) -> Option<Self> {
+        link.checked_sub(1).map(Self)
+    }
+
+    pub(super) fn to_link(self) -> u32 {
+        self.0 + 1
+    }
+}
+
+/// One cache line of metadata for a frame.
+#[repr(C, align(64))]
+pub(super) struct FrameHeader {
+    /// Odd while the writer changes the frame.
+    pub(super) sequence: AtomicU64,
+    pub(super) page: AtomicU64,
+    pub(super) page_lsn: AtomicU64,
+    pub(super) undo_position: AtomicU64,
+    pub(super) checkpoint_position: AtomicU64,
+    /// Zero if the frame is in no hash chain, and otherwise the table's stamp when it was current.
+    pub(super) stamp: AtomicU32,
+    pub(super) next_link: AtomicU32,
+    pub(super) pin_count: AtomicU32,
+    /// Recent reads, for eviction. Readers update it without synchronization.
+    pub(super) usage: AtomicU8,
+    /// Undo entries since the last checkpoint.
+    pub(super) undo_depth: AtomicU8,
+}
+
+// SAFETY: every field is an atomic integer, and the padding is never accessed.
+unsafe impl Atomics for FrameHeader {}
+
+impl FrameHeader {
+    #[inline(always)]
+    pub(super) fn load_version(&self) -> Version {
+        Version {
+            page_lsn: Lsn(self.page_lsn.get()),
+            undo_position: self.undo_position.get(),
+            checkpoint_position: self.checkpoint_position.get(),
+        }
+    }
+
+    #[inline(always)]
+    fn record_read(&self) {
+        let usage = self.usage.get();
+        if usage < MAX_USAGE {
+            self.usage.set(usage + 1);
+        }
+    }
+}
+
+/// The shared side of the frames.
+pub(crate) struct FrameTable {
+    pub(super) page_size: usize,
+    pub(super) headers: Region,
+    pub(super) images: Region,
+    pub(super) buckets: Region,
+    pub(super) bucket_count: AtomicU64,
+    /// Changing it makes every resident frame stale at once.
+    pub(super) stamp: AtomicU32,
+    pub(super) undo: UndoLog,
+}
+
+impl FrameTable {
+    /// Reserves address space for `max_frame_count` frames.
+    pub(super) fn reserve(page_size: usize, max_frame_count: usize) -> Result<Self> {
+        let table = Self {
+            page_size,
+            headers: Region::reserve(max_frame_count * size_of::<FrameHeader>())?,
+            images: Region::reserve(max_frame_count * page_size)?,
+            buckets: Region::reserve(max_frame_count * BUCKETS_PER_FRAME * size_of::<u32>())?,
+            bucket_count: AtomicU64::default(),
+            stamp: AtomicU32::default(),
+            undo: UndoLog::reserve()?,
+        };
+        table.bucket_count.set(1);
+        table.stamp.set(1);
+        Ok(table)
+    }
+
+    #[inline(always)]
+    pub(crate) fn page_size(&self) -> usize {
+        self.page_size
+    }
+
+    #[inline(always)]
+    pub(super) fn get_header(&self, frame: FrameId) -> &FrameHeader {
+        &self.headers.as_atomics()[frame.0 as usize]
+    }
+
+    #[inline(always)]
+    pub(super) fn get_bucket(&self, page: PageId) -> &AtomicU32 {
+        &self.buckets.as_atomics()[hash_to_index(page, self.bucket_count.get() as usize)]
+    }
+
+    #[inline(always)]
+    pub(super) fn get_image_offset(&self, frame: FrameId) -> usize {
+        frame.0 as usize * self.page_size
+    }
+
+    /// Returns the frames of the hash chain of `page`.
+    #[inline(always)]
+    pub(super) fn walk_chain(&self, page: PageId) -> impl Iterator<Item = FrameId> {
+        let mut link = self.get_bucket(page);
+        std::iter::from_fn(move || {
+            let frame = FrameId::from_link(link.get())?;
+            link = &self.get_header(frame).next_link;
+            Some(frame)
+        })
+    }
+
+    #[inline(always)]
+    fn find_frame(&self, page: PageId) -> Option<FrameId> {
+        let mut chain = self.walk_chain(page).take(MAX_CHAIN_STEPS);
+        chain.find(|&frame| self.get_header(frame).page.get() == page.0)
+    }
+
+    /// The first stage of a batched lookup: starts loading the bucket of `page`.
+    #[inline(always)]
+    pub(crate) fn prefetch_bucket(&self, page: PageId) {
+        prefetch_line(self.get_bucket(page));
+    }
+
+    /// The second stage: starts loading the likely frame's header and the ends of a slice of it.
+    #[inline(always)]
+    pub(crate) fn prefetch_frame(&self, page: PageId, offset: usize, length: usize) {
+        if let Some(frame) = FrameId::from_link(self.get_bucket(page).get()) {
+            prefetch_line(self.get_header(frame));
+            let start = self.get_image_offset(frame) + offset;
+            self.images.prefetch(start);
+            self.images.prefetch(start + length.saturating_sub(1));
+        }
+    }
+
+    /// Copies the bytes of `page` at `lsn`, from `offset`, and returns the version's `page_lsn`.
+    /// Returns `None`, with `output` unspecified, if that version is not resident.
+    ///
+    /// `lsn` must be published, and the slice must be inside the page.
+    #[inline(always)]
+    pub(crate) fn read(
+        &self,
+        page: PageId,
+        lsn: Lsn,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        let frame = self.find_frame(page)?;
+        let header = self.get_header(frame);
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let sequence = header.sequence.load(Acquire);
+            let is_current = header.page.get() == page.0 && header.stamp.get() == self.stamp.get();
+            let version = header.load_version();
+            self.images.copy_optimistically(self.get_image_offset(frame) + offset, output);
+            fence(Acquire);
+            if sequence & 1 == 0 && header.sequence.get() == sequence {
+                if !is_current {
+                    return None;
+                }
+                header.record_read();
+                if version.page_lsn <= lsn {
+                    return Some(version.page_lsn);
+                }
+                return self.undo.rewind(version, lsn, offset, output);
+            }
+            std::hint::spin_loop();
+        }
+        None
+    }
+
+    /// Pins the frame of `page` if its newest version is the one at the published `lsn`.
+    #[inline]
+    pub(crate) fn pin(&self, page: PageId, lsn: Lsn) -> Option<PageGuard<'_>> {
+        let frame = self.find_frame(page)?;
+        let header = self.get_header(frame);
+        let sequence = header.sequence.load(Acquire);
+        let page_lsn = Lsn(header.page_lsn.get());
+        let is_current = header.page.get() == page.0 && header.stamp.get() == self.stamp.get();
+        if sequence & 1 == 1 || !is_current || page_lsn > lsn {
+            return None;
+        }
+        fence(Acquire);
+        // The writer makes `sequence` odd and then loads `pin_count`, all sequentially consistent.
+        // So either it sees this pin, or the load below sees its store.
+        header.pin_count.add(1);
+        let guard = PageGuard { table: self, frame, page_lsn };
+        (header.sequence.load(SeqCst) == sequence).then(|| {
+            header.record_read();
+            guard
+        })
+    }
+}
+
+/// A zero-copy view of one version of a page.
+///
+/// The bytes never change. The frame counts against the cache's capacity until the guard is
+/// dropped, and replay copies the page instead of waiting for it.
+pub struct PageGuard<'a> {
+    pub(super) table: &'a FrameTable,
+    pub(super) frame: FrameId,
+    pub(super) page_lsn: Lsn,
+}
+
+impl PageGuard<'_> {
+    /// Returns the LSN of the page's last change at or below the snapshot, or 0.
+    pub fn page_lsn(&self) -> Lsn {
+        self.page_lsn
+    }
+}
+
+impl Deref for PageGuard<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        let offset = self.table.get_image_offset(self.frame);
+        // SAFETY: the frame is pinned, and `FrameWriter` neither writes nor releases a pinned frame.
+        unsafe { self.table.images.get_bytes(offset, self.table.page_size) }
+    }
+}
+
+impl Drop for PageGuard<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.table.get_header(self.frame).pin_count.add(-1);
+    }
+}
+
+impl std::fmt::Debug for PageGuard<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("PageGuard").field("page_lsn", &self.page_lsn).finish()
+    }
+}

@@ -1,0 +1,109 @@
+//! The log tail: the most recent page records, in a ring, chained by a hash of the page.
+
+use bytemuck::{Pod, Zeroable};
+use porthold_core::{Lsn, PageId};
+
+use crate::frames::prefetch_line;
+use crate::hash_to_index;
+
+/// Ring bytes for each hash bucket: about one typical entry.
+const BYTES_PER_BUCKET: usize = 128;
+const HEADER_BYTES: usize = size_of::<EntryHeader>();
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct EntryHeader {
+    /// The position of the bucket's previous entry.
+    previous_position: u64,
+    page: u64,
+    lsn: u64,
+    length: u32,
+}
+
+/// One page record in the tail.
+#[derive(Clone, Copy)]
+pub(super) struct TailEntry<'a> {
+    pub(super) page: PageId,
+    pub(super) lsn: Lsn,
+    pub(super) record: &'a [u8],
+}
+
+/// Entries occupy the positions `start_position..end_position`. An entry starts at its position
+/// modulo `ring_bytes`, and may run on into the slack after the ring instead of wrapping.
+pub(super) struct LogTail {
+    buffer: Vec<u8>,
+    ring_bytes: u64,
+    max_entry_bytes: usize,
+    heads: Vec<u64>,
+    start_position: u64,
+    end_position: u64,
+}
+
+impl LogTail {
+    pub(super) fn new(memory_bytes: usize) -> Self {
+        let bucket_count = (memory_bytes / (BYTES_PER_BUCKET + size_of::<u64>())).max(1);
+        let buffer_bytes = memory_bytes.saturating_sub(bucket_count * size_of::<u64>());
+        let max_entry_bytes = (buffer_bytes / 4).min(2 << 20);
+        Self {
+            buffer: vec![0; buffer_bytes],
+            ring_bytes: (buffer_bytes - max_entry_bytes) as u64,
+            max_entry_bytes,
+            heads: vec![0; bucket_count],
+            // Position 0 ends a chain.
+            start_position: 1,
+            end_position: 1,
+        }
+    }
+
+    pub(super) fn prefetch_head(&self, page: PageId) {
+        prefetch_line(&self.heads[hash_to_index(page, self.heads.len())]);
+    }
+
+    fn read_entry(&self, position: u64) -> (TailEntry<'_>, u64) {
+        let bytes = &self.buffer[(position % self.ring_bytes) as usize..];
+        let header: EntryHeader = bytemuck::pod_read_unaligned(&bytes[..HEADER_BYTES]);
+        let record = &bytes[HEADER_BYTES..][..header.length as usize];
+        (
+            TailEntry { page: PageId(header.page), lsn: Lsn(header.lsn), record },
+            header.previous_position,
+        )
+    }
+
+    /// Appends `entry`. Calls `on_evict` for each entry that leaves the tail, oldest first, and for
+    /// `entry` itself if it is too large.
+    pub(super) fn push(&mut self, entry: TailEntry<'_>, mut on_evict: impl FnMut(PageId, Lsn)) {
+        let entry_bytes = HEADER_BYTES + entry.record.len();
+        if entry_bytes > self.max_entry_bytes {
+            return on_evict(entry.page, entry.lsn);
+        }
+        while self.end_position + entry_bytes as u64 - self.start_position > self.ring_bytes {
+            let (oldest, _) = self.read_entry(self.start_position);
+            on_evict(oldest.page, oldest.lsn);
+            self.start_position += (HEADER_BYTES + oldest.record.len()) as u64;
+        }
+        let bucket = hash_to_index(entry.page, self.heads.len());
+        let header = EntryHeader {
+            previous_position: std::mem::replace(&mut self.heads[bucket], self.end_position),
+            page: entry.page.0,
+            lsn: entry.lsn.0,
+            length: entry.record.len() as u32,
+        };
+        let output =
+            &mut self.buffer[(self.end_position % self.ring_bytes) as usize..][..entry_bytes];
+        output[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
+        output[HEADER_BYTES..].copy_from_slice(entry.record);
+        self.end_position += entry_bytes as u64;
+    }
+
+    /// Returns the entries that share a bucket with `page`, newest first. It includes other pages.
+    pub(super) fn walk_bucket(&self, page: PageId) -> impl Iterator<Item = TailEntry<'_>> {
+        let mut position = self.heads[hash_to_index(page, self.heads.len())];
+        std::iter::from_fn(move || {
+            (position >= self.start_position).then(|| {
+                let entry;
+                (entry, position) = self.read_entry(position);
+                entry
+            })
+        })
+    }
+}

@@ -1,0 +1,41 @@
+//! An LSN-tagged page cache.
+//!
+//! One replay task feeds the cache durable changes ([`Cache::apply`]) and publishes LSNs
+//! ([`Cache::publish`]). Any thread reads through a [`Snapshot`], and gets each page with exactly
+//! the changes up to the snapshot's LSN.
+//!
+//! # Concurrency
+//!
+//! 1. Hits take no lock and write no shared cache line. They validate against a per-frame sequence
+//!    number, and rebuild older versions from an undo log.
+//! 2. One mutex, around `State`, orders every mutation: replay, planning a fetch, installing an
+//!    image and eviction. It is never held across I/O, and replay holds it for a bounded chunk.
+//! 3. Nothing waits for a reader. A frame that a [`PageGuard`] pins is copied on write.
+
+mod cache;
+mod config;
+mod eviction;
+mod frames;
+mod history;
+mod metrics;
+mod miss;
+mod replay;
+mod snapshot;
+mod sync;
+
+pub use cache::{Cache, CacheServices};
+pub use config::{CacheConfig, LastWrittenKind};
+pub use frames::PageGuard;
+pub use snapshot::{ReadOptions, Slice, Snapshot};
+
+/// Spreads page numbers over the high bits of a word (Fibonacci hashing).
+#[inline]
+fn hash_page(page: porthold_core::PageId) -> u64 {
+    page.0.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}
+
+/// Maps `page` to an index below `length`.
+#[inline]
+fn hash_to_index(page: porthold_core::PageId, length: usize) -> usize {
+    ((u128::from(hash_page(page)) * length as u128) >> 64) as usize
+}

@@ -1,0 +1,81 @@
+//! Counters.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use crossbeam_utils::CachePadded;
+
+const STRIPE_COUNT: usize = 256;
+
+macro_rules! define_counters {
+    ($($(#[$doc:meta])* $variant:ident => $name:literal,)*) => {
+        /// An event off the hit path.
+        #[derive(Clone, Copy)]
+        pub(crate) enum Counter {
+            $($(#[$doc])* $variant,)*
+        }
+
+        const COUNTER_NAMES: &[&str] = &[$($name,)*];
+    };
+}
+
+define_counters! {
+    /// Slices that were not resident at their LSN.
+    Misses => "cache_misses_total",
+    /// Misses that waited for another read's fetch.
+    SharedMisses => "cache_shared_misses_total",
+    /// Requests sent to the page service.
+    Fetches => "cache_fetches_total",
+    /// Fetches sent with an LSN that the page service was not known to have applied.
+    Waits => "cache_waits_total",
+    /// Reads refused by admission control.
+    Refusals => "cache_refusals_total",
+    /// Fetched images that could not be proved current, and so were not cached.
+    UninstalledImages => "cache_uninstalled_images_total",
+    /// Changes given to replay.
+    ReplayedChanges => "cache_replayed_changes_total",
+}
+
+pub(crate) struct Metrics {
+    /// Each thread counts its reads in its own cache line, without an atomic read-modify-write.
+    /// Counts can be lost only when two running threads share a stripe.
+    read_stripes: Box<[CachePadded<AtomicU64>; STRIPE_COUNT]>,
+    counters: CachePadded<[AtomicU64; COUNTER_NAMES.len()]>,
+}
+
+#[inline(always)]
+fn get_stripe_index() -> usize {
+    static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
+    thread_local! {
+        static INDEX: usize = NEXT_INDEX.fetch_add(1, Relaxed);
+    }
+    INDEX.with(|index| index % STRIPE_COUNT)
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        Self {
+            read_stripes: Box::new(std::array::from_fn(|_| CachePadded::default())),
+            counters: CachePadded::default(),
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn count_reads(&self, slice_count: usize) {
+        let stripe = &self.read_stripes[get_stripe_index()];
+        stripe.store(stripe.load(Relaxed) + slice_count as u64, Relaxed);
+    }
+
+    pub(crate) fn add(&self, counter: Counter, count: usize) {
+        self.counters[counter as usize].fetch_add(count as u64, Relaxed);
+    }
+
+    pub(crate) fn collect(&self, output: &mut BTreeMap<String, f64>) {
+        let read_count: u64 = self.read_stripes.iter().map(|stripe| stripe.load(Relaxed)).sum();
+        output.insert("cache_reads_total".into(), read_count as f64);
+        for (name, counter) in COUNTER_NAMES.iter().zip(self.counters.iter()) {
+            output.insert((*name).into(), counter.load(Relaxed) as f64);
+        }
+    }
+}

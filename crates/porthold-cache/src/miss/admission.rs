@@ -1,0 +1,259 @@
+//! Admission control: an adaptive limit on fetches in flight, priority queues, a retry budget, and
+//! early refusal (invariant 11).
+//!
+//! The limit shrinks multiplicatively when the page service refuses a fetch, and grows while it is
+//! the constraint. Fetches that wait for the service to catch up take no slot, so they delay no
+//! other read.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_core::{Error, Priority, Result};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::ReadOptions;
+
+const INITIAL_LIMIT: f64 = 1024.0;
+const MIN_LIMIT: f64 = 4.0;
+const MAX_LIMIT: f64 = 8192.0;
+const DECREASE_FACTOR: f64 = 0.8;
+const MAX_QUEUE_LENGTH: usize = 1 << 17;
+/// How long a refusal by the page service counts as overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
+/// The longest expected queueing that a read is admitted to, under overload and otherwise.
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(10);
+const BURST_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// Retries earned by each successful fetch, and the most that can be saved.
+const RETRY_RATIO: f64 = 0.1;
+const MAX_RETRY_TOKENS: f64 = 32.0;
+/// The page service counts as stalled when no wait has finished this quickly for this long.
+const STALL_THRESHOLD: Duration = Duration::from_millis(50);
+/// Limits on the fetches that wait for the page service, normally and while it is stalled.
+const MAX_WAITS: usize = 8192;
+const MAX_STALLED_WAITS: usize = 32;
+const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
+
+pub(crate) struct Admission(Mutex<AdmissionState>);
+
+struct AdmissionState {
+    limit: f64,
+    slot_count: usize,
+    /// Indexed by priority. A successful send hands the receiver a slot.
+    queues: [VecDeque<oneshot::Sender<()>>; 3],
+    /// The moving average of successful fetches.
+    latency_seconds: f64,
+    last_overload: Option<Instant>,
+    retry_tokens: f64,
+    wait_count: usize,
+    last_wait_progress: Instant,
+    random: SmallRng,
+}
+
+impl AdmissionState {
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.last_overload.is_some_and(|time| now < time + OVERLOAD_MEMORY)
+    }
+
+    /// Prefetches leave half of the slots to reads.
+    fn has_free_slot(&self, priority_index: usize) -> bool {
+        let share = if priority_index == Priority::Prefetch as usize { 0.5 } else { 1.0 };
+        (self.slot_count as f64) < self.limit * share
+    }
+
+    fn count_queued(&self, priority: Priority) -> usize {
+        self.queues[..=priority as usize].iter().map(VecDeque::len).sum()
+    }
+
+    fn grant_slots(&mut self) {
+        for index in 0..self.queues.len() {
+            while self.has_free_slot(index)
+                && let Some(waiter) = self.queues[index].pop_front()
+            {
+                self.slot_count += usize::from(waiter.send(()).is_ok());
+            }
+        }
+    }
+
+    fn record_success(&mut self, latency: Duration, now: Instant) {
+        self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) / 32.0;
+        self.retry_tokens = (self.retry_tokens + RETRY_RATIO).min(MAX_RETRY_TOKENS);
+        if self.slot_count as f64 >= self.limit / 2.0 {
+            let increase = if self.is_overloaded(now) { 1.0 / self.limit } else { 0.25 };
+            self.limit = (self.limit + increase).min(MAX_LIMIT);
+        }
+    }
+
+    fn record_overload(&mut self, start: Instant, now: Instant) {
+        // A fetch sent before the last decrease says nothing about the new limit.
+        if self.last_overload.is_none_or(|time| start > time) {
+            self.limit = (self.limit.min(self.slot_count as f64) * DECREASE_FACTOR).max(MIN_LIMIT);
+            self.last_overload = Some(now);
+        }
+    }
+}
+
+impl Admission {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self(Mutex::new(AdmissionState {
+            limit: INITIAL_LIMIT,
+            slot_count: 0,
+            queues: Default::default(),
+            latency_seconds: 0.003,
+            last_overload: None,
+            retry_tokens: MAX_RETRY_TOKENS,
+            wait_count: 0,
+            last_wait_progress: Instant::now(),
+            random: SmallRng::seed_from_u64(seed),
+        }))
+    }
+
+    /// Refuses a read whose fetches would queue for too long.
+    pub(crate) fn admit_read(&self, options: ReadOptions) -> Result<()> {
+        let state = self.0.lock();
+        let queued_count = state.count_queued(options.priority);
+        if queued_count == 0 {
+            return Ok(());
+        }
+        let now = Instant::now();
+        let is_shedding = state.is_overloaded(now) && options.priority != Priority::Commit;
+        let max_delay = if is_shedding { OVERLOAD_QUEUE_DELAY } else { BURST_QUEUE_DELAY }
+            .min(options.deadline.saturating_duration_since(now) / 2);
+        let delay_seconds = queued_count as f64 * state.latency_seconds / state.limit;
+        if delay_seconds > max_delay.as_secs_f64() { Err(REFUSAL) } else { Ok(()) }
+    }
+
+    /// Waits for a slot. Returns `None` at the deadline. Cancel safe.
+    pub(super) async fn acquire_slot(&self, options: ReadOptions) -> Result<Option<Permit<'_>>> {
+        let receiver = {
+            let mut state = self.0.lock();
+            let index = options.priority as usize;
+            if state.has_free_slot(index) {
+                state.slot_count += 1;
+                return Ok(Some(Permit::new(self, PermitKind::Slot)));
+            } else if state.queues[index].len() >= MAX_QUEUE_LENGTH {
+                return Err(REFUSAL);
+            }
+            let (sender, receiver) = oneshot::channel();
+            state.queues[index].push_back(sender);
+            receiver
+        };
+        let mut waiter = QueuedWaiter { admission: self, receiver };
+        let grant = tokio::time::timeout_at(options.deadline, &mut waiter.receiver).await;
+        Ok(grant.ok().map(|_| Permit::new(self, PermitKind::Slot)))
+    }
+
+    /// Admits a fetch that must wait for the page service to catch up.
+    pub(super) fn admit_wait(&self) -> Result<Permit<'_>> {
+        let now = Instant::now();
+        let mut state = self.0.lock();
+        if state.wait_count == 0 {
+            state.last_wait_progress = now;
+        }
+        let is_stalled = now > state.last_wait_progress + STALL_THRESHOLD;
+        if state.wait_count >= if is_stalled { MAX_STALLED_WAITS } else { MAX_WAITS } {
+            return Err(REFUSAL);
+        }
+        state.wait_count += 1;
+        Ok(Permit::new(self, PermitKind::Wait))
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        let state = self.0.lock();
+        let gauges = [
+            ("cache_fetch_limit", state.limit.floor()),
+            ("cache_fetches_in_flight", state.slot_count as f64),
+            ("cache_fetches_queued", state.count_queued(Priority::Prefetch) as f64),
+            ("cache_fetches_waiting", state.wait_count as f64),
+        ];
+        output.extend(gauges.map(|(name, value)| (name.into(), value)));
+    }
+}
+
+/// Returns a slot that was granted to a waiter which no longer wants it.
+struct QueuedWaiter<'a> {
+    admission: &'a Admission,
+    receiver: oneshot::Receiver<()>,
+}
+
+impl Drop for QueuedWaiter<'_> {
+    fn drop(&mut self) {
+        self.receiver.close();
+        if self.receiver.try_recv().is_ok() {
+            drop(Permit::new(self.admission, PermitKind::Slot));
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PermitKind {
+    Slot,
+    Wait,
+}
+
+/// The right to have one fetch outstanding.
+pub(super) struct Permit<'a> {
+    admission: &'a Admission,
+    /// `None` once released.
+    kind: Option<PermitKind>,
+    start: Instant,
+}
+
+impl<'a> Permit<'a> {
+    fn new(admission: &'a Admission, kind: PermitKind) -> Self {
+        Self { admission, kind: Some(kind), start: Instant::now() }
+    }
+
+    /// Records the fetch's `result`. Returns the delay before a retry, if it should be retried.
+    pub(super) fn complete<T>(
+        mut self,
+        result: &Result<T>,
+        options: ReadOptions,
+    ) -> Option<Duration> {
+        let now = Instant::now();
+        let mut state = self.admission.0.lock();
+        let mut retry_delay = None;
+        match (self.kind, result) {
+            (Some(PermitKind::Slot), Ok(_)) => state.record_success(now - self.start, now),
+            (Some(PermitKind::Wait), Ok(_)) if now < self.start + STALL_THRESHOLD => {
+                state.last_wait_progress = now;
+            }
+            // A service refuses prefetches as soon as it has no spare capacity: that is not overload.
+            (Some(PermitKind::Slot), Err(Error::Overloaded { .. }))
+                if options.priority != Priority::Prefetch =>
+            {
+                state.record_overload(self.start, now);
+                let delay = Duration::from_micros(state.random.random_range(1000..5000));
+                if state.retry_tokens >= 1.0 && now + delay < options.deadline {
+                    state.retry_tokens -= 1.0;
+                    retry_delay = Some(delay);
+                }
+            }
+            _ => {}
+        }
+        self.release(&mut state);
+        retry_delay
+    }
+
+    fn release(&mut self, state: &mut AdmissionState) {
+        match self.kind.take() {
+            Some(PermitKind::Slot) => {
+                state.slot_count -= 1;
+                state.grant_slots();
+            }
+            Some(PermitKind::Wait) => state.wait_count -= 1,
+            None => {}
+        }
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        if self.kind.is_some() {
+            self.release(&mut self.admission.0.lock());
+        }
+    }
+}

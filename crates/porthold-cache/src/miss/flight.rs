@@ -1,0 +1,149 @@
+//! One shared load for the concurrent misses on a page, and its installation (invariant 5).
+
+use std::collections::hash_map::Entry;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use porthold_core::{Lsn, PageId, PageImage, Result};
+use rustc_hash::FxHashMap;
+
+use super::load::LoadPlan;
+use crate::cache::State;
+use crate::metrics::Counter;
+use crate::{Cache, ReadOptions, Snapshot};
+
+type LoadFuture = BoxFuture<'static, Result<PageImage>>;
+
+struct Flight {
+    id: u64,
+    /// The LSN that the load may have to wait for.
+    required_lsn: Lsn,
+    /// Any waiter drives the load, which is cancelled only when the last waiter is.
+    future: WeakShared<LoadFuture>,
+}
+
+/// The newest load in progress for each page.
+#[derive(Default)]
+pub(crate) struct FlightTable {
+    flights: FxHashMap<PageId, Flight>,
+    next_id: u64,
+}
+
+impl FlightTable {
+    /// Returns the load of `page`, unless it may wait for a change that a read at `lsn` excludes.
+    /// The caller must not drop the result while it holds the lock.
+    fn join(&self, page: PageId, lsn: Lsn) -> Option<Shared<LoadFuture>> {
+        self.flights.get(&page).filter(|flight| flight.required_lsn <= lsn)?.future.upgrade()
+    }
+
+    fn remove(&mut self, page: PageId, id: u64) {
+        if let Entry::Occupied(entry) = self.flights.entry(page)
+            && entry.get().id == id
+        {
+            entry.remove();
+        }
+    }
+}
+
+/// Removes a flight from the table when its load fails or is cancelled.
+struct Registration {
+    cache: Cache,
+    page: PageId,
+    id: Option<u64>,
+}
+
+impl Registration {
+    /// Ends the flight, and caches `image` if it can be brought up to replay's position.
+    fn install(mut self, mut image: PageImage) -> Result<PageImage> {
+        let shared = &self.cache.0;
+        let state = &mut *shared.state.lock();
+        state.flights.remove(self.page, self.id.take().expect("a flight ends once"));
+        let Some(records) = state.history.list_records_after(self.page, image.through_lsn) else {
+            shared.metrics.add(Counter::UninstalledImages, 1);
+            return Ok(image);
+        };
+        // Waiters at later LSNs can use the image even if it gets no frame.
+        let unchanged_lsn = records.first().map_or(Lsn(u64::MAX), |(lsn, _)| Lsn(lsn.0 - 1));
+        image.through_lsn = unchanged_lsn.min(self.cache.visible_lsn());
+        // A later record that cannot be applied does not invalidate the image itself.
+        let redo = &*shared.services.redo;
+        if let Err(error) =
+            state.pool.install(self.page, image.page_lsn, &image.bytes, records, redo)
+        {
+            tracing::warn!(page = %self.page, %error, "redo failed; the page is not cached");
+        }
+        Ok(image)
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.cache.0.state.lock().flights.remove(self.page, id);
+        }
+    }
+}
+
+impl Snapshot<'_> {
+    fn start_flight(
+        self,
+        state: &mut State,
+        page: PageId,
+        options: ReadOptions,
+    ) -> Shared<LoadFuture> {
+        let id = state.flights.next_id;
+        state.flights.next_id += 1;
+        // The snapshot's LSN was fixed before this reads the bound (invariant 4).
+        let plan = LoadPlan::new(state, page, self.lsn, options);
+        let required_lsn = plan.required_lsn;
+        let registration = Registration { cache: self.cache.clone(), page, id: Some(id) };
+        let load = async move {
+            let image = plan.load(&registration.cache.0).await?;
+            registration.install(image)
+        };
+        let future = load.boxed().shared();
+        let weak_future = future.downgrade().expect("the future has not been polled");
+        state.flights.flights.insert(page, Flight { id, required_lsn, future: weak_future });
+        future
+    }
+
+    /// Reads a valid slice that the lock-free path did not find.
+    pub(crate) async fn read_missing(
+        self,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+        options: ReadOptions,
+    ) -> Result<Lsn> {
+        let shared = &self.cache.0;
+        let mut may_join = true;
+        loop {
+            let (future, is_joined) = {
+                let mut state = shared.state.lock();
+                if let Some(page_lsn) = shared.frames.read(page, self.lsn, offset, output) {
+                    return Ok(page_lsn);
+                }
+                match may_join.then(|| state.flights.join(page, self.lsn)).flatten() {
+                    Some(future) => (future, true),
+                    None => (self.start_flight(&mut state, page, options), false),
+                }
+            };
+            let image = if is_joined {
+                // The other read's LSN, priority and deadline are not this one's. If its load fails
+                // or does not cover this LSN, this read makes its own.
+                may_join = false;
+                shared.metrics.add(Counter::SharedMisses, 1);
+                match tokio::time::timeout_at(options.deadline, future).await {
+                    Ok(Ok(image)) if (image.page_lsn..=image.through_lsn).contains(&self.lsn) => {
+                        image
+                    }
+                    _ => continue,
+                }
+            } else {
+                future.await?
+            };
+            output.copy_from_slice(&image.bytes[offset..offset + output.len()]);
+            return Ok(image.page_lsn);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Reads at one LSN.
+
+use futures::future::try_join_all;
+use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
+use smallvec::SmallVec;
+
+use crate::metrics::Counter;
+use crate::{Cache, PageGuard};
+
+/// Lookups whose memory accesses overlap in a batched read.
+const PIPELINE_WIDTH: usize = 16;
+
+/// A range of bytes in a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slice {
+    /// The page.
+    pub page: PageId,
+    /// The offset of the first byte.
+    pub offset: usize,
+    /// The number of bytes.
+    pub length: usize,
+}
+
+/// How a read treats misses.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    /// When the read fails.
+    pub deadline: Deadline,
+    /// The priority of its fetches.
+    pub priority: Priority,
+}
+
+impl ReadOptions {
+    /// Returns the options of an ordinary read.
+    pub fn new(deadline: Deadline) -> Self {
+        Self { deadline, priority: Priority::Demand }
+    }
+}
+
+/// The database as of one published LSN.
+///
+/// A snapshot holds no resource and never delays replay. It is readable until the retention
+/// horizon passes it. Every read returns `page_lsn`: the LSN of the page's last change at or below
+/// the snapshot, or 0. Every future is cancel safe.
+#[derive(Clone, Copy, Debug)]
+pub struct Snapshot<'a> {
+    pub(crate) cache: &'a Cache,
+    pub(crate) lsn: Lsn,
+}
+
+impl<'a> Snapshot<'a> {
+    /// Returns the snapshot's LSN.
+    #[inline]
+    pub fn lsn(self) -> Lsn {
+        self.lsn
+    }
+
+    #[inline]
+    pub(crate) fn check_horizon(self) -> Result<()> {
+        let horizon = self.cache.horizon();
+        if self.lsn < horizon { Err(Error::TooOld { lsn: self.lsn, horizon }) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    fn is_inside_page(self, offset: usize, length: usize) -> bool {
+        offset.checked_add(length).is_some_and(|end| end <= self.cache.page_size())
+    }
+
+    #[inline(always)]
+    fn read_resident(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
+        if self.lsn < self.cache.horizon() || !self.is_inside_page(offset, output.len()) {
+            return None;
+        }
+        self.cache.0.frames.read(page, self.lsn, offset, output)
+    }
+
+    /// Fills `output` with the bytes of `page` from `offset`, without locking, allocating or waiting.
+    ///
+    /// Returns `None`, with `output` unspecified, where [`Self::read`] would fetch or fail.
+    #[inline]
+    pub fn try_read(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
+        let page_lsn = self.read_resident(page, offset, output)?;
+        self.cache.0.metrics.count_reads(1);
+        Some(page_lsn)
+    }
+
+    /// Does [`Self::try_read`] for each slice, with their memory accesses overlapped. The bytes are
+    /// packed in order into `output`. Returns whether every slice was read.
+    #[inline]
+    pub fn try_read_batch(
+        self,
+        slices: &[Slice],
+        mut output: &mut [u8],
+        page_lsns: &mut [Lsn],
+    ) -> bool {
+        if slices.len() != page_lsns.len() {
+            return false;
+        }
+        for (slices, page_lsns) in
+            slices.chunks(PIPELINE_WIDTH).zip(page_lsns.chunks_mut(PIPELINE_WIDTH))
+        {
+            self.prefetch_frames(slices);
+            for (slice, page_lsn) in slices.iter().zip(page_lsns) {
+                let bytes = output.split_off_mut(..slice.length);
+                match bytes.and_then(|bytes| self.read_resident(slice.page, slice.offset, bytes)) {
+                    Some(lsn) => *page_lsn = lsn,
+                    None => return false,
+                }
+            }
+        }
+        self.cache.0.metrics.count_reads(slices.len());
+        true
+    }
+
+    #[inline(always)]
+    fn prefetch_frames(self, slices: &[Slice]) {
+        let frames = &self.cache.0.frames;
+        slices.iter().for_each(|slice| frames.prefetch_bucket(slice.page));
+        slices
+            .iter()
+            .for_each(|slice| frames.prefetch_frame(slice.page, slice.offset, slice.length));
+    }
+
+    /// Fills `output` with the bytes of `page` from `offset`, fetching the page if needed.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::read_batch`].
+    pub async fn read(
+        self,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+        options: ReadOptions,
+    ) -> Result<Lsn> {
+        let mut page_lsn = [Lsn(0)];
+        let slice = Slice { page, offset, length: output.len() };
+        self.read_batch(&[slice], output, &mut page_lsn, options).await?;
+        Ok(page_lsn[0])
+    }
+
+    /// Reads `slices`, packed in order into `output`, and fetches their misses in parallel.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] for a slice past its page or buffers of the wrong size, [`Error::TooOld`]
+    /// below the horizon, and otherwise the failure of a fetch: usually [`Error::Timeout`] or
+    /// [`Error::Overloaded`]. A read never falls back to another version (promise P4).
+    pub async fn read_batch(
+        self,
+        slices: &[Slice],
+        mut output: &mut [u8],
+        page_lsns: &mut [Lsn],
+        options: ReadOptions,
+    ) -> Result<()> {
+        self.check_batch(slices, output.len(), page_lsns.len())?;
+        self.check_horizon()?;
+        let shared = &self.cache.0;
+        let mut misses = SmallVec::<[_; 8]>::new();
+        for (slice, page_lsn) in slices.iter().zip(page_lsns) {
+            let bytes =
+                output.split_off_mut(..slice.length).expect("check_batch measured the output");
+            match shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
+                Some(lsn) => *page_lsn = lsn,
+                None => misses.push((slice, bytes, page_lsn)),
+            }
+        }
+        shared.metrics.count_reads(slices.len());
+        if misses.is_empty() {
+            return Ok(());
+        }
+        shared.metrics.add(Counter::Misses, misses.len());
+        // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
+        shared
+            .admission
+            .admit_read(options)
+            .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
+        try_join_all(misses.into_iter().map(|(slice, bytes, page_lsn)| async move {
+            *page_lsn = self.read_missing(slice.page, slice.offset, bytes, options).await?;
+            Ok::<_, Error>(())
+        }))
+        .await?;
+        Ok(())
+    }
+
+    fn check_batch(self, slices: &[Slice], output_length: usize, lsn_count: usize) -> Result<()> {
+        if let Some(slice) =
+            slices.iter().find(|slice| !self.is_inside_page(slice.offset, slice.length))
+        {
+            return Err(Error::Invalid(format!(
+                "offset={} length={} is past the page size of {}",
+                slice.offset,
+                slice.length,
+                self.cache.page_size()
+            )));
+        }
+        let total_length: usize = slices.iter().map(|slice| slice.length).sum();
+        if total_length > output_length || slices.len() != lsn_count {
+            return Err(Error::Invalid(format!(
+                "{} slices of {total_length} bytes do not fit {lsn_count} LSNs and {output_length} bytes",
+                slices.len()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns a zero-copy view of `page` if the snapshot's version is the newest and is resident.
+    #[inline]
+    pub fn try_read_page(self, page: PageId) -> Option<PageGuard<'a>> {
+        self.check_horizon().ok()?;
+        let guard = self.cache.0.frames.pin(page, self.lsn)?;
+        self.cache.0.metrics.count_reads(1);
+        Some(guard)
+    }
+
+    /// Returns a view of `page`. An older version than the newest takes a frame of its own.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::read_batch`], and [`Error::Overloaded`] if guards hold every frame.
+    pub async fn read_page(self, page: PageId, options: ReadOptions) -> Result<PageGuard<'a>> {
+        if let Some(guard) = self.try_read_page(page) {
+            return Ok(guard);
+        }
+        let mut image = vec![0; self.cache.page_size()];
+        let page_lsn = self.read(page, 0, &mut image, options).await?;
+        let shared = &self.cache.0;
+        (shared.frames.pin(page, self.lsn))
+            .or_else(|| shared.state.lock().pool.pin_copy(&shared.frames, page, page_lsn, &image))
+            .ok_or(Error::Overloaded { retry_after_ms: 1 })
+    }
+}
