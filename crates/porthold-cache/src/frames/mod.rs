@@ -9,6 +9,8 @@
 //! | `pool` | Allocation, eviction and applying records |
 //! | `prefault` | Commits memory ahead of use |
 
+#[cfg(test)]
+mod interleaving_tests;
 mod pool;
 mod prefault;
 mod region;

@@ -1,0 +1,109 @@
+//! Shuttle explores interleavings of lock-free readers with the writer, on the real structures.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use porthold_core::{Lsn, PageId, PageMut, Redo, Result};
+use shuttle::scheduler::{PctScheduler, RandomScheduler};
+
+use super::{FramePool, FrameTable};
+use crate::sync::{AtomicU64, IS_MODEL_CHECKING};
+
+const PAGE_SIZE: usize = 64;
+const PAGE_COUNT: u64 = 3;
+const ITERATION_COUNT: usize = 3000;
+
+/// Fills the page with the record's one byte, in two writes.
+struct FillRedo;
+
+impl Redo for FillRedo {
+    fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
+        page.modify(0..PAGE_SIZE / 2).fill(record[0]);
+        page.modify(PAGE_SIZE / 2..PAGE_SIZE).fill(record[0]);
+        Ok(())
+    }
+}
+
+/// Every LSN changes every page, to this byte.
+fn compute_byte(page: u64, lsn: u64) -> u8 {
+    (page * 80 + lsn) as u8
+}
+
+fn check_reads(table: &FrameTable, visible_lsn: &AtomicU64) {
+    for round in 0..6 {
+        let (page, lsn) = (round % PAGE_COUNT, visible_lsn.load(Acquire));
+        let expected = [compute_byte(page, lsn); PAGE_SIZE];
+        let guard = table.pin(PageId(page), Lsn(lsn));
+        for read_lsn in [lsn, lsn.saturating_sub(2), lsn / 2] {
+            let mut bytes = [0; PAGE_SIZE];
+            if let Some(page_lsn) = table.read(PageId(page), Lsn(read_lsn), 0, &mut bytes) {
+                assert_eq!(
+                    (page_lsn.0, bytes),
+                    (read_lsn, [compute_byte(page, read_lsn); PAGE_SIZE])
+                );
+            }
+        }
+        if let Some(guard) = guard {
+            assert_eq!((guard.page_lsn().0, &guard[..]), (lsn, &expected[..]));
+        }
+    }
+}
+
+/// Replays `last_lsn` changes, the last four of them beside two readers. `disturb` runs after each.
+fn run_scenario(capacity_bytes: u64, last_lsn: u64, disturb: fn(&mut FramePool, u64)) {
+    IS_MODEL_CHECKING.set(false);
+    let mut pool = FramePool::new(PAGE_SIZE, capacity_bytes).unwrap();
+    let visible_lsn = Arc::new(AtomicU64::default());
+    let mut readers = Vec::new();
+    for lsn in 1..=last_lsn {
+        if lsn + 3 == last_lsn {
+            IS_MODEL_CHECKING.set(true);
+            for _ in 0..2 {
+                let (table, visible_lsn) = (pool.table().clone(), visible_lsn.clone());
+                readers.push(shuttle::thread::spawn(move || check_reads(&table, &visible_lsn)));
+            }
+        }
+        for page in 0..PAGE_COUNT {
+            let image = [compute_byte(page, lsn - 1); PAGE_SIZE];
+            pool.install(PageId(page), Lsn(lsn - 1), &image, [], &FillRedo).unwrap();
+            pool.apply(PageId(page), Lsn(lsn), &[compute_byte(page, lsn)], &FillRedo).unwrap();
+        }
+        visible_lsn.store(lsn, Release);
+        disturb(&mut pool, lsn);
+    }
+    readers.into_iter().for_each(|reader| reader.join().unwrap());
+    IS_MODEL_CHECKING.set(false);
+}
+
+fn explore(scenario: fn()) {
+    let config = shuttle::Config::new;
+    shuttle::Runner::new(RandomScheduler::new_from_seed(1, ITERATION_COUNT), config())
+        .run(scenario);
+    shuttle::Runner::new(PctScheduler::new_from_seed(1, 4, ITERATION_COUNT), config())
+        .run(scenario);
+}
+
+#[test]
+fn reads_are_exact_while_the_undo_ring_wraps() {
+    explore(|| run_scenario(8 << 10, 6, |_, _| {}));
+}
+
+#[test]
+fn reads_are_exact_while_checkpoints_are_written() {
+    explore(|| run_scenario(128 << 10, 66, |_, _| {}));
+}
+
+#[test]
+fn reads_are_exact_while_frames_are_reused() {
+    explore(|| run_scenario(3 * PAGE_SIZE as u64, 5, |_, _| {}));
+}
+
+#[test]
+fn reads_are_exact_while_the_cache_is_resized() {
+    explore(|| {
+        run_scenario(8 << 10, 5, |pool, lsn| {
+            pool.set_capacity(if lsn % 2 == 0 { 128 } else { lsn << 13 });
+            pool.release_frames(pool.frame_limit()..pool.allocated_count().max(pool.frame_limit()));
+        });
+    });
+}

@@ -1,0 +1,81 @@
+//! A cache wired to in-memory services, with replay driven by the test.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions};
+use porthold_core::{Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Record, Result};
+use porthold_memory::{MemoryLog, MemoryPages};
+
+pub struct Fixture {
+    pub log: MemoryLog,
+    pub pages: MemoryPages,
+    pub cache: Cache,
+}
+
+pub fn create_options() -> ReadOptions {
+    ReadOptions::new(Deadline::now() + Duration::from_secs(1))
+}
+
+pub fn create_config(page_count: u64) -> CacheConfig {
+    CacheConfig {
+        capacity_bytes: page_count * PAGE_SIZE as u64,
+        log_memory_bytes: 1 << 20,
+        ..CacheConfig::default()
+    }
+}
+
+impl Fixture {
+    pub fn new(config: CacheConfig) -> Self {
+        let log = MemoryLog::default();
+        Self::attach(config, &log, &MemoryPages::new(&log, None))
+    }
+
+    /// Starts a cache at the end of `log`.
+    pub fn attach(config: CacheConfig, log: &MemoryLog, pages: &MemoryPages) -> Self {
+        let services = CacheServices {
+            pages: Arc::new(pages.clone()),
+            log: Some(Arc::new(log.clone())),
+            redo: Arc::new(PatchRedo),
+        };
+        let cache = Cache::new(config, log.end_lsn(), services).unwrap();
+        Self { log: log.clone(), pages: pages.clone(), cache }
+    }
+
+    /// Replays and publishes the rest of the log.
+    pub fn replay(&self) -> Lsn {
+        let batch = self.log.read_records(self.cache.visible_lsn(), self.log.end_lsn());
+        for record in batch.records() {
+            if let (lsn, Record::Commit(commit)) = record.unwrap() {
+                self.cache.apply(&commit.changes(lsn).collect::<Vec<_>>()).unwrap();
+            }
+        }
+        self.cache.publish(batch.end_lsn());
+        batch.end_lsn()
+    }
+
+    /// Commits and replays a write of `value` to the start of `page`.
+    pub fn write_value(&self, page: u64, value: u64) -> Lsn {
+        self.log.commit_writes(&[(page, 0, &value.to_le_bytes())]);
+        self.replay()
+    }
+
+    /// Returns the value at the start of `page` and its `page_lsn`.
+    pub async fn read_value(&self, page: u64, lsn: Lsn) -> Result<(u64, Lsn)> {
+        let mut bytes = [0; 8];
+        let snapshot = self.cache.snapshot_at(lsn)?;
+        let page_lsn = snapshot.read(PageId(page), 0, &mut bytes, create_options()).await?;
+        Ok((u64::from_le_bytes(bytes), page_lsn))
+    }
+
+    pub fn get_fetch_count(&self) -> u64 {
+        self.pages.gates().requests.get_count()
+    }
+
+    pub fn get_metric(&self, name: &str) -> u64 {
+        let mut metrics = BTreeMap::new();
+        self.cache.collect_metrics(&mut metrics);
+        metrics[name] as u64
+    }
+}
