@@ -1,0 +1,142 @@
+//! Group commit: records that are sequenced but not yet durable.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use porthold_core::{Deadline, LogBatch, Lsn, PageId};
+use tokio::sync::SetOnce;
+use tokio::time::timeout_at;
+
+/// A batch stops accepting records at this size. One record may exceed it.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// Consecutive records that share one append and one wakeup.
+#[derive(Default)]
+pub(crate) struct Batch {
+    end_lsn: Lsn,
+    /// The encoded records, until they are sent.
+    pub bytes: Vec<u8>,
+    /// The pages that the records patch.
+    pub pages: Vec<PageId>,
+    pub has_discards: bool,
+    is_durable: Arc<SetOnce<bool>>,
+}
+
+impl Batch {
+    /// Wakes the waiters. The batch must be durable and published.
+    pub fn report_durable(self) {
+        self.is_durable.set(true).expect("a batch is reported once");
+    }
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        // Fails, as intended, after `report_durable`.
+        let _ = self.is_durable.set(false);
+    }
+}
+
+/// Why a [`Durability`] was not confirmed. The record may still be in the log.
+pub(crate) enum Unconfirmed {
+    Timeout,
+    WriterClosed,
+}
+
+/// The acknowledgement of one writer's records through `lsn`.
+///
+/// The visible LSN is no substitute: after a failover it passes `lsn` with other records.
+#[derive(Debug)]
+pub(crate) struct Durability {
+    pub lsn: Lsn,
+    /// `None` if `lsn` was durable already.
+    is_durable: Option<Arc<SetOnce<bool>>>,
+}
+
+impl Durability {
+    /// Waits until `lsn` is durable and visible. Cancel safe.
+    pub async fn wait(&self, deadline: Deadline) -> Result<(), Unconfirmed> {
+        let Some(is_durable) = &self.is_durable else { return Ok(()) };
+        match timeout_at(deadline, is_durable.wait()).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Unconfirmed::WriterClosed),
+            Err(_) => Err(Unconfirmed::Timeout),
+        }
+    }
+}
+
+/// The batches in `(durable_lsn, end_lsn]`, oldest first.
+pub(crate) struct AppendQueue {
+    batches: VecDeque<Batch>,
+    /// The first `sent_count` batches were handed to the log.
+    sent_count: usize,
+    sent_lsn: Lsn,
+    /// The size of the last batch sent, which predicts the next one's.
+    last_batch_bytes: usize,
+    /// The end of the acknowledged and published records.
+    pub durable_lsn: Lsn,
+    /// The end of the sequenced records.
+    pub end_lsn: Lsn,
+}
+
+impl AppendQueue {
+    pub fn new(start_lsn: Lsn) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            sent_count: 0,
+            sent_lsn: start_lsn,
+            last_batch_bytes: 0,
+            durable_lsn: start_lsn,
+            end_lsn: start_lsn,
+        }
+    }
+
+    pub fn get_bytes_in_flight(&self) -> usize {
+        (self.end_lsn.0 - self.durable_lsn.0) as usize
+    }
+
+    pub fn has_unsent_batch(&self) -> bool {
+        self.sent_count < self.batches.len()
+    }
+
+    /// Adds the record that `encode` appends to the batch, whose length it returns.
+    pub fn push_record(&mut self, encode: impl FnOnce(&mut Batch) -> usize) -> Durability {
+        if !self.has_unsent_batch()
+            || self.batches.back().is_some_and(|batch| batch.bytes.len() >= MAX_BATCH_BYTES)
+        {
+            let mut batch = Batch::default();
+            batch.bytes.reserve(2 * self.last_batch_bytes);
+            batch.pages.reserve(self.last_batch_bytes.min(1 << 16) / 16);
+            self.batches.push_back(batch);
+        }
+        let batch = self.batches.back_mut().expect("an open batch exists");
+        self.end_lsn.0 += encode(batch) as u64;
+        batch.end_lsn = self.end_lsn;
+        Durability { lsn: self.end_lsn, is_durable: Some(batch.is_durable.clone()) }
+    }
+
+    /// Returns the durability of `lsn`, which is at most `end_lsn`.
+    pub fn watch_lsn(&self, lsn: Lsn) -> Durability {
+        let is_durable = (lsn > self.durable_lsn).then(|| {
+            let index = self.batches.partition_point(|batch| batch.end_lsn < lsn);
+            self.batches[index].is_durable.clone()
+        });
+        Durability { lsn, is_durable }
+    }
+
+    /// Closes the oldest unsent batch and returns its records.
+    pub fn take_unsent_batch(&mut self) -> Option<LogBatch> {
+        let batch = self.batches.get_mut(self.sent_count)?;
+        self.sent_count += 1;
+        self.last_batch_bytes = batch.bytes.len().min(MAX_BATCH_BYTES / 2);
+        let start_lsn = std::mem::replace(&mut self.sent_lsn, batch.end_lsn);
+        Some(LogBatch { start_lsn, bytes: std::mem::take(&mut batch.bytes).into() })
+    }
+
+    /// Removes the oldest batch, which must be durable and published.
+    pub fn pop_durable_batch(&mut self) -> Batch {
+        self.sent_count = self.sent_count.checked_sub(1).expect("the batch was sent");
+        let batch = self.batches.pop_front().expect("a sent batch is queued");
+        self.durable_lsn = batch.end_lsn;
+        batch
+    }
+}

@@ -1,0 +1,158 @@
+//! Folded changes to pages: the primary's overlay, and the working set of one commit.
+
+use porthold_core::{PageId, PageRange, Patch, PatchView};
+use rangemap::RangeMap;
+use rustc_hash::FxHashMap;
+
+/// Bounds the memory kept for reuse after a large commit.
+const MAX_SPARE_ENTRIES: usize = 4096;
+
+/// Every change to one page since its entry was created.
+pub(crate) struct PageEntry {
+    pub patch: Patch,
+    /// The version of the last change, or 0.
+    pub version: u64,
+    /// The number of reads of the page by commits that are not sequenced yet.
+    reader_count: usize,
+}
+
+impl PageEntry {
+    fn apply_discards(&mut self, page: PageId, discards: &RangeMap<u64, u64>) {
+        if !discards.is_empty()
+            && let Some(&version) = discards.get(&page.0)
+            && version > self.version
+        {
+            self.patch.zero_page();
+            self.version = version;
+        }
+    }
+
+    fn is_needed(&self, durable_version: u64) -> bool {
+        self.reader_count > 0 || self.version > durable_version
+    }
+}
+
+/// Page patches and discarded ranges, ordered by increasing, non-zero versions: LSNs in the
+/// overlay, and operation numbers in a commit.
+///
+/// A discard reaches an entry only when that entry is next used, so its cost is independent of
+/// both the range's length and the number of entries.
+#[derive(Default)]
+pub(crate) struct ChangeSet {
+    entries: FxHashMap<PageId, PageEntry>,
+    discards: RangeMap<u64, u64>,
+    spare_patches: Vec<Patch>,
+}
+
+impl ChangeSet {
+    /// Returns the up-to-date entry of `page`, which is created if necessary.
+    pub fn get_entry(&mut self, page: PageId) -> &mut PageEntry {
+        let entry = self.entries.entry(page).or_insert_with(|| PageEntry {
+            patch: self.spare_patches.pop().unwrap_or_default(),
+            version: 0,
+            reader_count: 0,
+        });
+        entry.apply_discards(page, &self.discards);
+        entry
+    }
+
+    pub fn add_write(&mut self, page: PageId, offset: usize, bytes: &[u8], version: u64) {
+        let entry = self.get_entry(page);
+        entry.patch.write(offset, bytes);
+        entry.version = version;
+    }
+
+    pub fn add_patch(&mut self, page: PageId, patch: PatchView<'_>, version: u64) {
+        let entry = self.get_entry(page);
+        entry.patch.fold(patch);
+        entry.version = version;
+    }
+
+    /// Adds a discard, which precedes the page changes that have the same `version`.
+    pub fn add_discard(&mut self, range: PageRange, version: u64) {
+        self.discards.insert(range.first.0..range.first.0 + range.count, version);
+    }
+
+    /// Applies every discard to every entry and returns the discarded ranges.
+    pub fn resolve_discards(&mut self) -> Vec<PageRange> {
+        if self.discards.is_empty() {
+            return Vec::new();
+        }
+        for (&page, entry) in &mut self.entries {
+            entry.apply_discards(page, &self.discards);
+        }
+        let ranges = self.discards.iter().map(|(range, _)| range);
+        ranges
+            .map(|range| PageRange { first: PageId(range.start), count: range.end - range.start })
+            .collect()
+    }
+
+    /// Returns the patches that write bytes. Call [`Self::resolve_discards`] first.
+    pub fn list_patches(&self) -> impl Iterator<Item = (PageId, PatchView<'_>)> {
+        let patches = self.entries.iter().map(|(&page, entry)| (page, entry.patch.view()));
+        patches.filter(|(_, patch)| patch.runs().next().is_some())
+    }
+
+    /// Keeps every change to `page` from now until [`Self::remove_reader`].
+    pub fn add_reader(&mut self, page: PageId) {
+        self.get_entry(page).reader_count += 1;
+    }
+
+    pub fn remove_reader(&mut self, page: PageId, durable_version: u64) {
+        let entry = self.entries.get_mut(&page).expect("a reader keeps its entry");
+        entry.reader_count -= 1;
+        if !entry.is_needed(durable_version) {
+            self.remove_entry(page);
+        }
+    }
+
+    /// Removes the entries of `pages` that have no reader and no change above `durable_version`.
+    pub fn retire_pages(&mut self, pages: &[PageId], durable_version: u64) {
+        for &page in pages {
+            if self.entries.get(&page).is_some_and(|entry| !entry.is_needed(durable_version)) {
+                self.remove_entry(page);
+            }
+        }
+        if pages.len() > MAX_SPARE_ENTRIES {
+            self.entries.shrink_to(MAX_SPARE_ENTRIES);
+        }
+    }
+
+    /// Removes the discards at or below `durable_version`, and the entries that only they kept.
+    pub fn retire_discards(&mut self, durable_version: u64) {
+        // A reader's image may predate the discard, so its entry must absorb the discard first.
+        self.entries.retain(|&page, entry| {
+            entry.apply_discards(page, &self.discards);
+            entry.is_needed(durable_version)
+        });
+        let discards = std::mem::take(&mut self.discards).into_iter();
+        self.discards = discards.filter(|&(_, version)| version > durable_version).collect();
+    }
+
+    /// Removes every change.
+    pub fn clear(&mut self) {
+        for (_, entry) in self.entries.drain() {
+            recycle_patch(&mut self.spare_patches, entry.patch);
+        }
+        // Iteration visits every bucket, so one large commit must not slow down the later ones.
+        self.entries.shrink_to(28);
+        self.discards.clear();
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn remove_entry(&mut self, page: PageId) {
+        if let Some(entry) = self.entries.remove(&page) {
+            recycle_patch(&mut self.spare_patches, entry.patch);
+        }
+    }
+}
+
+fn recycle_patch(spare_patches: &mut Vec<Patch>, mut patch: Patch) {
+    if spare_patches.len() < MAX_SPARE_ENTRIES {
+        patch.clear();
+        spare_patches.push(patch);
+    }
+}

@@ -1,0 +1,172 @@
+//! The ids of the most recent commits.
+
+use futures::StreamExt;
+use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, LogService, Lsn, Result};
+
+/// Entries inserted between two yields, which keeps replay running on the same task.
+const LOAD_CHUNK_ENTRIES: usize = 8192;
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Slot {
+    entry: CommitIdEntry,
+    /// The sequence number of the previous entry in the same bucket.
+    previous: u32,
+}
+
+/// A ring of the last `capacity` commits, indexed by hash chains that run from newest to oldest.
+///
+/// Nothing is ever deleted or rehashed: a chain ends where it leaves the ring. Sequence numbers
+/// wrap, so an old link can point at an unrelated entry, which costs one comparison.
+pub(crate) struct CommitIdTable {
+    capacity: usize,
+    slots: Vec<Slot>,
+    /// The sequence number of each bucket's newest entry. Allocated on the first insert.
+    heads: Vec<u32>,
+    next_sequence: u32,
+    /// The index of `slots` that the next insert writes.
+    next_index: usize,
+    /// The table holds every commit in `(after_lsn, through_lsn]`.
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+}
+
+impl CommitIdTable {
+    /// The largest `capacity`, which leaves sequence numbers unambiguous.
+    pub const MAX_CAPACITY: usize = 1 << 30;
+
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            slots: Vec::new(),
+            heads: Vec::new(),
+            // A zeroed head is then older than any entry.
+            next_sequence: 1,
+            next_index: 0,
+            after_lsn: Lsn(0),
+            through_lsn: Lsn(0),
+        }
+    }
+
+    /// Returns the LSN at or below which commits may have been forgotten.
+    pub fn get_forgotten_lsn(&self) -> Lsn {
+        self.after_lsn
+    }
+
+    pub fn find_entry(&self, id: CommitId) -> Option<CommitIdEntry> {
+        if self.slots.is_empty() {
+            return None;
+        }
+        let mut sequence = self.heads[self.locate_bucket(id)];
+        let mut previous_age = 0;
+        loop {
+            let age = self.next_sequence.wrapping_sub(sequence) as usize;
+            if age <= previous_age || age > self.slots.len() {
+                return None;
+            }
+            let wrapped_index = self.next_index + self.capacity - age;
+            let Slot { entry, previous } =
+                self.slots[self.next_index.checked_sub(age).unwrap_or(wrapped_index)];
+            if entry.id == id {
+                return Some(entry);
+            }
+            (sequence, previous_age) = (previous, age);
+        }
+    }
+
+    /// Adds the next commit of the log, and forgets the oldest if the table is full.
+    pub fn insert_entry(&mut self, entry: CommitIdEntry) {
+        if self.heads.is_empty() {
+            // Both allocations are untouched virtual memory until they are used.
+            self.heads = vec![0; (2 * self.capacity).next_power_of_two()];
+            self.slots.reserve_exact(self.capacity);
+        }
+        let bucket = self.locate_bucket(entry.id);
+        let previous = std::mem::replace(&mut self.heads[bucket], self.next_sequence);
+        match self.slots.get_mut(self.next_index) {
+            Some(oldest) => {
+                self.after_lsn = oldest.entry.lsn;
+                *oldest = Slot { entry, previous };
+            }
+            None => self.slots.push(Slot { entry, previous }),
+        }
+        self.through_lsn = entry.lsn;
+        self.next_sequence = self.next_sequence.wrapping_add(1);
+        self.next_index =
+            if self.next_index + 1 == self.capacity { 0 } else { self.next_index + 1 };
+    }
+
+    /// Extends the table to the durable LSN `through_lsn`. Cancel safe: progress is kept.
+    pub async fn load_from_log(
+        &mut self,
+        log: &dyn LogService,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> Result<()> {
+        if self.through_lsn >= through_lsn {
+            return Ok(());
+        }
+        let mut batches = log.read_commit_ids(self.through_lsn, through_lsn, deadline);
+        let mut previous_end = None;
+        while self.through_lsn < through_lsn {
+            let batch = batches.next().await.transpose()?;
+            let Some(batch) = batch.filter(|batch| {
+                previous_end.is_none_or(|end| end == batch.after_lsn)
+                    && batch.through_lsn <= through_lsn
+            }) else {
+                return Err(Error::Corrupt(format!(
+                    "commit id batches do not cover ({}, {through_lsn}]",
+                    self.through_lsn
+                )));
+            };
+            previous_end = Some(batch.through_lsn);
+            if batch.after_lsn > self.through_lsn {
+                // The log has forgotten the commits in between.
+                *self = Self::new(self.capacity);
+                (self.after_lsn, self.through_lsn) = (batch.after_lsn, batch.after_lsn);
+            }
+            for chunk in batch.entries.chunks(LOAD_CHUNK_ENTRIES) {
+                for &entry in chunk {
+                    if entry.lsn > self.through_lsn {
+                        self.insert_entry(entry);
+                    }
+                }
+                tokio::task::yield_now().await;
+            }
+            self.through_lsn = self.through_lsn.max(batch.through_lsn);
+        }
+        Ok(())
+    }
+
+    fn locate_bucket(&self, id: CommitId) -> usize {
+        u128::from_le_bytes(id.0) as usize & (self.heads.len() - 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns an entry whose bucket repeats every third `number`.
+    fn create_entry(number: u64) -> CommitIdEntry {
+        let id = CommitId((u128::from(number) << 64 | u128::from(number % 3)).to_le_bytes());
+        CommitIdEntry { id, digest: number * 7, lsn: Lsn(number * 10) }
+    }
+
+    #[test]
+    fn remembers_exactly_the_last_entries_across_sequence_wraparound() {
+        for first_sequence in [1, u32::MAX - 40] {
+            let mut table = CommitIdTable::new(13);
+            table.next_sequence = first_sequence;
+            for newest in 1..100 {
+                table.insert_entry(create_entry(newest));
+                for number in 1..110 {
+                    let entry = create_entry(number);
+                    let expected = (number <= newest && number + 13 > newest).then_some(entry);
+                    assert_eq!(table.find_entry(entry.id), expected, "{number} after {newest}");
+                }
+                assert_eq!(table.get_forgotten_lsn(), Lsn(newest.saturating_sub(13) * 10));
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Ways to have several commits in flight in a guaranteed order.
+
+use std::sync::Arc;
+
+use porthold_core::{Deadline, Epoch, Error, Lsn, Result};
+use tokio::sync::oneshot;
+use tokio::time::timeout_at;
+
+use crate::append_queue::Unconfirmed;
+use crate::commit::Attempt;
+use crate::shared::Shared;
+use crate::{Compute, PendingCommit, Transaction};
+
+/// Orders independent commits, such as those pipelined on one connection. See
+/// [`Compute::commit_after`].
+#[derive(Debug, Default)]
+pub struct CommitOrder {
+    last: Option<Predecessor>,
+}
+
+/// Closes once a commit and all before it have left the order. A commit that leaves early sends
+/// its own predecessor instead.
+#[derive(Debug)]
+struct Predecessor(oneshot::Receiver<Predecessor>);
+
+/// One commit's position in a [`CommitOrder`]. Dropping it leaves the order.
+struct Turn {
+    predecessor: Option<Predecessor>,
+    successor: Option<oneshot::Sender<Predecessor>>,
+}
+
+impl Turn {
+    /// Waits until every earlier commit has left the order. Cancel safe.
+    async fn wait_for_predecessors(&mut self) {
+        while let Some(Predecessor(receiver)) = &mut self.predecessor {
+            self.predecessor = receiver.await.ok();
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        // Skipping the commits that have left keeps predecessors from nesting without bound.
+        while let Some(Predecessor(receiver)) = &mut self.predecessor {
+            match receiver.try_recv() {
+                Ok(earlier) => self.predecessor = Some(earlier),
+                Err(oneshot::error::TryRecvError::Closed) => self.predecessor = None,
+                Err(oneshot::error::TryRecvError::Empty) => break,
+            }
+        }
+        if let Some((successor, predecessor)) = self.successor.take().zip(self.predecessor.take()) {
+            // The successor may have been dropped.
+            let _ = successor.send(predecessor);
+        }
+    }
+}
+
+/// Commits that depend on each other: if one does not commit, no later one does.
+///
+/// An engine that builds each transaction on its own unacknowledged changes submits them here
+/// without waiting for the log. A chain ends at its first error, and with the epoch it began in.
+pub struct CommitChain {
+    shared: Arc<Shared>,
+    epoch: Epoch,
+    start_lsn: Lsn,
+    is_broken: bool,
+}
+
+impl CommitChain {
+    /// Returns the end of everything sequenced before the chain began. A snapshot at
+    /// [`Position::Min`](crate::Position::Min) of it is the state that the chain builds on, if
+    /// nothing else commits through this compute.
+    pub fn get_start_lsn(&self) -> Lsn {
+        self.start_lsn
+    }
+
+    /// Returns whether [`Self::submit`] can still succeed.
+    pub fn is_open(&self) -> bool {
+        !self.is_broken && self.shared.run_sequenced(Some(self.epoch), |_| Ok(())).is_ok()
+    }
+
+    /// Appends `transaction` to the chain. It waits only for the pages that the operations read,
+    /// and for the log if `max_bytes_in_flight` is reached.
+    ///
+    /// [`PendingCommit::get_lsn`] of the result is never `None`. If [`PendingCommit::wait`]
+    /// succeeds, every earlier commit of the chain is durable too.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Compute::commit`]. An error, or dropping the future, ends the chain: later calls
+    /// fail with [`Error::Invalid`].
+    pub async fn submit(
+        &mut self,
+        transaction: Transaction,
+        deadline: Deadline,
+    ) -> Result<PendingCommit> {
+        if std::mem::replace(&mut self.is_broken, true) {
+            return Err(Error::Invalid("an earlier commit of the chain failed".into()));
+        }
+        let mut attempt = Attempt::new(&self.shared, transaction, Some(self.epoch), deadline)?;
+        self.wait_for_capacity(deadline).await?;
+        attempt.read_pages().await?;
+        let pending = attempt.sequence()?;
+        if pending.get_lsn().is_none() {
+            return Err(pending.wait().await.expect_err("a rejected commit fails"));
+        }
+        self.is_broken = false;
+        Ok(pending)
+    }
+
+    async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
+        while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
+            let queue = &sequencer.queue;
+            Ok(sequencer.is_queue_full().then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
+        })? {
+            if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {
+                return Err(self.shared.create_timeout_error("log", oldest.lsn));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Compute {
+    /// Begins a chain of dependent commits.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::ReadOnly`] or [`Error::Unavailable`] if this compute is not the primary.
+    pub fn begin_chain(&self) -> Result<CommitChain> {
+        self.shared.run_sequenced(None, |sequencer| {
+            Ok(CommitChain {
+                shared: self.shared.clone(),
+                epoch: sequencer.epoch,
+                start_lsn: sequencer.queue.end_lsn,
+                is_broken: false,
+            })
+        })
+    }
+
+    /// Like [`Self::commit`], but evaluates `transaction` only after every earlier one passed with
+    /// `order` was evaluated, failed or dropped. Page fetches and log round trips still overlap.
+    ///
+    /// The position in `order` is taken before this returns. The earlier futures must be polled.
+    pub fn commit_after(
+        &self,
+        order: &mut CommitOrder,
+        transaction: Transaction,
+        deadline: Deadline,
+    ) -> impl Future<Output = Result<Lsn>> + Send + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let predecessor = order.last.replace(Predecessor(receiver));
+        let mut turn = Turn { predecessor, successor: Some(sender) };
+        let shared = self.shared.clone();
+        async move {
+            let pending = {
+                let mut attempt = Attempt::new(&shared, transaction, None, deadline)?;
+                attempt.read_pages().await?;
+                if timeout_at(deadline, turn.wait_for_predecessors()).await.is_err() {
+                    return Err(shared.create_timeout_error("earlier-commit", Lsn(0)));
+                }
+                attempt.sequence()?
+            };
+            drop(turn);
+            pending.wait().await
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The handle to a running compute, and its life cycle.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use porthold_cache::{Cache, CacheServices};
+use porthold_core::{
+    Deadline, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
+};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout_at};
+
+use crate::ComputeConfig;
+use crate::driver::run_driver;
+use crate::election::PromotionRequest;
+use crate::log_monitor::run_log_monitor;
+use crate::shared::Shared;
+
+/// A primary or a replica. Clones share it, and dropping the last one stops it as a crash would.
+#[derive(Clone)]
+pub struct Compute {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) tasks: Arc<Tasks>,
+}
+
+/// The background tasks, which run until this is dropped.
+pub(crate) struct Tasks {
+    shared: Arc<Shared>,
+    handles: [AbortHandle; 2],
+    pub promotions: mpsc::Sender<PromotionRequest>,
+}
+
+impl Tasks {
+    fn stop(&self) {
+        self.handles.iter().for_each(AbortHandle::abort);
+        self.shared.stop();
+    }
+}
+
+impl Drop for Tasks {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// A compute's report about itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ComputeStatus {
+    /// Whether it serves requests: it has reached the log's end and settled its start role.
+    pub is_ready: bool,
+    /// Whether it accepts commits. A deposed primary says so until it next hears from the log.
+    pub is_primary: bool,
+    /// The newest LSN that it serves.
+    pub visible_lsn: Lsn,
+    /// The last status received from the log, or the default before the first.
+    pub log: LogStatus,
+}
+
+impl Compute {
+    /// Starts a compute on the current Tokio runtime and returns at once. Requests fail with
+    /// `Unavailable` until it is [ready](Self::wait_until_ready).
+    ///
+    /// # Errors
+    ///
+    /// `Invalid` if a value of `config` is out of range.
+    pub fn start(
+        config: ComputeConfig,
+        log: Arc<dyn LogService>,
+        pages: Arc<dyn PageService>,
+    ) -> Result<Self> {
+        config.validate()?;
+        let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
+        let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
+        let shared = Arc::new(Shared {
+            cache: Cache::new(config.cache.clone(), Lsn(0), services)?,
+            config,
+            log,
+            monitor: Default::default(),
+            started_at: Instant::now(),
+            ready: Default::default(),
+            is_stopped: Default::default(),
+            is_primary: Default::default(),
+            is_promoting: Default::default(),
+            is_replay_paused: Default::default(),
+            sequencer: Default::default(),
+            driver_wakeup: Default::default(),
+            counters: Default::default(),
+        });
+        let (promotions, requests) = mpsc::channel(1);
+        // The driver goes first, so that it usually joins the monitor's first round.
+        let handles = [
+            tokio::spawn(run_driver(shared.clone(), requests)).abort_handle(),
+            tokio::spawn(run_log_monitor(shared.clone())).abort_handle(),
+        ];
+        Ok(Self { tasks: Arc::new(Tasks { shared: shared.clone(), handles, promotions }), shared })
+    }
+
+    /// Waits until the compute has reached the log's end and settled its start role.
+    ///
+    /// # Errors
+    ///
+    /// `Unavailable`, with the reason, if it is not ready by the deadline.
+    pub async fn wait_until_ready(&self, deadline: Deadline) -> Result<()> {
+        // `check_ready` reports a timeout.
+        let _ = timeout_at(deadline, self.shared.ready.wait()).await;
+        self.shared.check_ready()
+    }
+
+    /// Refuses new commits, waits until the deadline for those in flight, closes the writer and
+    /// stops every clone.
+    pub async fn shut_down(&self, deadline: Deadline) {
+        let last_record = self.shared.sequencer.lock().as_mut().map(|sequencer| {
+            sequencer.is_draining = true;
+            sequencer.queue.watch_lsn(sequencer.queue.end_lsn)
+        });
+        if let Some(last_record) = last_record {
+            // Commits that are still unconfirmed get `Unknown`.
+            let _ = last_record.wait(deadline).await;
+        }
+        self.tasks.stop();
+    }
+
+    /// Stops or resumes a replica's replay, for fault injection. A promotion resumes it.
+    pub fn set_replay_paused(&self, is_paused: bool) {
+        self.shared.is_replay_paused.store(is_paused, Ordering::Relaxed);
+        self.shared.driver_wakeup.notify_one();
+    }
+
+    /// Returns the cache, to prefetch, clear or resize it. Only the compute may apply changes.
+    #[inline]
+    pub fn cache(&self) -> &Cache {
+        &self.shared.cache
+    }
+
+    /// Returns the configuration that the compute was started with.
+    pub fn config(&self) -> &ComputeConfig {
+        &self.shared.config
+    }
+
+    /// Returns the current status without a request to the log.
+    pub fn get_status(&self) -> ComputeStatus {
+        ComputeStatus {
+            is_ready: self.shared.check_ready().is_ok(),
+            is_primary: self.shared.is_primary.load(Ordering::Relaxed),
+            visible_lsn: self.shared.cache.visible_lsn(),
+            log: self.shared.monitor.get_last_status(),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A compute's configuration.
+
+use std::time::{Duration, SystemTime};
+
+use porthold_cache::CacheConfig;
+use porthold_config::{ClusterConfig, NodeConfig, Role, Settings};
+use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WriterIdentity};
+use twox_hash::XxHash3_64;
+
+use crate::commit_ids::CommitIdTable;
+
+/// Whether a compute opens the log's writer when it starts. Otherwise it runs as a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StartRole {
+    /// It does not.
+    Replica,
+    /// It does if the last writer had its name, as when a promoted replica restarts.
+    PrimaryIfLastWriter,
+    /// It does if the last writer had its name or no writer is active.
+    PrimaryIfVacant,
+}
+
+/// The inputs of [`Compute::start`](crate::Compute::start).
+#[derive(Clone, Debug)]
+pub struct ComputeConfig {
+    /// How the log names this compute while it is the writer. The name must be unique.
+    pub identity: WriterIdentity,
+    /// The number of addressable pages. `u64::MAX` allows sparse page ids.
+    pub page_count: u64,
+    /// The cache's configuration.
+    pub cache: CacheConfig,
+    /// Whether the compute starts as the primary.
+    pub start_role: StartRole,
+    /// Whether a replica takes over by itself when no writer is active. A candidate keeps the
+    /// table of commit ids in memory, as the primary does.
+    pub is_candidate: bool,
+    /// Whether the cache may use the log's per-page reads and page sets.
+    pub use_log_index: bool,
+    /// How long after confirming the log's end the compute serves `Min` with no round trip.
+    pub max_staleness: Duration,
+    /// How long an LSN stays readable after it is superseded.
+    pub retention: Duration,
+    /// How often the primary moves the retention horizon and expires pins.
+    pub retention_interval: Duration,
+    /// How often the compute asks the log for its status when no read does.
+    pub status_interval: Duration,
+    /// How long a candidate sees the writer inactive before it takes over. Ten times as long if it
+    /// has never seen an active writer.
+    pub takeover_delay: Duration,
+    /// The wall-clock time of the start, in milliseconds since the Unix epoch, for pin expiry.
+    pub start_unix_ms: u64,
+    /// The bytes of unacknowledged records at which new commits get `Overloaded`.
+    pub max_bytes_in_flight: usize,
+    /// The most unacknowledged appends. Commits that arrive beyond it share the next append.
+    pub max_appends_in_flight: usize,
+    /// The distance from the log's end beyond which a replica skips ahead instead of replaying.
+    pub max_replay_lag_bytes: u64,
+    /// The number of recent commit ids that the primary remembers, at about 44 bytes each.
+    pub remembered_commit_ids: usize,
+}
+
+impl ComputeConfig {
+    /// Returns the defaults for a replica called `name`. It reads the wall clock.
+    pub fn new(name: &str, page_count: u64) -> Self {
+        Self::from_settings(name, page_count, &Settings::default())
+    }
+
+    /// Returns the configuration of a replica of `cluster` that is not listed in its file.
+    pub fn for_cluster(cluster: &ClusterConfig, name: &str) -> Self {
+        Self::from_settings(name, cluster.page_count, &cluster.settings)
+    }
+
+    /// Returns the configuration of the compute `node` of `cluster`.
+    pub fn for_node(cluster: &ClusterConfig, node: &NodeConfig) -> Self {
+        Self {
+            identity: WriterIdentity {
+                name: node.name.clone(),
+                address: Some(node.address.clone()),
+            },
+            start_role: match node.role {
+                Role::Primary => StartRole::PrimaryIfVacant,
+                _ => StartRole::PrimaryIfLastWriter,
+            },
+            is_candidate: node.candidate,
+            ..Self::for_cluster(cluster, &node.name)
+        }
+    }
+
+    fn from_settings(name: &str, page_count: u64, settings: &Settings) -> Self {
+        let since_unix_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self {
+            identity: WriterIdentity { name: name.into(), address: None },
+            page_count,
+            cache: CacheConfig {
+                capacity_bytes: settings.cache_size.as_u64(),
+                log_memory_bytes: settings.log_memory.as_u64(),
+                // Computes that restart together must not retry in lockstep.
+                seed: XxHash3_64::oneshot(name.as_bytes()),
+                ..CacheConfig::default()
+            },
+            start_role: StartRole::Replica,
+            is_candidate: false,
+            use_log_index: true,
+            max_staleness: settings.max_staleness,
+            retention: settings.retention,
+            retention_interval: Duration::from_secs(1),
+            status_interval: (settings.max_staleness / 4)
+                .clamp(Duration::from_millis(10), Duration::from_millis(200)),
+            takeover_delay: Duration::from_millis(200),
+            start_unix_ms: since_unix_epoch.as_millis() as u64,
+            max_bytes_in_flight: 64 << 20,
+            max_appends_in_flight: 8,
+            max_replay_lag_bytes: 256 << 20,
+            remembered_commit_ids: REMEMBERED_COMMIT_IDS,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        for (name, is_zero) in [
+            ("page_count", self.page_count == 0),
+            ("retention_interval", self.retention_interval.is_zero()),
+            ("status_interval", self.status_interval.is_zero()),
+            ("max_bytes_in_flight", self.max_bytes_in_flight == 0),
+            ("max_appends_in_flight", self.max_appends_in_flight == 0),
+            ("remembered_commit_ids", self.remembered_commit_ids == 0),
+        ] {
+            if is_zero {
+                return Err(Error::Invalid(format!("{name}=0 must be positive")));
+            }
+        }
+        if self.cache.page_size != PAGE_SIZE {
+            return Err(Error::Invalid(format!(
+                "page_size={} is not {PAGE_SIZE}, the page size of the log's record format",
+                self.cache.page_size
+            )));
+        }
+        if self.remembered_commit_ids > CommitIdTable::MAX_CAPACITY {
+            return Err(Error::Invalid(format!(
+                "remembered_commit_ids={} is over the limit of {}",
+                self.remembered_commit_ids,
+                CommitIdTable::MAX_CAPACITY
+            )));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,247 @@
+//! Becoming the log's writer: at start-up, on request, or as a failover candidate.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use porthold_core::{Deadline, Epoch, Error, LogStatus, LogWriter, Result};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::commit_ids::CommitIdTable;
+use crate::shared::{RETRY_DELAY, Shared};
+use crate::{Compute, StartRole};
+
+/// Bounds each step of a promotion. A step that loads commit ids keeps its progress.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds a candidate's periodic requests, which delay its next look at the writer.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the log may take to report a writer inactive after its process has died.
+const WRITER_EXPIRY: Duration = Duration::from_millis(1500);
+/// Multiplies `takeover_delay` until a writer was seen, so that a starting primary goes first.
+const STARTUP_DELAY_FACTOR: u32 = 10;
+
+/// The state of the log in which a compute may open a writer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Condition {
+    Always,
+    Vacant,
+    LastWriter,
+    VacantOrLastWriter,
+}
+
+pub(crate) struct PromotionRequest {
+    condition: Condition,
+    pub reply: oneshot::Sender<Result<()>>,
+}
+
+impl Compute {
+    /// Makes this compute the primary, with its cache warm, and fences the current one.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::ReadOnly`] if another compute won a concurrent promotion. After [`Error::Unknown`]
+    /// this compute may still become the primary.
+    pub async fn promote(&self, deadline: Deadline) -> Result<()> {
+        self.wait_until_ready(deadline).await?;
+        // A primary that was deposed without noticing learns it here.
+        self.shared.confirm_status(deadline, |_| ()).await?;
+        self.request_promotion(Condition::Always, deadline).await
+    }
+
+    /// Like [`Self::promote`], but never fences an active writer. It waits up to 1.5 s for the
+    /// writer to become inactive, as one does whose process has just died.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::ReadOnly`] if another writer is active; otherwise as for [`Self::promote`].
+    pub async fn promote_if_vacant(&self, deadline: Deadline) -> Result<()> {
+        self.wait_until_ready(deadline).await?;
+        let retry_until = (Instant::now() + WRITER_EXPIRY).min(deadline - 5 * RETRY_DELAY);
+        loop {
+            self.shared.confirm_status(deadline, |_| ()).await?;
+            match self.request_promotion(Condition::Vacant, deadline).await {
+                Err(Error::ReadOnly { .. }) if Instant::now() < retry_until => {
+                    sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn request_promotion(&self, condition: Condition, deadline: Deadline) -> Result<()> {
+        let (reply, result) = oneshot::channel();
+        let request = async {
+            self.tasks.promotions.send(PromotionRequest { condition, reply }).await.ok()?;
+            result.await.ok()
+        };
+        match timeout_at(deadline, request).await {
+            Ok(result) => result.unwrap_or_else(|| Err(self.shared.create_loading_error())),
+            Err(_) => Err(Error::Unknown("the deadline passed during the promotion".into())),
+        }
+    }
+}
+
+/// An open writer, and the ids of the commits before its `start_lsn`, which is visible.
+pub(crate) struct Promotion {
+    pub writer: Arc<dyn LogWriter>,
+    pub ids: CommitIdTable,
+    pub request: Option<PromotionRequest>,
+}
+
+pub(crate) struct Elector {
+    shared: Arc<Shared>,
+    pub requests: mpsc::Receiver<PromotionRequest>,
+    /// A promotion that is retried until it succeeds or its condition is false.
+    pub retry_condition: Option<Condition>,
+    /// Durable ids only. A candidate keeps it current, so that a takeover loads few.
+    ids: CommitIdTable,
+    has_seen_writer: bool,
+    /// The epoch whose writer is inactive, and when that was first seen.
+    vacancy: Option<(Epoch, Instant)>,
+}
+
+impl Elector {
+    pub fn new(shared: Arc<Shared>, requests: mpsc::Receiver<PromotionRequest>) -> Self {
+        Self {
+            retry_condition: match shared.config.start_role {
+                StartRole::Replica => None,
+                StartRole::PrimaryIfLastWriter => Some(Condition::LastWriter),
+                StartRole::PrimaryIfVacant => Some(Condition::VacantOrLastWriter),
+            },
+            ids: CommitIdTable::new(shared.config.remembered_commit_ids),
+            shared,
+            requests,
+            has_seen_writer: false,
+            vacancy: None,
+        }
+    }
+
+    /// Resolves once this compute has opened a writer and replayed to it. Replay must be running.
+    pub async fn wait_for_promotion(&mut self) -> Promotion {
+        let shared = self.shared.clone();
+        loop {
+            let retry_condition = self.retry_condition.take();
+            let (condition, request) = match retry_condition {
+                Some(condition) => (condition, None),
+                None => {
+                    // Fails, as intended, every time but the first.
+                    let _ = shared.ready.set(());
+                    self.wait_for_trigger().await
+                }
+            };
+            let error = match self.open_writer(condition, request.as_ref()).await {
+                Ok(writer) => {
+                    self.retry_condition = None;
+                    let empty = CommitIdTable::new(shared.config.remembered_commit_ids);
+                    let ids = std::mem::replace(&mut self.ids, empty);
+                    return Promotion { writer, ids, request };
+                }
+                Err(error) => error,
+            };
+            shared.is_promoting.store(false, Ordering::Relaxed);
+            if !shared.config.is_candidate && matches!(error, Error::ReadOnly { .. }) {
+                self.ids = CommitIdTable::new(shared.config.remembered_commit_ids);
+            }
+            if let Some(request) = request {
+                // The caller may have timed out.
+                let _ = request.reply.send(Err(error.clone()));
+            }
+            if !matches!(error, Error::ReadOnly { .. }) {
+                tracing::warn!(%error, "cannot become the primary");
+                self.retry_condition = retry_condition.or(self.retry_condition);
+                sleep(shared.config.status_interval).await;
+            }
+        }
+    }
+
+    async fn wait_for_trigger(&mut self) -> (Condition, Option<PromotionRequest>) {
+        loop {
+            let config = &self.shared.config;
+            tokio::select! {
+                biased;
+                Some(request) = self.requests.recv() => return (request.condition, Some(request)),
+                () = sleep(config.status_interval), if config.is_candidate => {}
+                // The last handle was dropped, and this task is being aborted.
+                else => std::future::pending().await,
+            }
+            if self.poll_writer().await == Ok(true) {
+                return (Condition::Vacant, None);
+            }
+        }
+    }
+
+    /// Returns whether a candidate should take over. Otherwise it extends `ids`.
+    async fn poll_writer(&mut self) -> Result<bool> {
+        let shared = &*self.shared;
+        let deadline = Deadline::now() + POLL_TIMEOUT;
+        let vacancy = self.vacancy.take();
+        let status = shared.confirm_status(deadline, LogStatus::clone).await?;
+        if status.is_writer_active {
+            self.has_seen_writer = true;
+            self.ids.load_from_log(&*shared.log, status.end_lsn, deadline).await?;
+            return Ok(false);
+        }
+        let vacancy = vacancy.filter(|&(epoch, _)| epoch == status.epoch);
+        let (_, since) = self.vacancy.insert(vacancy.unwrap_or((status.epoch, Instant::now())));
+        let factor = if self.has_seen_writer { 1 } else { STARTUP_DELAY_FACTOR };
+        Ok(since.elapsed() >= shared.config.takeover_delay * factor
+            && !shared.is_replay_paused.load(Ordering::Relaxed))
+    }
+
+    /// Fails with [`Error::ReadOnly`] if `condition` is false or another compute wins the epoch.
+    async fn open_writer(
+        &mut self,
+        condition: Condition,
+        request: Option<&PromotionRequest>,
+    ) -> Result<Arc<dyn LogWriter>> {
+        let shared = self.shared.clone();
+        let (log, identity) = (&*shared.log, &shared.config.identity);
+        let create_deadline = || Deadline::now() + STEP_TIMEOUT;
+        let refuse = |status: LogStatus| Error::ReadOnly {
+            primary: status.writer.and_then(|writer| writer.address),
+        };
+        let check_condition = |status: LogStatus| {
+            let is_last = status.writer.as_ref().is_some_and(|last| last.name == identity.name);
+            let is_allowed = match condition {
+                Condition::Always => true,
+                Condition::Vacant => !status.is_writer_active,
+                Condition::LastWriter => is_last,
+                Condition::VacantOrLastWriter => is_last || !status.is_writer_active,
+            };
+            if is_allowed { Ok(status) } else { Err(refuse(status)) }
+        };
+
+        // Most ids are loaded first, while the current primary can still commit.
+        let status = check_condition(shared.monitor.get_last_status())?;
+        self.ids.load_from_log(log, status.end_lsn, create_deadline()).await?;
+        let status = shared.confirm_status(create_deadline(), LogStatus::clone).await?;
+        let status = check_condition(status)?;
+        if request.is_some_and(|request| request.reply.is_closed()) {
+            return Err(refuse(status));
+        }
+
+        shared.is_promoting.store(true, Ordering::Relaxed);
+        let result = async {
+            let writer = log.open_writer(status.epoch, identity.clone(), create_deadline()).await?;
+            shared.is_replay_paused.store(false, Ordering::Relaxed);
+            shared.driver_wakeup.notify_one();
+            self.ids.load_from_log(log, writer.start_lsn(), create_deadline()).await?;
+            shared.cache.wait_for_lsn(writer.start_lsn(), create_deadline()).await?;
+            Ok(writer.into())
+        };
+        match result.await {
+            Err(Error::Fenced { .. }) => {
+                Err(refuse(shared.confirm_status(create_deadline(), LogStatus::clone).await?))
+            }
+            Err(error @ (Error::Unauthorized(_) | Error::Invalid(_))) => Err(error),
+            Err(error) => {
+                // The old primary may be fenced already, and must not be left with no successor.
+                self.retry_condition = Some(Condition::LastWriter);
+                let _ = shared.confirm_status(create_deadline(), |_| ()).await;
+                Err(Error::Unknown(format!("the promotion was interrupted: {error}")))
+            }
+            writer => writer,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Learns the log's end (invariant 9): on demand for linearizable reads, and periodically for
+//! staleness and failover.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+use porthold_core::{Deadline, Epoch, Error, LogStatus, Lsn, Result};
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::shared::{RETRY_DELAY, Shared};
+
+/// The deadline of one `read_status` call. Its waiters then join the next round.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The result of one `read_status` call, shared by those who asked before it was sent.
+type Round = Arc<SetOnce<Result<LogStatus>>>;
+
+#[derive(Default)]
+pub(crate) struct LogMonitor {
+    /// The round that is not sent yet, if anyone waits for it.
+    next_round: CachePadded<Mutex<Option<Round>>>,
+    round_requested: CachePadded<Notify>,
+    last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
+    last_epoch: AtomicU64,
+    /// When `MIN` reads become too stale, in nanoseconds since [`Shared::started_at`].
+    fresh_until_ns: AtomicU64,
+}
+
+impl LogMonitor {
+    /// Returns the last status received, or the default before the first.
+    pub fn get_last_status(&self) -> LogStatus {
+        self.last_status.lock().0.clone()
+    }
+
+    /// Returns the error of the last round, if it failed.
+    pub fn get_last_error(&self) -> Option<Error> {
+        self.last_status.lock().1.clone()
+    }
+
+    pub fn get_last_epoch(&self) -> Epoch {
+        Epoch(self.last_epoch.load(Ordering::Acquire))
+    }
+
+    fn join_next_round(&self) -> Round {
+        let mut next_round = self.next_round.lock();
+        let is_first = next_round.is_none();
+        let round = next_round.get_or_insert_default().clone();
+        drop(next_round);
+        if is_first {
+            self.round_requested.notify_one();
+        }
+        round
+    }
+}
+
+impl Shared {
+    /// Returns `extract` of a status that was requested after this call began. Cancel safe.
+    pub async fn confirm_status<T>(
+        &self,
+        deadline: Deadline,
+        extract: impl FnOnce(&LogStatus) -> T,
+    ) -> Result<T> {
+        loop {
+            let round = self.monitor.join_next_round();
+            match timeout_at(deadline, round.wait()).await {
+                Ok(Ok(status)) => return Ok(extract(status)),
+                Ok(Err(error @ (Error::Unauthorized(_) | Error::Invalid(_)))) => {
+                    return Err(error.clone());
+                }
+                Ok(Err(_)) => {}
+                Err(_) => {
+                    let end_lsn = self.monitor.last_status.lock().0.end_lsn;
+                    return Err(self.create_timeout_error("log", end_lsn));
+                }
+            }
+        }
+    }
+
+    /// Returns whether the visible LSN was the log's end at most `max_staleness` ago. It reads the
+    /// clock, since a flag cleared by a timer would be wrong right after a process pause.
+    #[inline]
+    pub fn is_fresh(&self) -> bool {
+        let fresh_until_ns = self.monitor.fresh_until_ns.load(Ordering::Acquire);
+        (self.started_at.elapsed().as_nanos() as u64) < fresh_until_ns
+    }
+
+    /// Records that the visible LSN has reached the end returned by a request sent at `sent_at`.
+    pub fn extend_freshness(&self, sent_at: Instant) {
+        let fresh_until = (sent_at - self.started_at).saturating_add(self.config.max_staleness);
+        let fresh_until_ns = fresh_until.as_nanos().try_into().unwrap_or(u64::MAX);
+        self.monitor.fresh_until_ns.fetch_max(fresh_until_ns, Ordering::Release);
+    }
+}
+
+/// Sends one round at a time, for the life of the compute.
+pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
+    let (monitor, config) = (&shared.monitor, &shared.config);
+    // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
+    let mut unreached_ends: VecDeque<(Instant, Lsn)> = VecDeque::new();
+    let mut last_sample_at = None;
+    loop {
+        let round = monitor.next_round.lock().take();
+        let sent_at = Instant::now();
+        let result = shared.log.read_status(sent_at + STATUS_TIMEOUT).await;
+        shared.counters.status_rounds.fetch_add(1, Ordering::Relaxed);
+        let has_failed = result.is_err();
+        match &result {
+            Ok(status) => {
+                *monitor.last_status.lock() = (status.clone(), None);
+                let is_new_epoch = status.epoch != monitor.get_last_epoch();
+                if is_new_epoch {
+                    monitor.last_epoch.store(status.epoch.0, Ordering::Release);
+                }
+                if is_new_epoch
+                    || last_sample_at.is_none_or(|at| sent_at - at >= config.status_interval / 2)
+                {
+                    last_sample_at = Some(sent_at);
+                    unreached_ends.push_back((sent_at, status.end_lsn));
+                    shared.driver_wakeup.notify_one();
+                }
+            }
+            Err(error) => {
+                if monitor.last_status.lock().1.replace(error.clone()).is_none() {
+                    tracing::warn!(%error, "cannot read the log's status");
+                }
+            }
+        }
+        while let Some(&(sent_at, end_lsn)) = unreached_ends.front() {
+            if end_lsn <= shared.cache.visible_lsn() {
+                shared.extend_freshness(sent_at);
+            } else if sent_at.elapsed() < config.max_staleness {
+                break;
+            }
+            unreached_ends.pop_front();
+        }
+        if let Some(round) = round {
+            round.set(result).expect("a round is sent once");
+        }
+        if has_failed {
+            sleep(RETRY_DELAY).await;
+        }
+        // A timeout starts a periodic round.
+        let _ = timeout(config.status_interval, monitor.round_requested.notified()).await;
+    }
+}

@@ -1,0 +1,196 @@
+//! Applies durable records to the cache, on a replica and on the primary.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use porthold_core::{Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+
+use crate::retention::RetentionClock;
+use crate::shared::{RETRY_DELAY, Shared};
+
+/// Changes applied between two yields, which bounds the delay to readers on the same thread.
+const CHUNK_CHANGES: usize = 512;
+/// Consecutive failed subscriptions at one LSN after which replay skips the records instead.
+const MAX_FAILURE_COUNT: u32 = 3;
+
+/// The only caller of the cache's `apply`, `publish`, `skip_to` and `set_horizon`.
+pub(crate) struct Replayer {
+    shared: Arc<Shared>,
+    /// The highest LSN passed to the cache. Above the visible LSN only after an interruption.
+    applied_lsn: Lsn,
+    /// The last visible commit, or the LSN that replay skipped to.
+    commit_lsn: Lsn,
+    /// The retention state at the visible LSN.
+    retention: Retention,
+    clock: RetentionClock,
+}
+
+impl Replayer {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            clock: RetentionClock::new(shared.config.retention, shared.config.retention_interval),
+            shared,
+            applied_lsn: Lsn(0),
+            commit_lsn: Lsn(0),
+            retention: Retention::default(),
+        }
+    }
+
+    /// Returns the retention state at `lsn`, if replay has published it and applied nothing later.
+    pub fn get_retention_at(&self, lsn: Lsn) -> Option<Retention> {
+        (self.applied_lsn == lsn && self.shared.cache.visible_lsn() == lsn)
+            .then(|| self.retention.clone())
+    }
+
+    /// Returns the highest horizon that the retention period allows.
+    pub fn advance_retention_clock(&mut self) -> Lsn {
+        self.clock.advance(self.commit_lsn)
+    }
+
+    /// Follows the log. Cancel safe: the next call skips past a partly applied record.
+    pub async fn follow_log(&mut self) -> Infallible {
+        let mut failures = (Lsn(0), 0);
+        loop {
+            if self.applied_lsn > self.shared.cache.visible_lsn() {
+                self.skip_to_end().await;
+            }
+            let Err(error) = self.replay_subscription().await else { continue };
+            let lsn = self.shared.cache.visible_lsn();
+            tracing::warn!(%error, %lsn, "replay was interrupted");
+            self.shared.counters.replay_errors.fetch_add(1, Ordering::Relaxed);
+            failures = (lsn, if failures.0 == lsn { failures.1 + 1 } else { 1 });
+            if matches!(error, Error::TooOld { .. }) || failures.1 >= MAX_FAILURE_COUNT {
+                self.skip_to_end().await;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Moves to the log's current end without reading the records before it (invariant 9).
+    pub async fn skip_to_end(&mut self) {
+        loop {
+            let sent_after = Instant::now();
+            let deadline = Deadline::now() + Duration::from_secs(60);
+            match self.shared.confirm_status(deadline, LogStatus::clone).await {
+                // A log that ends below what it once confirmed has lost data, and is not followed.
+                Ok(status) if status.end_lsn >= self.applied_lsn => {
+                    self.skip_to_status(status);
+                    return self.shared.extend_freshness(sent_after);
+                }
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Applies and publishes the durable records of `batch`, which starts at the visible LSN.
+    ///
+    /// After an error or a cancellation, the visible LSN is still the end of a whole record.
+    pub async fn apply_batch(&mut self, batch: &LogBatch) -> Result<()> {
+        let visible_lsn = self.shared.cache.visible_lsn();
+        if batch.start_lsn != visible_lsn {
+            return Err(Error::Corrupt(format!(
+                "log batch starts at {}, expected {visible_lsn}",
+                batch.start_lsn
+            )));
+        }
+        let mut changes = Vec::with_capacity((batch.bytes.len() / 32).min(2 * CHUNK_CHANGES));
+        let mut records = batch.records().peekable();
+        while records.peek().is_some() {
+            let (mut end_lsn, mut commit_lsn, mut commit_count) = (Lsn(0), self.commit_lsn, 0);
+            let mut retention = None;
+            while changes.len() < CHUNK_CHANGES
+                && let Some((lsn, record)) = records.next().transpose()?
+            {
+                end_lsn = lsn;
+                match record {
+                    Record::Commit(commit) => {
+                        changes.extend(commit.changes(lsn));
+                        (commit_lsn, commit_count) = (lsn, commit_count + 1);
+                    }
+                    Record::Retention(newer) => retention = Some(newer),
+                    Record::Epoch(_) => {}
+                }
+            }
+            self.apply_changes(&changes, end_lsn).await?;
+            changes.clear();
+            self.shared.cache.publish(end_lsn);
+            self.commit_lsn = commit_lsn;
+            self.shared.counters.applied_commits.fetch_add(commit_count, Ordering::Relaxed);
+            if let Some(retention) = retention {
+                self.set_retention(retention);
+            }
+            if records.peek().is_some() {
+                yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_changes(&mut self, changes: &[Change<'_>], end_lsn: Lsn) -> Result<()> {
+        self.applied_lsn = end_lsn;
+        // Only a large commit needs more than one call.
+        for (index, chunk) in changes.chunks(2 * CHUNK_CHANGES).enumerate() {
+            if index > 0 {
+                yield_now().await;
+            }
+            self.shared.cache.apply(chunk)?;
+        }
+        Ok(())
+    }
+
+    /// Replays one subscription, until it fails or replay skips ahead of it.
+    async fn replay_subscription(&mut self) -> Result<()> {
+        let shared = self.shared.clone();
+        let mut batches = shared.log.subscribe(shared.cache.visible_lsn());
+        loop {
+            let is_paused = shared.is_replay_paused.load(Ordering::Relaxed);
+            tokio::select! {
+                biased;
+                () = shared.driver_wakeup.notified() => {
+                    if self.handle_status(shared.monitor.get_last_status()) {
+                        return Ok(());
+                    }
+                }
+                batch = batches.next(), if !is_paused => {
+                    let ended = || Err(Error::Unavailable("the log subscription ended".into()));
+                    self.apply_batch(&batch.unwrap_or_else(ended)?).await?;
+                }
+            }
+        }
+    }
+
+    /// Returns whether replay was so far behind `status` that it skipped to it.
+    fn handle_status(&mut self, status: LogStatus) -> bool {
+        self.advance_retention_clock();
+        let (visible_lsn, horizon) = (self.shared.cache.visible_lsn(), status.retention.horizon);
+        // The page service may be ahead of this replica, and collects versions below the horizon.
+        self.shared.cache.set_horizon(horizon.min(visible_lsn).max(self.retention.horizon));
+        let lag_bytes = status.end_lsn.0.saturating_sub(visible_lsn.0);
+        let must_skip = (lag_bytes > self.shared.config.max_replay_lag_bytes
+            || horizon > visible_lsn)
+            && !self.shared.is_replay_paused.load(Ordering::Relaxed);
+        if must_skip {
+            self.skip_to_status(status);
+        }
+        must_skip
+    }
+
+    fn skip_to_status(&mut self, status: LogStatus) {
+        if status.end_lsn > self.shared.cache.visible_lsn() {
+            self.shared.cache.skip_to(status.end_lsn);
+            (self.applied_lsn, self.commit_lsn) = (status.end_lsn, status.end_lsn);
+            self.shared.counters.replay_skips.fetch_add(1, Ordering::Relaxed);
+        }
+        self.set_retention(status.retention);
+    }
+
+    fn set_retention(&mut self, retention: Retention) {
+        self.shared.cache.set_horizon(retention.horizon);
+        self.retention = retention;
+    }
+}

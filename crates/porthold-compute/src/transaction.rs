@@ -1,0 +1,168 @@
+//! A commit's input: its operations, their validation and their hashes.
+
+use bytes::{BufMut, Bytes};
+use porthold_core::{CommitId, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
+use twox_hash::XxHash3_64;
+
+/// One atomic, serializable commit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transaction {
+    /// A non-empty id that commits at most once, across restarts and failover. Resending it
+    /// returns the original LSN.
+    pub id: Bytes,
+    /// An LSN from before the first attempt. If the ids committed since then are no longer all
+    /// remembered, the commit fails with [`Error::Unknown`] instead of running.
+    pub since: Option<Lsn>,
+    /// At least one operation. Each sees the effect of the earlier ones.
+    pub operations: Vec<Operation>,
+}
+
+/// One step of a [`Transaction`]. A change moves the page's LSN even if the bytes stay equal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Stores bytes, without reading the page.
+    Write {
+        /// The changed page.
+        page: PageId,
+        /// The byte offset in the page.
+        offset: usize,
+        /// At least one byte.
+        bytes: Bytes,
+    },
+    /// Adds to a little-endian `i64`. Overflow is a conflict.
+    Add {
+        /// The changed page.
+        page: PageId,
+        /// The byte offset in the page.
+        offset: usize,
+        /// The addend.
+        delta: i64,
+    },
+    /// Changes every page of a range to zeros, at a cost independent of its length.
+    Discard {
+        /// At least one page.
+        range: PageRange,
+    },
+    /// Conflicts unless the page holds `bytes` at `offset`.
+    Check {
+        /// The checked page.
+        page: PageId,
+        /// The byte offset in the page.
+        offset: usize,
+        /// At least one byte.
+        bytes: Bytes,
+    },
+    /// Conflicts if a little-endian `i64` is below `minimum`.
+    CheckMin {
+        /// The checked page.
+        page: PageId,
+        /// The byte offset in the page.
+        offset: usize,
+        /// The lowest accepted value.
+        minimum: i64,
+    },
+    /// Conflicts if another commit changed the page after `lsn`.
+    CheckLsn {
+        /// The checked page.
+        page: PageId,
+        /// The highest accepted page LSN.
+        lsn: Lsn,
+    },
+}
+
+impl Operation {
+    /// Returns the page, offset and length that the operation reads, if it reads any.
+    pub(crate) fn get_read_span(&self) -> Option<(PageId, usize, usize)> {
+        match *self {
+            Self::Write { .. } | Self::Discard { .. } => None,
+            Self::Add { page, offset, .. } | Self::CheckMin { page, offset, .. } => {
+                Some((page, offset, size_of::<i64>()))
+            }
+            Self::Check { page, offset, ref bytes } => Some((page, offset, bytes.len())),
+            // Any slice returns the page's LSN.
+            Self::CheckLsn { page, .. } => Some((page, 0, 1)),
+        }
+    }
+
+    fn validate(&self, page_count: u64) -> Result<(), String> {
+        let (page, offset, length) = match *self {
+            Self::Discard { range: PageRange { first, count } } => {
+                return match first.0.checked_add(count) {
+                    Some(end) if count > 0 && end <= page_count => Ok(()),
+                    _ => Err(format!(
+                        "page={first} count={count} is empty or ends past page_count={page_count}"
+                    )),
+                };
+            }
+            Self::Write { page, offset, ref bytes } => (page, offset, bytes.len()),
+            _ => self.get_read_span().expect("every other operation reads"),
+        };
+        if page.0 >= page_count {
+            Err(format!("page={page} is not below page_count={page_count}"))
+        } else if length == 0 || offset.saturating_add(length) > PAGE_SIZE {
+            Err(format!("offset={offset} length={length} is empty or ends past {PAGE_SIZE} bytes"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns a hash of the operation that is chained to `seed`. Digests are stored in the log,
+    /// so this encoding must not change.
+    fn compute_digest(&self, seed: u64) -> u64 {
+        let hash_bytes = XxHash3_64::oneshot;
+        let (kind, page, first, second) = match *self {
+            Self::Write { page, offset, ref bytes } => (1, page, offset as u64, hash_bytes(bytes)),
+            Self::Add { page, offset, delta } => (2, page, offset as u64, delta as u64),
+            Self::Discard { range } => (3, range.first, range.count, 0),
+            Self::Check { page, offset, ref bytes } => (4, page, offset as u64, hash_bytes(bytes)),
+            Self::CheckMin { page, offset, minimum } => (5, page, offset as u64, minimum as u64),
+            Self::CheckLsn { page, lsn } => (6, page, lsn.0, 0),
+        };
+        let mut encoding = [0; 40];
+        let mut output = &mut encoding[..];
+        for word in [seed, kind, page.0, first, second] {
+            output.put_u64_le(word);
+        }
+        hash_bytes(&encoding)
+    }
+}
+
+impl Transaction {
+    /// Creates a transaction with no `since`.
+    pub fn new(id: impl Into<Bytes>, operations: Vec<Operation>) -> Self {
+        Self { id: id.into(), since: None, operations }
+    }
+}
+
+/// Returns the form of a transaction's `id` that the log stores: 128 bits of its BLAKE3 hash.
+pub fn hash_commit_id(id: &[u8]) -> CommitId {
+    CommitId(*blake3::hash(id).as_bytes().first_chunk().expect("BLAKE3 returns 32 bytes"))
+}
+
+/// A validated transaction with its hashes.
+pub(crate) struct CheckedTransaction {
+    pub id: CommitId,
+    pub digest: u64,
+    pub since: Option<Lsn>,
+    pub operations: Vec<Operation>,
+}
+
+impl CheckedTransaction {
+    pub fn new(transaction: Transaction, page_count: u64) -> Result<Self> {
+        let Transaction { id, since, operations } = transaction;
+        if id.is_empty() {
+            return Err(Error::Invalid("the commit id is empty".into()));
+        }
+        if operations.is_empty() {
+            return Err(Error::Invalid("the commit has no operations".into()));
+        }
+        let mut digest = 0;
+        for (index, operation) in operations.iter().enumerate() {
+            operation
+                .validate(page_count)
+                .map_err(|reason| Error::Invalid(format!("operation={index} {reason}")))?;
+            digest = operation.compute_digest(digest);
+        }
+        Ok(Self { id: hash_commit_id(&id), digest, since, operations })
+    }
+}
