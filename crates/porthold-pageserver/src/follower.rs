@@ -1,0 +1,145 @@
+//! Applies the log to the store, as far as injected lag allows.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use porthold_core::{Error, LogBatch, Lsn, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::state::{Shared, run_blocking};
+use crate::store::Store;
+
+/// A batch up to this size takes about 100 us, and is applied without a hand-over to a thread.
+const MAX_INLINE_BATCH_BYTES: usize = 32 << 10;
+const BACKPRESSURE_INTERVAL: Duration = Duration::from_millis(2);
+/// How often a node that holds its lag asks for the log's end.
+const HOLD_INTERVAL: Duration = Duration::from_millis(25);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(200);
+/// The resolution of the grace period.
+const HORIZON_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How far ingest may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum IngestMode {
+    Follow,
+    Stop,
+    /// Stays at least this many bytes behind the log's end.
+    HoldLag(u64),
+}
+
+pub(crate) struct Follower {
+    shared: Arc<Shared>,
+    store: Arc<Store>,
+    /// The highest end of the log that was read to hold a lag.
+    log_end_lsn: Lsn,
+    /// Horizons that were applied, and when their grace period ends. Ascending.
+    pending_horizons: VecDeque<(Instant, Lsn)>,
+}
+
+impl Follower {
+    pub fn new(shared: Arc<Shared>, store: Arc<Store>) -> Self {
+        Self { shared, store, log_end_lsn: Lsn(0), pending_horizons: VecDeque::new() }
+    }
+
+    /// Follows the log until it no longer has the next record, then returns the log's start.
+    pub async fn follow_log(mut self) -> Lsn {
+        loop {
+            match self.follow_subscription().await {
+                Err(Error::TooOld { horizon, .. }) => return horizon,
+                Err(error) => tracing::warn!(%error, "log subscription failed"),
+            }
+            sleep(RESUBSCRIBE_DELAY).await;
+        }
+    }
+
+    async fn follow_subscription(&mut self) -> Result<Infallible> {
+        let mut batches = self.shared.log.subscribe(self.store.get_progress().applied_lsn);
+        let mut horizon_interval = tokio::time::interval(HORIZON_INTERVAL);
+        horizon_interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = horizon_interval.tick() => self.raise_horizon(),
+                batch = batches.next() => {
+                    let ended = || Error::Unavailable("the subscription ended".into());
+                    self.apply_batch(batch.ok_or_else(ended)??).await?;
+                }
+            }
+        }
+    }
+
+    async fn apply_batch(&mut self, mut batch: LogBatch) -> Result<()> {
+        loop {
+            while !self.store.has_room() {
+                sleep(BACKPRESSURE_INTERVAL).await;
+            }
+            let mode = *self.shared.ingest_mode.lock();
+            let limit_lsn = match mode {
+                IngestMode::Follow => Lsn(u64::MAX),
+                IngestMode::Stop => Lsn(0),
+                IngestMode::HoldLag(bytes) => Lsn(self.log_end_lsn.0.saturating_sub(bytes)),
+            };
+            if limit_lsn > batch.start_lsn {
+                self.apply_prefix(&mut batch, limit_lsn).await?;
+            }
+            if batch.bytes.is_empty() {
+                return Ok(());
+            }
+            self.wait_for_higher_limit().await;
+        }
+    }
+
+    /// Applies the records of `batch` through `limit_lsn`, and removes them from it.
+    async fn apply_prefix(&mut self, batch: &mut LogBatch, limit_lsn: Lsn) -> Result<()> {
+        let applied = if batch.bytes.len() <= MAX_INLINE_BATCH_BYTES {
+            tokio::task::consume_budget().await;
+            self.store.apply_batch(batch, limit_lsn)
+        } else {
+            let (store, batch) = (self.store.clone(), batch.clone());
+            run_blocking(move || store.apply_batch(&batch, limit_lsn)).await
+        };
+        self.shared.publish_progress();
+        if self.store.has_frozen_memtable() {
+            self.shared.memtable_frozen.notify_one();
+        }
+        let applied = applied?;
+        batch.bytes = batch.bytes.slice((applied.lsn.0 - batch.start_lsn.0) as usize..);
+        batch.start_lsn = applied.lsn;
+        if let Some(horizon) = applied.horizon {
+            self.defer_horizon(horizon);
+        }
+        Ok(())
+    }
+
+    async fn wait_for_higher_limit(&mut self) {
+        sleep(HOLD_INTERVAL).await;
+        self.raise_horizon();
+        let is_holding = matches!(*self.shared.ingest_mode.lock(), IngestMode::HoldLag(_));
+        if is_holding
+            && let Ok(status) = self.shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await
+        {
+            self.log_end_lsn = status.end_lsn;
+        }
+    }
+
+    /// A compute serves for `max_staleness` without news of the log. Waiting twice that long lets
+    /// every compute refuse an LSN before this node does (invariant 10).
+    fn defer_horizon(&mut self, horizon: Lsn) {
+        let due = Instant::now() + 2 * self.shared.cluster.settings.max_staleness;
+        match self.pending_horizons.back_mut() {
+            Some((last_due, last_horizon)) if due <= *last_due => *last_horizon = horizon,
+            _ => self.pending_horizons.push_back((due + HORIZON_INTERVAL, horizon)),
+        }
+    }
+
+    fn raise_horizon(&mut self) {
+        let now = Instant::now();
+        while let Some((_, horizon)) = self.pending_horizons.pop_front_if(|(due, _)| *due <= now) {
+            self.store.raise_horizon(horizon);
+        }
+    }
+}

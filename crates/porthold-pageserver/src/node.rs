@@ -1,0 +1,135 @@
+//! Starts a page node, and answers for it to the node process.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::{self, BoxFuture};
+use parking_lot::Mutex;
+use porthold_config::Role;
+use porthold_core::{Error, LogService, Result};
+use porthold_rpc::page_reads::ReadServer;
+use porthold_rpc::wire::run_transfer_server::RunTransferServer;
+use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
+use tokio::task::JoinSet;
+use tonic::service::Routes;
+
+use crate::follower::IngestMode;
+use crate::maintenance::report_durable_lsn;
+use crate::rebuild::RunSender;
+use crate::state::{CurrentStore, Shared, run_blocking};
+use crate::store::Store;
+use crate::supervisor::supervise;
+
+/// Starts a page node that follows `log`. It is `Loading` until it has caught up.
+///
+/// An empty directory needs no `create` flag: a page node has no history but the log's.
+///
+/// # Errors
+///
+/// [`Error::Invalid`] if the directory holds another database or shard, and [`Error::Unavailable`]
+/// if it cannot be read.
+pub async fn start_node_with_log(
+    context: NodeContext,
+    log: Arc<dyn LogService>,
+) -> Result<Arc<dyn Node>> {
+    let NodeContext { cluster, node, data_directory, transport, listener, .. } = context;
+    let shard = node.shard.ok_or_else(|| Error::Invalid(format!("{} has no shard", node.name)))?;
+    let listener = tokio::net::TcpListener::from_std(listener).map_err(|error| {
+        Error::Unavailable(format!("cannot listen on {}: {error}", node.address))
+    })?;
+    let (path, config) = (data_directory.clone(), cluster.clone());
+    let store =
+        Arc::new(CurrentStore::new(run_blocking(move || Store::open(&path, config, shard)).await?));
+    let node_count = cluster.list_nodes(Role::Page).count() as f64;
+    let capacity = cluster.injection.fetch_rate_limit.map(|total| total as f64 / node_count);
+    let delay = cluster.injection.fetch_delay;
+    let server = ReadServer::new(&node.name, cluster.database, store.clone(), delay, capacity);
+    let routes = Routes::new(server.create_service())
+        .add_service(RunTransferServer::new(RunSender(store.clone())));
+    let shared = Arc::new(Shared {
+        cluster,
+        name: node.name,
+        shard,
+        data_directory,
+        transport: transport.clone(),
+        log,
+        store,
+        server,
+        state: Mutex::new(NodeState::Loading),
+        ingest_mode: Mutex::new(IngestMode::Follow),
+        memtable_frozen: Default::default(),
+        run_flushed: Default::default(),
+        failed_flush_count: 0.into(),
+        damage_count: 0.into(),
+        rebuild_count: 0.into(),
+    });
+    let mut tasks = JoinSet::new();
+    let (supervisor, reporter) = (supervise(shared.clone()), report_durable_lsn(shared.clone()));
+    tasks.spawn(async { match supervisor.await {} });
+    tasks.spawn(async { match reporter.await {} });
+    tasks.spawn(async move {
+        let outcome = transport.serve(listener, routes).await;
+        tracing::error!(?outcome, "the gRPC server stopped");
+    });
+    Ok(Arc::new(PageNode { shared, tasks: Mutex::new(tasks) }))
+}
+
+struct PageNode {
+    shared: Arc<Shared>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl Node for PageNode {
+    fn get_status(&self) -> NodeStatus {
+        let (shared, store) = (&self.shared, self.shared.store.get());
+        let progress = store.get_progress();
+        let failed_flush_count = shared.failed_flush_count.load(Relaxed);
+        let mut metrics = BTreeMap::new();
+        store.collect_metrics(&mut metrics);
+        shared.server.collect_metrics("fetches", &mut metrics);
+        for (name, value) in [
+            ("durable_lsn", progress.durable_lsn.0),
+            ("failed_flushes", failed_flush_count),
+            ("damaged_stores_total", shared.damage_count.load(Relaxed)),
+            ("rebuilds_total", shared.rebuild_count.load(Relaxed)),
+        ] {
+            metrics.insert(name.into(), value as f64);
+        }
+        // A node that cannot write needs an operator, although it still serves what it has.
+        let state = if failed_flush_count > 0 { NodeState::Failed } else { *shared.state.lock() };
+        NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn, metrics }
+    }
+
+    fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
+        let mode = match command {
+            AdminCommand::StopIngest => Ok(IngestMode::Stop),
+            AdminCommand::HoldLag { bytes: 0 } => Ok(IngestMode::Follow),
+            AdminCommand::HoldLag { bytes } => Ok(IngestMode::HoldLag(bytes)),
+            _ => Err(Error::Invalid(format!("{command:?} does not apply to {}", self.shared.name))),
+        };
+        Box::pin(future::ready(mode.map(|mode| *self.shared.ingest_mode.lock() = mode)))
+    }
+
+    fn shut_down(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            let mut tasks = std::mem::take(&mut *self.tasks.lock());
+            tasks.shutdown().await;
+            self.shared.set_state(NodeState::Loading);
+            let store = self.shared.store.get();
+            // Flushing only shortens the next start: the log still has these changes.
+            if let Err(error) = run_blocking(move || store.flush_all().and(store.close())).await {
+                tracing::warn!(%error, "cannot flush before exiting");
+            }
+        })
+    }
+}
+
+impl Drop for PageNode {
+    /// Leaves the directory as a crash would, and stops the threads that could still change it.
+    fn drop(&mut self) {
+        self.tasks.get_mut().abort_all();
+        self.shared.set_state(NodeState::Loading);
+        self.shared.store.get().close().ok();
+    }
+}

@@ -1,0 +1,99 @@
+//! Copies the runs of a shard from one node to another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use porthold_core::{Error, Lsn, Result};
+use porthold_rpc::Transport;
+use porthold_rpc::wire::run_transfer_client::RunTransferClient;
+use porthold_rpc::wire::run_transfer_server::RunTransfer;
+use porthold_rpc::wire::{CopyRunsRequest, RunChunk, decode_status, encode_status};
+use tokio::sync::mpsc;
+use tonic::{Request, Response, Status};
+
+use crate::state::{CurrentStore, run_blocking};
+use crate::store::{Run, Store};
+
+const CHUNK_BYTES: u64 = 256 << 10;
+const MAX_QUEUED_CHUNKS: usize = 16;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Serves this node's runs. Open files stay readable when a merge removes them.
+pub(crate) struct RunSender(pub Arc<CurrentStore>);
+
+#[tonic::async_trait]
+impl RunTransfer for RunSender {
+    type CopyRunsStream = BoxStream<'static, Result<RunChunk, Status>>;
+
+    async fn copy_runs(
+        &self,
+        request: Request<CopyRunsRequest>,
+    ) -> Result<Response<Self::CopyRunsStream>, Status> {
+        let (store, horizon) = (self.0.get(), Lsn(request.get_ref().min_durable_lsn));
+        let durable_lsn = store.get_progress().durable_lsn;
+        if durable_lsn < horizon {
+            return Err(encode_status(Error::TooOld { lsn: durable_lsn, horizon }));
+        }
+        let ranges = store.list_runs().into_iter().flat_map(|run| {
+            let offsets = (0..run.size_bytes).step_by(CHUNK_BYTES as usize);
+            offsets.map(move |offset| (run.clone(), offset))
+        });
+        let chunks = stream::iter(ranges).then(|(run, offset)| {
+            run_blocking(move || read_chunk(&run, offset).map_err(encode_status))
+        });
+        Ok(Response::new(chunks.boxed()))
+    }
+}
+
+fn read_chunk(run: &Run, offset: u64) -> Result<RunChunk> {
+    let length = CHUNK_BYTES.min(run.size_bytes - offset);
+    let mut bytes = vec![0; length as usize];
+    run.read_bytes(offset, &mut bytes)?;
+    Ok(RunChunk { bytes: bytes.into(), is_end_of_file: offset + length == run.size_bytes })
+}
+
+/// Adds the runs of the node at `address` to the directory of `store`, which must be idle.
+///
+/// Nothing is removed, and each file is verified before it is named, so a copy that fails or is
+/// killed loses nothing. Fails with `TooOld` if the node's runs end below `min_durable_lsn`.
+pub(crate) async fn copy_runs(
+    transport: &Transport,
+    address: &str,
+    store: Arc<Store>,
+    min_durable_lsn: Lsn,
+) -> Result<()> {
+    let report_silence = |_| Error::Unavailable(format!("{address} is silent"));
+    let mut client = RunTransferClient::new(transport.connect(address)?);
+    let request = CopyRunsRequest { min_durable_lsn: min_durable_lsn.0 };
+    let response = tokio::time::timeout(CHUNK_TIMEOUT, client.copy_runs(request)).await;
+    let mut chunks = response.map_err(report_silence)?.map_err(decode_status)?.into_inner();
+    let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    let receive = async move {
+        loop {
+            let chunk = tokio::time::timeout(CHUNK_TIMEOUT, chunks.message()).await;
+            let Some(chunk) = chunk.map_err(report_silence)?.map_err(decode_status)? else { break };
+            if sender.send(chunk).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    };
+    let (received, written) =
+        tokio::join!(receive, run_blocking(move || write_runs(&store, receiver)));
+    received.and(written)
+}
+
+fn write_runs(store: &Store, mut chunks: mpsc::Receiver<RunChunk>) -> Result<()> {
+    while let Some(mut chunk) = chunks.blocking_recv() {
+        let mut file = store.create_file()?;
+        file.append(&chunk.bytes)?;
+        while !chunk.is_end_of_file {
+            let report_truncated = || Error::Unavailable("the copy ended inside a file".into());
+            chunk = chunks.blocking_recv().ok_or_else(report_truncated)?;
+            file.append(&chunk.bytes)?;
+        }
+        store.import_run(file)?;
+    }
+    Ok(())
+}

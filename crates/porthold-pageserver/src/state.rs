@@ -1,0 +1,116 @@
+//! What the tasks of one node share, and the progress that it advertises.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::{Mutex, RwLock};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::{LogService, Result};
+use porthold_rpc::page_reads::{ReadHandler, ReadReply, ReadRequest, ReadServer};
+use porthold_rpc::{NodeState, Transport};
+use tokio::sync::Notify;
+
+use crate::follower::IngestMode;
+use crate::store::{IoMode, Store};
+
+/// The open store, which recovery replaces.
+pub(crate) struct CurrentStore(RwLock<Arc<Store>>);
+
+impl CurrentStore {
+    pub fn new(store: Store) -> Self {
+        Self(RwLock::new(Arc::new(store)))
+    }
+
+    pub fn get(&self) -> Arc<Store> {
+        self.0.read().clone()
+    }
+
+    fn read_page(&self, request: &ReadRequest, mode: IoMode) -> Result<Option<ReadReply>> {
+        let Some(image) = self.get().read_page(request.page, request.high_lsn, mode)? else {
+            return Ok(None);
+        };
+        // Recovery may have replaced the store with an older one since the request was admitted.
+        if image.through_lsn < request.need_lsn {
+            let text = format!("have_lsn={} need_lsn={}", image.through_lsn, request.need_lsn);
+            return Err(porthold_core::Error::Unavailable(text));
+        }
+        Ok(Some(ReadReply {
+            low_lsn: image.page_lsn,
+            high_lsn: image.through_lsn,
+            bytes: image.bytes,
+        }))
+    }
+}
+
+impl ReadHandler for CurrentStore {
+    fn read(&self, request: &ReadRequest) -> Result<ReadReply> {
+        Ok(self.read_page(request, IoMode::Blocking)?.expect("a blocking read completes"))
+    }
+
+    fn try_read(&self, request: &ReadRequest) -> Option<Result<ReadReply>> {
+        self.read_page(request, IoMode::CachedOnly).transpose()
+    }
+}
+
+pub(crate) struct Shared {
+    pub cluster: Arc<ClusterConfig>,
+    pub name: String,
+    pub shard: u32,
+    pub data_directory: PathBuf,
+    pub transport: Transport,
+    pub log: Arc<dyn LogService>,
+    pub store: Arc<CurrentStore>,
+    pub server: ReadServer,
+    /// Reads are served only while this is `Running`. Held while progress is published, so that
+    /// publications cannot overtake each other.
+    pub state: Mutex<NodeState>,
+    pub ingest_mode: Mutex<IngestMode>,
+    pub memtable_frozen: Notify,
+    pub run_flushed: Notify,
+    /// Flushes that have failed since the last one that succeeded.
+    pub failed_flush_count: AtomicU64,
+    pub damage_count: AtomicU64,
+    pub rebuild_count: AtomicU64,
+}
+
+impl Shared {
+    /// Returns the other copies of this node's shard.
+    pub fn list_peers(&self) -> impl Iterator<Item = &NodeConfig> {
+        let is_peer = |node: &&NodeConfig| node.shard == Some(self.shard) && node.name != self.name;
+        self.cluster.list_nodes(Role::Page).filter(is_peer)
+    }
+
+    pub fn set_state(&self, state: NodeState) {
+        *self.state.lock() = state;
+        self.publish_progress();
+    }
+
+    /// Tells clients, and the requests that wait for an LSN, how far the store is.
+    pub fn publish_progress(&self) {
+        let state = self.state.lock();
+        let is_serving = *state == NodeState::Running;
+        self.server.set_progress(is_serving.then(|| self.store.get().get_progress()));
+    }
+
+    /// Closes the store and opens what is durable and intact. Blocks.
+    pub fn reopen_store(&self) -> Result<()> {
+        self.store.get().close()?;
+        let store = Store::open(&self.data_directory, self.cluster.clone(), self.shard)?;
+        // The old store is freed after the lock is released.
+        let _old_store = std::mem::replace(&mut *self.store.0.write(), Arc::new(store));
+        Ok(())
+    }
+}
+
+/// Runs `work` on a blocking thread, where it continues if the future is dropped.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,228 @@
+//! The files of a store. There is no manifest: a run's name states its interval of the log, and
+//! any chain of adjacent runs from LSN 0 is a correct store.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use porthold_core::{Error, Lsn, Result};
+use tempfile::NamedTempFile;
+
+use super::ShardIdentity;
+use super::run::Run;
+use super::run_index::RunIndex;
+
+const RUN_EXTENSION: &str = "run";
+const DAMAGED_EXTENSION: &str = "damaged";
+const PARTIAL_EXTENSION: &str = "partial";
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// Syncing often keeps a large file from delaying the fsyncs of a log node on the same disk.
+const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
+
+#[derive(Debug)]
+pub(super) struct Directory {
+    path: PathBuf,
+    pub identity: ShardIdentity,
+    /// Once set, every write fails.
+    pub is_closed: AtomicBool,
+    pub written_bytes: AtomicU64,
+}
+
+/// A file whose name is `START-END.run` or `START-END.damaged`, in hexadecimal.
+struct ListedFile {
+    path: PathBuf,
+    start_lsn: Lsn,
+    end_lsn: Lsn,
+}
+
+impl Directory {
+    pub fn new(path: &Path, identity: ShardIdentity) -> Self {
+        Self { path: path.into(), identity, is_closed: false.into(), written_bytes: 0.into() }
+    }
+
+    /// Returns the longest intact chain of runs, oldest first, and sets damaged runs aside.
+    ///
+    /// Fails with `Invalid`, and changes nothing, if any run is of another database or shard.
+    pub fn load_chain(&self) -> Result<Vec<Arc<Run>>> {
+        // Maps each reachable LSN to the shortest chain that ends there.
+        let mut chains = BTreeMap::from([(Lsn(0), Vec::new())]);
+        let mut damaged_paths = Vec::new();
+        for listed in self.list_files(RUN_EXTENSION)? {
+            let run = match self.load_run(&listed) {
+                Ok(run) => Arc::new(run),
+                Err(error @ Error::Corrupt(_)) => {
+                    tracing::error!(path = %listed.path.display(), %error, "damaged run");
+                    damaged_paths.push(listed.path);
+                    continue;
+                }
+                Err(Error::Invalid(text)) => {
+                    return Err(Error::Invalid(format!("{}: {text}", listed.path.display())));
+                }
+                Err(error) => return Err(error),
+            };
+            if let Some(prefix) = chains.get(&listed.start_lsn)
+                && chains.get(&listed.end_lsn).is_none_or(|known| known.len() > prefix.len() + 1)
+            {
+                chains.insert(listed.end_lsn, [&prefix[..], &[run]].concat());
+            }
+        }
+        for path in damaged_paths {
+            self.set_aside(&path)?;
+        }
+        for path in self.list_paths(PARTIAL_EXTENSION)? {
+            fs::remove_file(path).ok();
+        }
+        // A process killed between a rename and its sync left a name that is not yet durable.
+        self.sync_names()?;
+        let chain = chains.into_values().next_back().unwrap_or_default();
+        self.remove_superseded(&chain);
+        Ok(chain)
+    }
+
+    /// Renames a damaged run, so that the next chain ends before it.
+    pub fn set_run_aside(&self, run: &Run) -> Result<()> {
+        self.set_aside(&self.locate_run(&run.index))
+    }
+
+    /// Removes the files outside `chain` whose interval it covers. A file that ends later is kept:
+    /// it may hold the last copy of some changes.
+    pub fn remove_superseded(&self, chain: &[Arc<Run>]) {
+        let durable_lsn = chain.last().map_or(Lsn(0), |run| run.index.end_lsn);
+        let live_paths: Vec<_> = chain.iter().map(|run| self.locate_run(&run.index)).collect();
+        let listings = [RUN_EXTENSION, DAMAGED_EXTENSION].map(|kind| self.list_files(kind));
+        for listed in listings.into_iter().flatten().flatten() {
+            if listed.end_lsn <= durable_lsn
+                && !live_paths.contains(&listed.path)
+                && let Err(error) = fs::remove_file(&listed.path)
+            {
+                tracing::warn!(path = %listed.path.display(), %error, "cannot remove a file");
+            }
+        }
+    }
+
+    pub fn create_file(&self) -> Result<PendingFile<'_>> {
+        let suffix = format!(".{PARTIAL_EXTENSION}");
+        let file = NamedTempFile::with_suffix_in(suffix, &self.path);
+        let file = file.map_err(|error| self.report_io_error(error))?;
+        let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+        Ok(PendingFile { directory: self, writer, size_bytes: 0, synced_bytes: 0 })
+    }
+
+    fn load_run(&self, listed: &ListedFile) -> Result<Run> {
+        let file = File::open(&listed.path).map_err(|error| self.report_io_error(error))?;
+        let run = Run::load(file, self.identity)?;
+        if self.locate_run(&run.index) != listed.path {
+            return Err(Error::Corrupt("the file's name differs from its interval".into()));
+        }
+        Ok(run)
+    }
+
+    fn locate_run(&self, index: &RunIndex) -> PathBuf {
+        let (start_lsn, end_lsn) = (index.start_lsn.0, index.end_lsn.0);
+        self.path.join(format!("{start_lsn:016x}-{end_lsn:016x}.{RUN_EXTENSION}"))
+    }
+
+    fn set_aside(&self, path: &Path) -> Result<()> {
+        match fs::rename(path, path.with_extension(DAMAGED_EXTENSION)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(self.report_io_error(error))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn list_paths(&self, extension: &str) -> Result<Vec<PathBuf>> {
+        let list = || fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect();
+        let mut paths: Vec<_> = io::Result::map_err(list(), |error| self.report_io_error(error))?;
+        paths.retain(|path| path.extension().is_some_and(|actual| actual == extension));
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Returns the files with `extension`, ordered by their start.
+    fn list_files(&self, extension: &str) -> Result<Vec<ListedFile>> {
+        let parse_lsn = |text| u64::from_str_radix(text, 16).ok().map(Lsn);
+        let paths = self.list_paths(extension)?;
+        let files = paths.iter().filter_map(|path| {
+            let (start, end) = path.file_stem()?.to_str()?.split_once('-')?;
+            let (start_lsn, end_lsn) = (parse_lsn(start)?, parse_lsn(end)?);
+            Some(ListedFile { path: path.clone(), start_lsn, end_lsn })
+        });
+        Ok(files.collect())
+    }
+
+    fn sync_names(&self) -> Result<()> {
+        let outcome = File::open(&self.path).and_then(|directory| directory.sync_all());
+        outcome.map_err(|error| self.report_io_error(error))
+    }
+
+    fn check_open(&self) -> Result<()> {
+        match self.is_closed.load(Relaxed) {
+            true => Err(Error::Unavailable("the store is closed".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn report_io_error(&self, error: io::Error) -> Error {
+        Error::Unavailable(format!("{}: {error}", self.path.display()))
+    }
+}
+
+/// A run being written under a temporary name. Dropping it removes the file.
+///
+/// After an error the caller must drop it: a second fsync can succeed although data was lost.
+pub(crate) struct PendingFile<'a> {
+    directory: &'a Directory,
+    writer: BufWriter<NamedTempFile>,
+    size_bytes: u64,
+    synced_bytes: u64,
+}
+
+impl PendingFile<'_> {
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.directory.check_open()?;
+        self.writer.write_all(bytes).map_err(|error| self.directory.report_io_error(error))?;
+        self.size_bytes += bytes.len() as u64;
+        if self.size_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the contents durable.
+    pub(super) fn sync(&mut self) -> Result<()> {
+        if self.synced_bytes < self.size_bytes {
+            let outcome =
+                self.writer.flush().and_then(|()| self.writer.get_ref().as_file().sync_data());
+            outcome.map_err(|error| self.directory.report_io_error(error))?;
+            self.directory.written_bytes.fetch_add(self.size_bytes - self.synced_bytes, Relaxed);
+            self.synced_bytes = self.size_bytes;
+        }
+        Ok(())
+    }
+
+    /// Reads the file back as a run.
+    pub(super) fn load_run(&mut self) -> Result<Run> {
+        self.sync()?;
+        let file = self.writer.get_ref().reopen();
+        Run::load(
+            file.map_err(|error| self.directory.report_io_error(error))?,
+            self.directory.identity,
+        )
+    }
+
+    /// Durably gives the file the name of the run that `index` describes.
+    pub(super) fn commit(mut self, index: RunIndex) -> Result<Run> {
+        let directory = self.directory;
+        self.sync()?;
+        directory.check_open()?;
+        let file = self.writer.into_parts().0.persist(directory.locate_run(&index));
+        let file = file.map_err(|error| directory.report_io_error(error.error))?;
+        directory.sync_names()?;
+        Ok(Run::new(file, index, self.size_bytes))
+    }
+}

@@ -1,0 +1,102 @@
+//! Which adjacent runs to merge, and merging them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use porthold_core::{Lsn, PageId, Result};
+
+use super::entry::Entry;
+use super::run::{Block, IoMode, Run};
+use super::run_writer::RunWriter;
+
+/// Runs count as at least this large, so that tiny ones merge by number.
+const MIN_RUN_BYTES: u64 = 64 << 10;
+/// A run is merged with the newer ones once they are this many times its size. So a byte is
+/// rewritten once each time its run grows fivefold.
+const SIZE_RATIO: u64 = 4;
+/// With more runs than this the ratio is 1, which bounds their number by the log of their size.
+const MAX_LAZY_RUNS: usize = 24;
+
+/// What the merge policy knows of a run.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RunSummary {
+    pub end_lsn: Lsn,
+    pub horizon: Lsn,
+    pub block_bytes: u64,
+    pub folded_bytes: u64,
+    pub is_merging: bool,
+}
+
+/// Returns the indexes of the runs to merge next, given all of them, oldest first.
+pub(super) fn choose_merge(runs: &[RunSummary], horizon: Lsn) -> Option<Range<usize>> {
+    // Collection: fold the runs below the horizon once they are twice what the oldest must keep.
+    let expired = &runs[..runs.partition_point(|run| run.end_lsn <= horizon)];
+    let is_folded = matches!(expired, [only] if only.horizon == only.end_lsn);
+    let expired_bytes: u64 = expired.iter().map(|run| run.block_bytes).sum();
+    if let Some(oldest) = expired.first()
+        && expired_bytes >= 2 * oldest.folded_bytes + MIN_RUN_BYTES
+        && !is_folded
+        && !expired.iter().any(|run| run.is_merging)
+    {
+        return Some(0..expired.len());
+    }
+    let ratio = if runs.len() > MAX_LAZY_RUNS { 1 } else { SIZE_RATIO };
+    let (mut newer_bytes, mut choice) = (0, None);
+    for (index, run) in runs.iter().enumerate().rev().take_while(|(_, run)| !run.is_merging) {
+        let size_bytes = run.block_bytes.max(MIN_RUN_BYTES);
+        if newer_bytes >= ratio * size_bytes {
+            choice = Some(index..runs.len());
+        }
+        newer_bytes += size_bytes;
+    }
+    choice
+}
+
+/// Passes the entries of the adjacent `runs`, oldest first, to `writer` in order of page and LSN.
+pub(super) fn merge_entries(runs: &[Arc<Run>], writer: &mut RunWriter<'_>) -> Result<()> {
+    let mut cursors = runs.iter().map(|run| Cursor::open(run)).collect::<Result<Vec<_>>>()?;
+    while let Some(page) = cursors.iter().filter_map(|cursor| cursor.next_page).min() {
+        for cursor in &mut cursors {
+            while cursor.next_page == Some(page) {
+                cursor.move_entry(writer)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Reads a run's entries in order. It skips checkpoints, which the writer computes afresh.
+struct Cursor<'a> {
+    run: &'a Run,
+    next_block: usize,
+    block: Vec<u8>,
+    /// The position in `block` of the next entry, and its page.
+    offset: usize,
+    next_page: Option<PageId>,
+}
+
+impl<'a> Cursor<'a> {
+    fn open(run: &'a Run) -> Result<Self> {
+        let mut cursor = Self { run, next_block: 0, block: Vec::new(), offset: 0, next_page: None };
+        cursor.find_next_page()?;
+        Ok(cursor)
+    }
+
+    fn move_entry(&mut self, writer: &mut RunWriter<'_>) -> Result<()> {
+        if let Some(entry) = Entry::split_first(&mut &self.block[self.offset..])? {
+            self.offset += entry.count_bytes();
+            writer.push(entry)?;
+        }
+        self.find_next_page()
+    }
+
+    fn find_next_page(&mut self) -> Result<()> {
+        while self.offset == self.block.len() && self.next_block < self.run.count_blocks() {
+            self.run.read_block(self.next_block, IoMode::Blocking, &mut self.block)?;
+            self.next_block += 1;
+            self.offset = self.block.len() - Block::parse(&self.block)?.entries.len();
+        }
+        self.next_page = Entry::split_first(&mut &self.block[self.offset..])?.map(|next| next.page);
+        Ok(())
+    }
+}

@@ -1,0 +1,399 @@
+//! One copy of one shard: a log-structured merge tree of page changes.
+//!
+//! The store starts no threads. Its caller drives [`Store::flush`] and [`Store::merge`], which
+//! block, and which never hold a lock that a read needs while they do I/O.
+
+mod directory;
+mod discards;
+mod entry;
+mod filter;
+mod layer;
+mod memtable;
+mod merge;
+mod run;
+mod run_index;
+mod run_writer;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use porthold_config::ClusterConfig;
+use porthold_core::{DatabaseId, Error, LogBatch, Lsn, PageId, PageImage, Record, Result};
+use porthold_rpc::page_reads::Progress;
+use smallvec::SmallVec;
+
+use self::directory::Directory;
+pub(crate) use self::directory::PendingFile;
+use self::discards::Discards;
+use self::layer::PageBuilder;
+use self::memtable::Memtable;
+use self::merge::{RunSummary, choose_merge, merge_entries};
+use self::run::Block;
+pub(crate) use self::run::{IoMode, Run};
+use self::run_index::RunIndex;
+use self::run_writer::{RunPlan, RunWriter};
+
+/// A memtable of this size is frozen and flushed.
+const MEMTABLE_BYTES: usize = 48 << 20;
+/// The one that takes changes, and two frozen ones.
+const MAX_MEMTABLES: usize = 3;
+/// Ingest waits for merges at this many runs, which bounds the cost of a read.
+const MAX_RUNS: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+struct ShardIdentity {
+    database: DatabaseId,
+    shard: u32,
+    shard_count: u32,
+}
+
+/// Adjacent layers that cover the log from LSN 0, oldest first.
+#[derive(Clone, Debug)]
+struct Layers {
+    runs: Vec<Arc<Run>>,
+    /// Never empty. All but the last are frozen.
+    memtables: Vec<Arc<Memtable>>,
+}
+
+impl Layers {
+    fn get_active(&self) -> &Memtable {
+        self.memtables.last().expect("a memtable is always active")
+    }
+}
+
+/// What [`Store::apply_batch`] did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Applied {
+    pub lsn: Lsn,
+    /// The horizon of the last retention record among those applied.
+    pub horizon: Option<Lsn>,
+}
+
+/// Lock order: `files_lock` or `ingest_lock`, then `layers`.
+#[derive(Debug)]
+pub(crate) struct Store {
+    cluster: Arc<ClusterConfig>,
+    directory: Directory,
+    /// Held only to clone or replace the pointer.
+    layers: RwLock<Arc<Layers>>,
+    /// At least the horizon of every run, and raised before a run that uses it is installed.
+    horizon: AtomicU64,
+    /// Held to change or freeze the active memtable.
+    ingest_lock: Mutex<()>,
+    /// Held to claim runs for a merge, and to rename, install or remove files.
+    files_lock: Mutex<()>,
+    /// Held for a whole flush.
+    flush_lock: Mutex<()>,
+}
+
+impl Store {
+    /// Opens the longest intact prefix of the shard's history in `path`, which may be empty.
+    pub fn open(path: &Path, cluster: Arc<ClusterConfig>, shard: u32) -> Result<Self> {
+        let ClusterConfig { database, shard_count, .. } = *cluster;
+        let directory = Directory::new(path, ShardIdentity { database, shard, shard_count });
+        let runs = directory.load_chain()?;
+        let durable_lsn = runs.last().map_or(Lsn(0), |run| run.index.end_lsn);
+        let horizon = runs.iter().map(|run| run.index.horizon.0).max().unwrap_or(0);
+        let memtables = vec![Arc::new(Memtable::new(durable_lsn))];
+        Ok(Self {
+            cluster,
+            directory,
+            layers: RwLock::new(Arc::new(Layers { runs, memtables })),
+            horizon: horizon.into(),
+            ingest_lock: Mutex::default(),
+            files_lock: Mutex::default(),
+            flush_lock: Mutex::default(),
+        })
+    }
+
+    /// Sets damaged runs aside and stops every write, so that the directory can be opened again.
+    pub fn close(&self) -> Result<()> {
+        let _files = self.files_lock.lock();
+        self.directory.is_closed.store(true, Relaxed);
+        let runs = self.list_runs();
+        let mut damaged_runs = runs.iter().filter(|run| run.is_damaged.load(Relaxed));
+        damaged_runs.try_for_each(|run| self.directory.set_run_aside(run))
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        let layers = self.layers.read();
+        let (applied_lsn, durable_lsn) =
+            (layers.get_active().get_end_lsn(), layers.memtables[0].start_lsn);
+        Progress { applied_lsn, durable_lsn }
+    }
+
+    /// Returns the durable runs, oldest first.
+    pub fn list_runs(&self) -> Vec<Arc<Run>> {
+        self.layers.read().runs.clone()
+    }
+
+    /// Returns whether a block of a run has failed verification.
+    pub fn is_damaged(&self) -> bool {
+        self.layers.read().runs.iter().any(|run| run.is_damaged.load(Relaxed))
+    }
+
+    /// Returns `page` as of the lower of `request_lsn` and the applied LSN, or `None` if `mode`
+    /// prevented reading it.
+    pub fn read_page(
+        &self,
+        page: PageId,
+        request_lsn: Lsn,
+        mode: IoMode,
+    ) -> Result<Option<PageImage>> {
+        if page.0 >= self.cluster.page_count || !self.is_owned(page) {
+            let (page_count, shard) = (self.cluster.page_count, self.directory.identity.shard);
+            let text = format!("page {page} is not in shard {shard} of {page_count} pages");
+            return Err(Error::Invalid(text));
+        }
+        // The horizon is read after the layers, so none of them has folded a version above it. Nor
+        // has any folded past its own end, so reading at the layers' end is exact.
+        let layers = self.layers.read().clone();
+        let horizon = Lsn(self.horizon.load(Relaxed));
+        if request_lsn < horizon {
+            return Err(Error::TooOld { lsn: request_lsn, horizon });
+        }
+        let lsn = request_lsn.min(layers.get_active().get_end_lsn());
+        // Probing every filter in one loop overlaps their cache misses.
+        let candidates: SmallVec<[bool; MAX_RUNS]> =
+            layers.runs.iter().map(|run| run.index.filter.may_contain(page)).collect();
+        let mut builder = PageBuilder::new(page, lsn, self.cluster.fill_seed);
+        let mut buffer = Vec::new();
+        for (run, is_candidate) in layers.runs.iter().zip(candidates) {
+            let mut entry_lsn = None;
+            if is_candidate
+                && run.index.start_lsn < lsn
+                && let Some(block) = run.find_block(page, lsn)
+            {
+                if !run.read_block(block, mode, &mut buffer)? {
+                    return Ok(None);
+                }
+                entry_lsn = Block::parse(&buffer)?.apply(page, lsn, &mut builder.image)?;
+            }
+            builder.finish_layer(entry_lsn, &run.index.discards);
+        }
+        for memtable in &layers.memtables {
+            memtable.apply(&mut builder)?;
+        }
+        Ok(Some(builder.finish()))
+    }
+
+    /// Returns whether the store can take another batch within its bounds.
+    pub fn has_room(&self) -> bool {
+        let layers = self.layers.read();
+        layers.runs.len() < MAX_RUNS
+            && (layers.memtables.len() < MAX_MEMTABLES
+                || layers.get_active().get_size_bytes() < MEMTABLE_BYTES)
+    }
+
+    /// Applies the records of `batch`, which starts at the applied LSN, that end at or below
+    /// `limit_lsn`. After an error, the records before the bad one are applied.
+    pub fn apply_batch(&self, batch: &LogBatch, limit_lsn: Lsn) -> Result<Applied> {
+        let _ingest = self.ingest_lock.lock();
+        if self.layers.read().get_active().get_size_bytes() >= MEMTABLE_BYTES {
+            self.freeze_active();
+        }
+        let layers = self.layers.read().clone();
+        let memtable = layers.get_active();
+        let mut applied = Applied { lsn: memtable.get_end_lsn(), horizon: None };
+        if batch.start_lsn != applied.lsn {
+            let text = format!("batch starts at {}, expected {}", batch.start_lsn, applied.lsn);
+            return Err(Error::Corrupt(text));
+        }
+        for record in batch.records() {
+            let (lsn, record) = record?;
+            match record {
+                _ if lsn > limit_lsn => break,
+                Record::Commit(commit) => {
+                    memtable.insert_commit(lsn, commit, |page| self.is_owned(page))?
+                }
+                Record::Retention(retention) => applied.horizon = Some(retention.horizon.min(lsn)),
+                Record::Epoch(_) => {}
+            }
+            memtable.publish(lsn);
+            applied.lsn = lsn;
+        }
+        Ok(applied)
+    }
+
+    /// Refuses reads below `horizon`, which is applied, and lets merges fold their versions.
+    pub fn raise_horizon(&self, horizon: Lsn) {
+        self.horizon.fetch_max(horizon.0, Relaxed);
+    }
+
+    /// Returns whether a full memtable is waiting for [`Self::flush`].
+    pub fn has_frozen_memtable(&self) -> bool {
+        self.layers.read().memtables.len() > 1
+    }
+
+    /// Makes the oldest memtable durable, freezing it first if it is the only one.
+    pub fn flush(&self) -> Result<()> {
+        let _flush = self.flush_lock.lock();
+        let ingest = self.ingest_lock.lock();
+        if !self.has_frozen_memtable() && !self.freeze_active() {
+            return Ok(());
+        }
+        drop(ingest);
+        let memtable = self.layers.read().memtables[0].clone();
+        let plan = RunPlan {
+            start_lsn: memtable.start_lsn,
+            end_lsn: memtable.get_end_lsn(),
+            horizon: Lsn(self.horizon.load(Relaxed)),
+            max_page_count: memtable.count_pages(),
+            discards: &memtable.discards.read(),
+        };
+        let mut writer = RunWriter::create(&self.directory, plan)?;
+        memtable.write_entries(&mut writer)?;
+        self.install_run(writer)
+    }
+
+    /// Makes everything that is applied durable.
+    pub fn flush_all(&self) -> Result<()> {
+        (0..MAX_MEMTABLES).try_for_each(|_| self.flush())
+    }
+
+    /// Performs the next merge that is due, and returns false if there is none. Calls may overlap.
+    pub fn merge(&self) -> Result<bool> {
+        let horizon = Lsn(self.horizon.load(Relaxed));
+        let Some(inputs) = self.claim_merge(horizon) else {
+            return Ok(false);
+        };
+        let outcome = self.merge_runs(&inputs, horizon);
+        inputs.iter().for_each(|run| run.is_merging.store(false, Relaxed));
+        outcome.map(|()| true)
+    }
+
+    /// Starts a file for a run that is copied from another node.
+    pub fn create_file(&self) -> Result<PendingFile<'_>> {
+        self.directory.create_file()
+    }
+
+    /// Verifies a copied run and names it, so that the next [`Self::open`] can use it.
+    pub fn import_run(&self, mut file: PendingFile<'_>) -> Result<()> {
+        let run = file.load_run()?;
+        let mut buffer = Vec::new();
+        for block in 0..run.count_blocks() {
+            run.read_block(block, IoMode::Blocking, &mut buffer)?;
+        }
+        let _files = self.files_lock.lock();
+        file.commit(run.index).map(drop)
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+        let layers = self.layers.read().clone();
+        let memtable_bytes =
+            layers.memtables.iter().map(|memtable| memtable.get_size_bytes() as u64);
+        for (name, value) in [
+            ("horizon_lsn", self.horizon.load(Relaxed)),
+            ("runs", layers.runs.len() as u64),
+            ("disk_bytes", layers.runs.iter().map(|run| run.size_bytes).sum()),
+            ("memtable_bytes", memtable_bytes.sum()),
+            ("disk_written_bytes_total", self.directory.written_bytes.load(Relaxed)),
+        ] {
+            metrics.insert(name.into(), value as f64);
+        }
+    }
+
+    fn is_owned(&self, page: PageId) -> bool {
+        self.cluster.locate_shard(page) == self.directory.identity.shard
+    }
+
+    /// Starts a new memtable unless the active one is empty. The caller holds `ingest_lock`.
+    fn freeze_active(&self) -> bool {
+        let layers = self.layers.read().clone();
+        let (start_lsn, end_lsn) =
+            (layers.get_active().start_lsn, layers.get_active().get_end_lsn());
+        if start_lsn < end_lsn {
+            let memtable = Arc::new(Memtable::new(end_lsn));
+            Arc::make_mut(&mut self.layers.write()).memtables.push(memtable);
+        }
+        start_lsn < end_lsn
+    }
+
+    fn claim_merge(&self, horizon: Lsn) -> Option<Vec<Arc<Run>>> {
+        let _files = self.files_lock.lock();
+        let runs = self.list_runs();
+        let summaries = runs.iter().map(|run| RunSummary {
+            end_lsn: run.index.end_lsn,
+            horizon: run.index.horizon,
+            block_bytes: run.index.get_blocks_end(),
+            folded_bytes: run.index.folded_bytes,
+            is_merging: run.is_merging.load(Relaxed),
+        });
+        let inputs = runs[choose_merge(&Vec::from_iter(summaries), horizon)?].to_vec();
+        inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
+        Some(inputs)
+    }
+
+    fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<()> {
+        let mut discards = Discards::default();
+        inputs.iter().for_each(|run| discards.append(&run.index.discards));
+        let plan = RunPlan {
+            start_lsn: inputs[0].index.start_lsn,
+            end_lsn: inputs[inputs.len() - 1].index.end_lsn,
+            // An input may have been installed, with a higher horizon, since `horizon` was read.
+            horizon: inputs.iter().map(|run| run.index.horizon).fold(horizon, Lsn::max),
+            max_page_count: inputs.iter().map(|run| run.index.page_count).sum(),
+            discards: &discards,
+        };
+        let mut writer = RunWriter::create(&self.directory, plan)?;
+        merge_entries(inputs, &mut writer)?;
+        self.install_run(writer)
+    }
+
+    /// Makes a written run durable, and replaces the layers of its interval with it.
+    fn install_run(&self, writer: RunWriter<'_>) -> Result<()> {
+        let (mut file, index) = writer.finish()?;
+        file.sync()?;
+        let RunIndex { start_lsn, end_lsn, .. } = index;
+        let files = self.files_lock.lock();
+        let run = Arc::new(file.commit(index)?);
+        let mut current = self.layers.write();
+        let layers = Arc::make_mut(&mut current);
+        let first = layers.runs.partition_point(|older| older.index.end_lsn <= start_lsn);
+        let end = layers.runs.partition_point(|older| older.index.end_lsn <= end_lsn);
+        let old_runs: Vec<_> = layers.runs.splice(first..end, [run]).collect();
+        let flushed_count = layers.memtables.partition_point(|frozen| frozen.start_lsn < end_lsn);
+        let old_memtables: Vec<_> = layers.memtables.drain(..flushed_count).collect();
+        drop(current);
+        self.directory.remove_superseded(&self.list_runs());
+        drop(files);
+        wait_for_readers(&old_runs);
+        wait_for_readers(&old_memtables);
+        Ok(())
+    }
+}
+
+/// Waits briefly until only this call and its caller refer to `retired`. Freeing a memtable or a
+/// removed file takes tens of milliseconds, which must not fall to a thread that serves reads.
+fn wait_for_readers<T>(retired: &[Arc<T>]) {
+    for _ in 0..100 {
+        if retired.iter().all(|layer| Arc::strong_count(layer) <= 2) {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Parses `bytes` as a run's index and as a block, without their checksums, and uses the results.
+/// It is the entry point for fuzzing, and must not panic.
+#[doc(hidden)]
+pub fn fuzz_run_parsers(bytes: &[u8]) {
+    let first_page =
+        Block::parse(bytes).ok().and_then(|block| block.entries.first_chunk().copied());
+    let page = PageId(first_page.map_or(0, u64::from_le_bytes));
+    let mut builder = PageBuilder::new(page, Lsn(u64::MAX), None);
+    let applied =
+        Block::parse(bytes).and_then(|block| block.apply(page, Lsn(u64::MAX), &mut builder.image));
+    if let Ok(index) = RunIndex::decode(bytes) {
+        index.filter.may_contain(page);
+        builder.finish_layer(applied.unwrap_or(None), &index.discards.collect(index.horizon));
+        assert_eq!(index.encode().len(), bytes.len());
+    }
+}

@@ -1,0 +1,120 @@
+//! The index at the end of a run file, which stays in memory. `docs/page-service.md` has the layout.
+
+use bytes::{Buf, BufMut, TryGetError};
+use porthold_core::{Error, FileFormat, Lsn, PageId, Result};
+
+use super::discards::{AlignedRange, Discards};
+use super::filter::PageFilter;
+
+/// The largest checkpoint, the entries that it allows, and one more entry fit well within this.
+const MAX_BLOCK_BYTES: u32 = 1 << 20;
+
+/// The page and LSN of a block's first entry.
+pub(super) type BlockKey = (PageId, Lsn);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BlockLocation {
+    pub offset: u64,
+    pub length: u32,
+    /// Kept apart from the block, so that a misplaced or stale block fails it too.
+    pub checksum: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct RunIndex {
+    pub shard: u32,
+    pub shard_count: u32,
+    /// The run holds the shard's changes in `(start_lsn, end_lsn]`.
+    pub start_lsn: Lsn,
+    pub end_lsn: Lsn,
+    /// Versions below this LSN may have been folded. At most `end_lsn`.
+    pub horizon: Lsn,
+    pub page_count: u64,
+    /// The size of each page's first entry, summed: an estimate of the run's size once folded.
+    pub folded_bytes: u64,
+    pub block_keys: Vec<BlockKey>,
+    pub block_locations: Vec<BlockLocation>,
+    pub filter: PageFilter,
+    pub discards: Discards,
+}
+
+impl RunIndex {
+    /// Returns the offset of the end of the last block.
+    pub fn get_blocks_end(&self) -> u64 {
+        let last = self.block_locations.last();
+        last.map_or(FileFormat::HEADER_BYTES as u64, |block| block.offset + u64::from(block.length))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        output.put_u32_le(self.shard);
+        output.put_u32_le(self.shard_count);
+        for field in [self.start_lsn.0, self.end_lsn.0, self.horizon.0] {
+            output.put_u64_le(field);
+        }
+        output.put_u64_le(self.page_count);
+        output.put_u64_le(self.folded_bytes);
+        output.put_u64_le(self.block_keys.len() as u64);
+        for ((page, lsn), location) in self.block_keys.iter().zip(&self.block_locations) {
+            output.put_u64_le(page.0);
+            output.put_u64_le(lsn.0);
+            output.put_u32_le(location.length);
+            output.put_u32_le(location.checksum);
+        }
+        output.put_u64_le(self.filter.words.len() as u64);
+        self.filter.words.iter().for_each(|word| output.put_u64_le(*word));
+        for (range, lsn) in self.discards.iter() {
+            output.put_u8(range.level);
+            output.put_u64_le(range.index);
+            output.put_u64_le(lsn.0);
+        }
+        output
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let report_malformed =
+            || Error::Corrupt(format!("malformed index of {} bytes", bytes.len()));
+        let (mut index, mut rest) = Self::decode_fields(bytes).map_err(|_| report_malformed())?;
+        while let Some(mut fields) = rest.split_off(..17) {
+            if fields[0] >= 64 {
+                return Err(report_malformed());
+            }
+            let range = AlignedRange { level: fields.get_u8(), index: fields.get_u64_le() };
+            index.discards.insert_aligned(range, Lsn(fields.get_u64_le()));
+        }
+        let is_valid = rest.is_empty()
+            && index.start_lsn < index.end_lsn
+            && index.horizon <= index.end_lsn
+            && !index.filter.words.is_empty()
+            && index.block_keys.is_sorted()
+            && index.block_locations.iter().all(|block| block.length <= MAX_BLOCK_BYTES);
+        if is_valid { Ok(index) } else { Err(report_malformed()) }
+    }
+
+    /// Decodes everything but the discards, and returns their bytes.
+    fn decode_fields(mut bytes: &[u8]) -> Result<(Self, &[u8]), TryGetError> {
+        let mut index = Self {
+            shard: bytes.try_get_u32_le()?,
+            shard_count: bytes.try_get_u32_le()?,
+            start_lsn: Lsn(bytes.try_get_u64_le()?),
+            end_lsn: Lsn(bytes.try_get_u64_le()?),
+            horizon: Lsn(bytes.try_get_u64_le()?),
+            page_count: bytes.try_get_u64_le()?,
+            folded_bytes: bytes.try_get_u64_le()?,
+            block_keys: Vec::new(),
+            block_locations: Vec::new(),
+            filter: PageFilter { words: Vec::new() },
+            discards: Discards::default(),
+        };
+        for _ in 0..bytes.try_get_u64_le()? {
+            index.block_keys.push((PageId(bytes.try_get_u64_le()?), Lsn(bytes.try_get_u64_le()?)));
+            let (length, checksum) = (bytes.try_get_u32_le()?, bytes.try_get_u32_le()?);
+            let offset = index.get_blocks_end();
+            index.block_locations.push(BlockLocation { offset, length, checksum });
+        }
+        for _ in 0..bytes.try_get_u64_le()? {
+            index.filter.words.push(bytes.try_get_u64_le()?);
+        }
+        Ok((index, bytes))
+    }
+}

@@ -1,0 +1,168 @@
+//! Writes a run from sorted entries, folding the versions that are below the horizon.
+
+use bytes::BufMut;
+use porthold_core::{Lsn, PageId, Patch, PatchView, Result, compute_checksum};
+
+use super::directory::{Directory, PendingFile};
+use super::discards::Discards;
+use super::entry::{Entry, is_checkpoint_due, visit_patches};
+use super::filter::PageFilter;
+use super::run::{RUN_FORMAT, encode_trailer};
+use super::run_index::{BlockKey, BlockLocation, RunIndex};
+
+/// What a new run covers.
+pub(super) struct RunPlan<'a> {
+    pub start_lsn: Lsn,
+    pub end_lsn: Lsn,
+    pub horizon: Lsn,
+    /// An upper bound, which sizes the filter.
+    pub max_page_count: u64,
+    /// Every discard of the interval.
+    pub discards: &'a Discards,
+}
+
+pub(super) struct RunWriter<'a> {
+    blocks: BlockWriter<'a>,
+    /// The key of the last entry pushed.
+    previous: Option<BlockKey>,
+    /// Whether `folded` holds the entries of `previous`'s page, all at or below the horizon.
+    is_folding: bool,
+    folded: Patch,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn create(directory: &'a Directory, plan: RunPlan<'_>) -> Result<Self> {
+        let mut file = directory.create_file()?;
+        file.append(&RUN_FORMAT.encode_header(directory.identity.database))?;
+        let horizon = plan.horizon.min(plan.end_lsn);
+        let index = RunIndex {
+            shard: directory.identity.shard,
+            shard_count: directory.identity.shard_count,
+            start_lsn: plan.start_lsn,
+            end_lsn: plan.end_lsn,
+            horizon,
+            page_count: 0,
+            folded_bytes: 0,
+            block_keys: Vec::new(),
+            block_locations: Vec::new(),
+            filter: PageFilter::with_capacity(plan.max_page_count),
+            discards: plan.discards.collect(horizon),
+        };
+        let blocks = BlockWriter {
+            file,
+            index,
+            block: Vec::new(),
+            entries_offset: 0,
+            checkpoint: Patch::default(),
+            last_page: None,
+        };
+        Ok(Self { blocks, previous: None, is_folding: false, folded: Patch::default() })
+    }
+
+    /// Adds the next entry in order of page and LSN.
+    pub fn push(&mut self, entry: Entry<'_>) -> Result<()> {
+        let key = Some((entry.page, entry.lsn));
+        assert!(self.previous <= key, "entry {key:?} follows {:?}", self.previous);
+        let previous_lsn = self.previous.filter(|key| key.0 == entry.page).map(|key| key.1);
+        let is_collectable = entry.lsn <= self.blocks.index.horizon;
+        if previous_lsn.is_none() || !is_collectable {
+            self.write_folded()?;
+        }
+        self.previous = key;
+        let follows_discard =
+            self.blocks.index.discards.find_last(entry.page, entry.lsn) > previous_lsn;
+        if is_collectable {
+            if follows_discard {
+                self.folded.zero_page();
+            }
+            self.folded.fold(PatchView::parse(entry.patch)?);
+            self.is_folding = true;
+            Ok(())
+        } else if follows_discard {
+            self.blocks.push(entry.prepend_zeroing(&mut Patch::default())?)
+        } else {
+            self.blocks.push(entry)
+        }
+    }
+
+    /// Writes the index, and returns it with the file, which is not yet durable.
+    pub fn finish(mut self) -> Result<(PendingFile<'a>, RunIndex)> {
+        self.write_folded()?;
+        self.blocks.finish_block()?;
+        let BlockWriter { mut file, index, .. } = self.blocks;
+        let index_bytes = index.encode();
+        file.append(&index_bytes)?;
+        file.append(&encode_trailer(index.get_blocks_end(), compute_checksum(&index_bytes)))?;
+        Ok((file, index))
+    }
+
+    /// Keeps the page's newest version at or below the horizon (invariant 10), unless that version
+    /// is a discard, which the index keeps.
+    fn write_folded(&mut self) -> Result<()> {
+        if let (true, Some((page, lsn))) = (std::mem::take(&mut self.is_folding), self.previous) {
+            let index = &self.blocks.index;
+            if index.discards.find_last(page, index.horizon) <= Some(lsn) {
+                self.blocks.push(Entry { page, lsn, patch: self.folded.view().as_bytes() })?;
+            }
+            self.folded.clear();
+        }
+        Ok(())
+    }
+}
+
+struct BlockWriter<'a> {
+    file: PendingFile<'a>,
+    index: RunIndex,
+    /// The open block, or empty before the first entry.
+    block: Vec<u8>,
+    entries_offset: usize,
+    /// The open block's checkpoint.
+    checkpoint: Patch,
+    last_page: Option<PageId>,
+}
+
+impl BlockWriter<'_> {
+    fn push(&mut self, entry: Entry<'_>) -> Result<()> {
+        let entry_bytes = self.block.len() - self.entries_offset;
+        if self.block.is_empty() || is_checkpoint_due(entry_bytes, Some(&self.checkpoint)) {
+            self.start_block(entry)?;
+        }
+        if self.last_page.replace(entry.page) != Some(entry.page) {
+            self.index.filter.insert(entry.page);
+            self.index.page_count += 1;
+            self.index.folded_bytes += entry.count_bytes() as u64;
+        }
+        entry.encode(&mut self.block);
+        Ok(())
+    }
+
+    fn start_block(&mut self, first: Entry<'_>) -> Result<()> {
+        if self.index.block_keys.last().is_some_and(|(page, _)| *page != first.page) {
+            self.checkpoint.clear();
+        }
+        if self.last_page == Some(first.page) {
+            let entries = &self.block[self.entries_offset..];
+            visit_patches(entries, first.page, first.lsn, |patch| self.checkpoint.fold(patch))?;
+        }
+        self.finish_block()?;
+        self.index.block_keys.push((first.page, first.lsn));
+        let checkpoint = self.checkpoint.view().as_bytes();
+        self.block.put_u16_le(checkpoint.len().try_into().expect("a patch is under 64 KiB"));
+        self.block.put_slice(checkpoint);
+        self.entries_offset = self.block.len();
+        Ok(())
+    }
+
+    fn finish_block(&mut self) -> Result<()> {
+        if !self.block.is_empty() {
+            self.file.append(&self.block)?;
+            self.index.block_locations.push(BlockLocation {
+                offset: self.index.get_blocks_end(),
+                length: self.block.len() as u32,
+                checksum: compute_checksum(&self.block),
+            });
+            self.block.clear();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,295 @@
+use std::fs;
+use std::path::PathBuf;
+
+use porthold_config::ClusterSpec;
+use porthold_core::{PAGE_SIZE, PageRange, fill_initial_page};
+use porthold_memory::MemoryLog;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+use super::*;
+
+const FILL_SEED: Option<u64> = Some(7);
+const MODEL_PAGES: u64 = 9;
+
+fn build_cluster(database: u128, shard_count: u32) -> Arc<ClusterConfig> {
+    let spec = ClusterSpec { shard_count, fill_seed: FILL_SEED, ..ClusterSpec::default() };
+    let mut ports = 1..;
+    let mut assign_address = || format!("127.0.0.1:{}", ports.next().unwrap());
+    let cluster =
+        spec.build_config(DatabaseId(database), |_, _| Ok([assign_address(), assign_address()]));
+    Arc::new(cluster.unwrap())
+}
+
+/// A store, the log that it follows, and a plain model that keeps every image of the first pages.
+struct Fixture {
+    directory: TempDir,
+    store: Store,
+    log: MemoryLog,
+    versions: Vec<Vec<(Lsn, Vec<u8>)>>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        let store = Store::open(directory.path(), build_cluster(1, 1), 0).unwrap();
+        let versions = (0..MODEL_PAGES).map(|page| {
+            let mut image = vec![0; PAGE_SIZE];
+            fill_initial_page(FILL_SEED, PageId(page), &mut image);
+            vec![(Lsn(0), image)]
+        });
+        Self { directory, store, log: MemoryLog::default(), versions: versions.collect() }
+    }
+
+    fn commit(&mut self, discards: &[PageRange], writes: &[(u64, usize, &[u8])]) -> Lsn {
+        let lsn = self.log.commit_changes(discards, writes);
+        for (page, versions) in (0..).zip(&mut self.versions) {
+            let is_discarded = discards.iter().any(|range| range.contains(PageId(page)));
+            let mut page_writes = writes.iter().filter(|write| write.0 == page).peekable();
+            if is_discarded || page_writes.peek().is_some() {
+                let previous = &versions.last().unwrap().1;
+                let mut image = if is_discarded { vec![0; PAGE_SIZE] } else { previous.clone() };
+                for (_, offset, bytes) in page_writes {
+                    image[*offset..][..bytes.len()].copy_from_slice(bytes);
+                }
+                versions.push((lsn, image));
+            }
+        }
+        self.catch_up();
+        lsn
+    }
+
+    fn catch_up(&self) {
+        let batch =
+            self.log.read_records(self.store.get_progress().applied_lsn, self.log.end_lsn());
+        assert_eq!(self.store.apply_batch(&batch, Lsn(u64::MAX)).unwrap().lsn, self.log.end_lsn());
+    }
+
+    fn reopen(&mut self) {
+        self.store.close().unwrap();
+        self.store = Store::open(self.directory.path(), build_cluster(1, 1), 0).unwrap();
+    }
+
+    fn read(&self, page: u64, lsn: Lsn) -> Result<PageImage> {
+        self.store.read_page(PageId(page), lsn, IoMode::Blocking).map(Option::unwrap)
+    }
+
+    /// Checks every version, at its own LSN and at the one before.
+    fn check_versions(&self) {
+        let horizon = Lsn(self.store.horizon.load(Relaxed));
+        for (page, versions) in (0..).zip(&self.versions) {
+            let boundaries =
+                versions.iter().flat_map(|(lsn, _)| [Lsn(lsn.0.saturating_sub(1)), *lsn]);
+            for lsn in boundaries.chain([horizon, Lsn(u64::MAX)]) {
+                if lsn < horizon {
+                    assert_eq!(self.read(page, lsn), Err(Error::TooOld { lsn, horizon }));
+                    continue;
+                }
+                let (page_lsn, image) = versions.iter().rfind(|version| version.0 <= lsn).unwrap();
+                let actual = self.read(page, lsn).unwrap();
+                let expected_lsns = (*page_lsn, lsn.min(self.log.end_lsn()));
+                assert_eq!((actual.page_lsn, actual.through_lsn), expected_lsns, "page={page}");
+                assert!(actual.bytes == *image, "wrong bytes: page={page} lsn={lsn}");
+            }
+        }
+    }
+
+    fn list_files(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.directory.path()).unwrap();
+        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.sort();
+        paths
+    }
+
+    /// Writes three runs and returns their end LSNs.
+    fn write_three_runs(&mut self) -> [Lsn; 3] {
+        [1, 2, 3].map(|value| {
+            let lsn =
+                self.commit(&[PageRange { first: PageId(4), count: 3 }], &[(1, value, b"abc")]);
+            self.store.flush().unwrap();
+            lsn
+        })
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Commit { discard: Option<(u64, u64)>, writes: Vec<(u64, usize, usize)> },
+    Flush,
+    Merge(prop::sample::Index, prop::sample::Index),
+    RaiseHorizon(prop::sample::Index),
+    Crash,
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    let page = prop_oneof![Just(3), 0..MODEL_PAGES];
+    let write =
+        (page, prop_oneof![0..64_usize, 0..PAGE_SIZE], prop_oneof![1..40_usize, 1..1500_usize]);
+    let discard =
+        prop::option::weighted(0.12, (0..MODEL_PAGES, prop_oneof![1..5_u64, Just(1 << 40)]));
+    prop_oneof![
+        40 => (discard, vec(write, 0..4)).prop_map(|(discard, writes)| Step::Commit { discard, writes }),
+        4 => Just(Step::Flush),
+        2 => any::<(prop::sample::Index, prop::sample::Index)>().prop_map(|(a, b)| Step::Merge(a, b)),
+        1 => any::<prop::sample::Index>().prop_map(Step::RaiseHorizon),
+        1 => Just(Step::Crash),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: prop::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::with_cases(64)
+    })]
+
+    #[test]
+    fn serves_every_retained_version_of_the_model(steps in vec(generate_step(), 1..200)) {
+        let mut fixture = Fixture::new();
+        for (step_index, step) in steps.into_iter().enumerate() {
+            match step {
+                Step::Commit { discard, writes } => {
+                    let data: Vec<u8> = (0..1500).map(|index| (index * 7 + step_index) as u8).collect();
+                    let writes = writes.into_iter().map(|(page, offset, length)| {
+                        (page, offset, &data[..length.min(PAGE_SIZE - offset)])
+                    });
+                    let discard = discard.map(|(first, count)| PageRange { first: PageId(first), count });
+                    fixture.commit(discard.as_slice(), &Vec::from_iter(writes));
+                    continue;
+                }
+                Step::Flush => {
+                    fixture.check_versions();
+                    fixture.store.flush().unwrap();
+                }
+                Step::Merge(first, count) => {
+                    let runs = fixture.store.list_runs();
+                    if !runs.is_empty() {
+                        let rest = &runs[first.index(runs.len())..];
+                        let inputs = rest[..=count.index(rest.len())].to_vec();
+                        drop(runs);
+                        let horizon = Lsn(fixture.store.horizon.load(Relaxed));
+                        fixture.store.merge_runs(&inputs, horizon).unwrap();
+                    }
+                }
+                Step::RaiseHorizon(lsn) => {
+                    let lsn = lsn.index(fixture.log.end_lsn().0 as usize + 1);
+                    fixture.store.raise_horizon(Lsn(lsn as u64));
+                }
+                Step::Crash => {
+                    let durable_lsn = fixture.store.get_progress().durable_lsn;
+                    fixture.reopen();
+                    prop_assert_eq!(fixture.store.get_progress().applied_lsn, durable_lsn);
+                    fixture.catch_up();
+                }
+            }
+            fixture.check_versions();
+        }
+        fixture.check_versions();
+    }
+}
+
+#[test]
+fn reads_a_hot_page_from_one_small_block() {
+    let mut fixture = Fixture::new();
+    for value in 0..3000_u64 {
+        fixture.commit(&[], &[(2, (value % 8) as usize * 8, &value.to_le_bytes())]);
+    }
+    fixture.check_versions();
+    fixture.store.flush().unwrap();
+    fixture.check_versions();
+    let index = &fixture.store.list_runs()[0].index;
+    assert!(index.block_locations.iter().all(|block| block.length < 2300));
+}
+
+#[test]
+fn disk_use_levels_off_under_a_moving_horizon() {
+    let mut fixture = Fixture::new();
+    let mut flush_lsns = Vec::new();
+    for round in 0..150_u8 {
+        for page in 0..MODEL_PAGES {
+            fixture.commit(&[], &[(page, 0, &[round; 4000])]);
+        }
+        flush_lsns.push(fixture.log.end_lsn());
+        fixture.store.raise_horizon(flush_lsns[flush_lsns.len().saturating_sub(5)]);
+        fixture.store.flush().unwrap();
+        while fixture.store.merge().unwrap() {}
+        let files = fixture.list_files();
+        let disk_bytes: u64 = files.iter().map(|path| path.metadata().unwrap().len()).sum();
+        assert!(
+            disk_bytes < 1_000_000 && files.len() < 12,
+            "round={round} disk_bytes={disk_bytes}"
+        );
+    }
+    fixture.check_versions();
+}
+
+#[test]
+fn never_serves_a_run_with_any_byte_changed() {
+    let mut fixture = Fixture::new();
+    let [first_lsn, _, last_lsn] = fixture.write_three_runs();
+    let path = fixture.list_files()[1].clone();
+    let original = fs::read(&path).unwrap();
+    for offset in 0..original.len() {
+        let mut changed = original.clone();
+        changed[offset] ^= 0x10;
+        fs::write(&path, changed).unwrap();
+        fixture.reopen();
+        if fixture.store.get_progress().applied_lsn == last_lsn {
+            assert!(matches!(fixture.read(1, last_lsn), Err(Error::Corrupt(_))), "offset={offset}");
+            assert!(fixture.store.is_damaged());
+            fixture.reopen();
+        }
+        assert_eq!(fixture.store.get_progress().applied_lsn, first_lsn, "offset={offset}");
+    }
+}
+
+#[test]
+fn keeps_files_past_a_torn_run_until_they_are_replaced() {
+    let mut fixture = Fixture::new();
+    let [first_lsn, ..] = fixture.write_three_runs();
+    let path = fixture.list_files()[1].clone();
+    let original = fs::read(&path).unwrap();
+    for length in [0, 31, 32, 40, original.len() - 1] {
+        fs::write(&path, &original[..length]).unwrap();
+        fixture.reopen();
+        assert_eq!(fixture.store.get_progress().applied_lsn, first_lsn);
+        assert_eq!(fixture.list_files().len(), 3);
+    }
+    fixture.catch_up();
+    fixture.store.flush().unwrap();
+    assert_eq!(fixture.list_files().len(), 2);
+    fixture.check_versions();
+}
+
+#[test]
+fn refuses_the_directory_of_another_database_or_shard() {
+    let mut fixture = Fixture::new();
+    fixture.write_three_runs();
+    let files = fixture.list_files();
+    for (cluster, expected) in
+        [(build_cluster(2, 1), "database"), (build_cluster(1, 2), "shard 0 of 2")]
+    {
+        let error = Store::open(fixture.directory.path(), cluster, 0).unwrap_err();
+        assert!(matches!(&error, Error::Invalid(text) if text.contains(expected)), "{error}");
+    }
+    assert_eq!(fixture.list_files(), files);
+}
+
+#[test]
+fn parsers_survive_every_truncation_and_changed_byte() {
+    let mut fixture = Fixture::new();
+    fixture.write_three_runs();
+    let run = &fixture.store.list_runs()[0];
+    let mut block = Vec::new();
+    run.read_block(0, IoMode::Blocking, &mut block).unwrap();
+    for original in [run.index.encode(), block] {
+        for offset in 0..original.len() {
+            fuzz_run_parsers(&original[..offset]);
+            for value in [0, 1, 64, 255] {
+                let mut changed = original.clone();
+                changed[offset] = value;
+                fuzz_run_parsers(&changed);
+            }
+        }
+    }
+}

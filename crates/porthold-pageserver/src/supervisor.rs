@@ -1,0 +1,140 @@
+//! A node's life cycle: catch up, serve, and recover from a damaged, old or empty disk.
+//!
+//! Every case takes one path. The node opens the intact prefix of its history and follows the log
+//! from there. If the log no longer reaches back that far, it copies another node's runs first.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use porthold_core::{Error, Lsn};
+use porthold_rpc::NodeState;
+use porthold_rpc::page_reads::ReadClient;
+use tokio::time::{Instant, sleep};
+
+use crate::follower::Follower;
+use crate::maintenance::maintain_store;
+use crate::rebuild::copy_runs;
+use crate::state::{Shared, run_blocking};
+use crate::store::Store;
+
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(5);
+const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(50);
+const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
+    loop {
+        let store = shared.store.get();
+        let log_start_lsn = tokio::select! {
+            log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log() => Some(log_start_lsn),
+            () = serve_until_damaged(&shared, &store) => None,
+            never = maintain_store(&shared, &store) => match never {},
+        };
+        drop(store);
+        shared.set_state(NodeState::Loading);
+        reopen_store(&shared).await;
+        match log_start_lsn {
+            Some(log_start_lsn) => rebuild_from_peer(&shared, log_start_lsn).await,
+            None => drop(shared.damage_count.fetch_add(1, Relaxed)),
+        }
+    }
+}
+
+async fn serve_until_damaged(shared: &Shared, store: &Store) {
+    let serve = async {
+        wait_until_caught_up(shared, store).await;
+        tracing::info!(lsn = %store.get_progress().applied_lsn, "serving");
+        shared.set_state(NodeState::Running);
+        std::future::pending::<Infallible>().await
+    };
+    let detect_damage = async {
+        while !store.is_damaged() {
+            sleep(DAMAGE_CHECK_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        never = serve => match never {},
+        () = detect_damage => tracing::error!("a run is damaged, and will be rebuilt"),
+    }
+}
+
+/// Waits until the store has reached what the log, or a serving copy, had when first asked.
+///
+/// A node cannot tell that its disk is old. Its replies would still be exact, but its progress
+/// would pull back the durable LSN that computes see.
+async fn wait_until_caught_up(shared: &Shared, store: &Store) {
+    let wait_for_lsn = async |lsn: Lsn| {
+        while store.get_progress().applied_lsn < lsn {
+            sleep(CATCH_UP_INTERVAL).await;
+        }
+    };
+    let reach_log = async {
+        loop {
+            match shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await {
+                Ok(status) => return wait_for_lsn(status.end_lsn).await,
+                Err(_) => sleep(STATUS_RETRY_DELAY).await,
+            }
+        }
+    };
+    let reach_peer = async {
+        // The only copy of a shard has no client.
+        let peers =
+            ReadClient::new(shared.cluster.database, shared.list_peers(), &shared.transport).ok();
+        loop {
+            match peers.as_ref().and_then(ReadClient::get_progress) {
+                Some(progress) => return wait_for_lsn(progress.applied_lsn).await,
+                None => sleep(STATUS_RETRY_DELAY).await,
+            }
+        }
+    };
+    tokio::select! {
+        () = reach_log => {}
+        () = reach_peer => {}
+    }
+}
+
+/// Retries until another copy has supplied runs that reach `log_start_lsn`.
+async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
+    tracing::warn!(%log_start_lsn, "the log starts after this node's data: copying from a peer");
+    let mut last_errors = Vec::new();
+    loop {
+        let mut errors = Vec::new();
+        for peer in shared.list_peers() {
+            match copy_runs(&shared.transport, &peer.address, shared.store.get(), log_start_lsn)
+                .await
+            {
+                Ok(()) => {
+                    shared.rebuild_count.fetch_add(1, Relaxed);
+                    return reopen_store(shared).await;
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        // If no copy has the data, the node refuses service: it never starts a new history.
+        let is_lost = errors.iter().all(|error| matches!(error, Error::TooOld { .. }));
+        shared.set_state(if is_lost { NodeState::Failed } else { NodeState::Loading });
+        if errors != last_errors || errors.is_empty() {
+            tracing::error!(?errors, "no other copy can supply this shard");
+        }
+        if errors.is_empty() {
+            return std::future::pending().await;
+        }
+        last_errors = errors;
+        sleep(RECOVERY_RETRY_DELAY).await;
+    }
+}
+
+async fn reopen_store(shared: &Arc<Shared>) {
+    loop {
+        let reopening = shared.clone();
+        let Err(error) = run_blocking(move || reopening.reopen_store()).await else {
+            return shared.set_state(NodeState::Loading);
+        };
+        tracing::error!(%error, "cannot reopen the store");
+        shared.set_state(NodeState::Failed);
+        sleep(RECOVERY_RETRY_DELAY).await;
+    }
+}
