@@ -1,0 +1,128 @@
+//! The write side of the workload.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use porthold_compute::{CommitOrder, Compute, Operation, Transaction};
+use porthold_core::{Deadline, Lsn, PAGE_SIZE, PageRange, Result};
+use tokio::time::sleep;
+
+use crate::context::{require, trace};
+use crate::engine::Call;
+use crate::world::World;
+
+/// The offsets of the counters. They overlap one another and the writes.
+const COUNTER_OFFSETS: [usize; 4] = [0, 8, 12, PAGE_SIZE - 8];
+
+impl World {
+    /// Draws a transaction whose checks pass on a recent state, so that some pass and some fail.
+    pub fn draw_transaction(&self, id: String) -> Transaction {
+        let context = &self.context;
+        let checker = self.checker.lock();
+        let recent_lsn = checker.acknowledged_lsn();
+        let draw_operation = |_| {
+            let page = self.parameters.draw_page(context);
+            let offset = context.choose(&COUNTER_OFFSETS);
+            let counter = &checker.model().get_version(page, recent_lsn).1[offset..offset + 8];
+            if context.draw_fault("commit.discard", self.parameters.discard_probability) {
+                let count = context.draw(1..=4) * self.parameters.page_stride;
+                let count = count.min(self.parameters.page_count - page.0);
+                return Operation::Discard { range: PageRange { first: page, count } };
+            }
+            match context.draw(0..=15) {
+                0 => Operation::Check { page, offset, bytes: Bytes::copy_from_slice(counter) },
+                1 => {
+                    let minimum = i64::from_le_bytes(counter.try_into().expect("8 bytes"));
+                    Operation::CheckMin { page, offset, minimum }
+                }
+                2 => Operation::CheckLsn { page, lsn: recent_lsn },
+                3 => Operation::Add { page, offset, delta: context.draw(0..=u64::MAX) as i64 },
+                4..=9 => Operation::Add { page, offset, delta: context.draw(0..=20) as i64 - 10 },
+                _ => {
+                    let is_large = context.draw_bool(self.parameters.large_write_probability);
+                    let length = context.draw(1..=if is_large { PAGE_SIZE as u64 } else { 48 });
+                    let offset = (context.draw(0..=64) as usize).min(PAGE_SIZE - length as usize);
+                    let pattern = context.draw(0..=u64::MAX).to_le_bytes();
+                    let bytes = pattern.into_iter().cycle().take(length as usize).collect();
+                    Operation::Write { page, offset, bytes }
+                }
+            }
+        };
+        let operations = (0..context.draw(1..=5)).map(draw_operation).collect();
+        // A retry without `since` may run twice once its id is forgotten, as documented.
+        let has_since = self.parameters.forgets_commit_ids() || context.draw_bool(0.5);
+        Transaction { id: id.into(), since: has_since.then_some(recent_lsn), operations }
+    }
+}
+
+impl Call {
+    fn get_compute(&self) -> &Compute {
+        self.engine.as_compute().expect("clients send writes only to computes")
+    }
+
+    /// Runs `request`, which commits `transaction`, and checks its outcome.
+    async fn observe_commit(
+        &self,
+        transaction: &Transaction,
+        deadline: Deadline,
+        request: impl Future<Output = Result<Lsn>>,
+    ) -> Result<Lsn> {
+        let (world, node_index) = (&self.world, self.node_index);
+        let start = world.checker.lock().start_commit(node_index, transaction);
+        trace!(world.context, "node-{node_index} commit {:?}", transaction.id);
+        let result = self.enforce_deadline("commit", deadline, request).await;
+        trace!(world.context, "node-{node_index} commit {:?} -> {result:?}", transaction.id);
+        world.context.count_outcome("commit", &result);
+        world.checker.lock().check_commit(start, transaction, &result);
+        result
+    }
+
+    pub async fn run_commit(&self, transaction: &Transaction, deadline: Deadline) -> Result<Lsn> {
+        let request = self.get_compute().commit(transaction.clone(), deadline);
+        self.observe_commit(transaction, deadline, request).await
+    }
+
+    /// Commits `transactions` as one pipelined connection does, and checks their order.
+    pub async fn run_pipeline(self, transactions: Vec<Transaction>) {
+        let mut order = CommitOrder::default();
+        let commits = transactions.iter().map(|transaction| {
+            let deadline = self.draw_deadline();
+            let request =
+                self.get_compute().commit_after(&mut order, transaction.clone(), deadline);
+            self.observe_commit(transaction, deadline, request)
+        });
+        let lsns: Vec<Lsn> = join_all(commits).await.into_iter().flatten().collect();
+        self.world.context.count("commit.pipeline");
+        require!(self.world.context, lsns.is_sorted(), "pipelined commits have LSNs {lsns:?}");
+    }
+
+    /// Pins `lsn`, and later renews the pin, removes it or lets it expire.
+    pub async fn run_pin(self, lsn: Lsn) {
+        let (context, compute) = (&self.world.context, self.get_compute());
+        let ttl = context.draw_millis(20..=600);
+        // The primary's clock can be a step behind, and rounds to milliseconds.
+        let compute_expiry = || (context.now() + ttl).saturating_sub(Duration::from_millis(15));
+        let (expiry, deadline) = (compute_expiry(), self.draw_deadline());
+        let result = self.enforce_deadline("pin", deadline, compute.pin(lsn, ttl, deadline)).await;
+        trace!(context, "node-{} pin lsn={lsn} ttl={ttl:?} -> {result:?}", self.node_index);
+        context.count_outcome("pin", &result);
+        let Ok(id) = result else { return };
+        self.world.checker.lock().add_pin(id, lsn, expiry);
+        sleep(context.draw_millis(0..=100)).await;
+        let (expiry, deadline) = (compute_expiry(), self.draw_deadline());
+        if context.draw_bool(0.5) {
+            let request = compute.renew_pin(id, ttl, deadline);
+            let result = self.enforce_deadline("renew_pin", deadline, request).await;
+            context.count_outcome("renew_pin", &result);
+            if result.is_ok() {
+                self.world.checker.lock().add_pin(id, lsn, expiry);
+            }
+        } else {
+            self.world.checker.lock().remove_pin(id);
+            let result =
+                self.enforce_deadline("unpin", deadline, compute.unpin(id, deadline)).await;
+            context.count_outcome("unpin", &result);
+        }
+    }
+}

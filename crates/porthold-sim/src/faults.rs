@@ -1,0 +1,185 @@
+//! The faults that the simulation injects between steps.
+
+use std::time::Duration;
+
+use porthold_core::{Deadline, Lsn};
+
+use crate::context::trace;
+use crate::engine::Call;
+use crate::network::LinkConditions;
+use crate::parameters::draw_capacity_bytes;
+use crate::simulation::Simulation;
+
+macro_rules! define_faults {
+    ($($(#[$doc:meta])* $variant:ident => $name:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub(crate) enum Fault {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl Fault {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+define_faults! {
+    Crash => "fault.crash",
+    Pause => "fault.pause",
+    /// Cuts one or both directions of one or both of a node's links.
+    Partition => "fault.partition",
+    Promote => "fault.promote",
+    /// The log reports a live writer as silent, so that candidates take over from it.
+    MissedHeartbeats => "fault.missed_heartbeats",
+    ReplayPause => "fault.replay_pause",
+    /// Some page copies stop, or restart from an earlier LSN.
+    PageLag => "fault.page_lag",
+    LogTruncation => "fault.log_truncation",
+    CacheWipe => "fault.cache_wipe",
+    CacheResize => "fault.cache_resize",
+    Prefetch => "fault.prefetch",
+}
+
+/// The end of a fault.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Repair {
+    Restart { node_index: usize },
+    Resume { node_index: usize },
+    Reconnect { node_index: usize },
+    ResumeReplay { node_index: usize },
+    CatchUp { copy_index: usize },
+}
+
+impl Simulation {
+    pub fn inject_fault(&mut self, fault: Fault) {
+        let world = self.world.clone();
+        let (context, parameters) = (&world.context, &world.parameters);
+        let node_index = match context.draw_bool(0.3) {
+            true => world.find_writer(),
+            false => context.draw_index(parameters.node_count),
+        };
+        let Some(node) = self.nodes[node_index].as_mut().filter(|node| !node.is_paused) else {
+            return;
+        };
+        trace!(context, "{fault:?} node-{node_index}");
+        context.count(fault.name());
+        let _guard = node.process.handle().enter();
+        let repair_time = context.now() + context.draw_millis(0..=context.choose(&[20, 100, 400]));
+        let mut schedule = |repair| self.repairs.push((repair_time, repair));
+        match fault {
+            Fault::Crash => {
+                schedule(Repair::Restart { node_index });
+                drop(_guard);
+                self.stop_node(node_index);
+            }
+            Fault::Pause => {
+                node.is_paused = true;
+                schedule(Repair::Resume { node_index });
+            }
+            Fault::Partition => {
+                for link in [&node.log_link, &node.page_link] {
+                    let mut conditions = link.conditions.lock();
+                    conditions.drops_requests = context.draw_bool(0.5);
+                    conditions.drops_replies = context.draw_bool(0.5);
+                }
+                schedule(Repair::Reconnect { node_index });
+            }
+            Fault::Promote => {
+                let call = Call { world: world.clone(), node_index, engine: node.engine.clone() };
+                tokio::spawn(async move { call.run_promotion(call.draw_deadline()).await });
+            }
+            Fault::MissedHeartbeats => self.heartbeats_ignored_until = repair_time,
+            Fault::ReplayPause => {
+                if let Some(compute) = node.engine.as_compute() {
+                    compute.set_replay_paused(true);
+                    schedule(Repair::ResumeReplay { node_index });
+                }
+            }
+            Fault::PageLag => {
+                let probability = context.choose(&[0.3, 1.0, 1.0]);
+                let rewind_bytes = context.choose(&[0, 0, 300, 10_000]);
+                for (copy_index, copy) in world.page_copies.iter().enumerate() {
+                    if context.draw_bool(probability) {
+                        let lsn =
+                            copy.applied_lsn().0.saturating_sub(context.draw(0..=rewind_bytes));
+                        trace!(context, "page copy {copy_index} stops at lsn={lsn}");
+                        copy.set_applied_limit(Lsn(lsn));
+                        schedule(Repair::CatchUp { copy_index });
+                    }
+                }
+            }
+            Fault::LogTruncation => {
+                let lsn = world.checker.lock().get_past_end_lsn(context.draw_millis(0..=100));
+                trace!(context, "log is truncated through lsn={lsn}");
+                world.log.truncate(lsn);
+            }
+            Fault::CacheWipe => node.engine.cache().clear(),
+            Fault::CacheResize => {
+                node.engine.cache().resize(draw_capacity_bytes(context)).expect("a small size");
+            }
+            Fault::Prefetch => {
+                let pages = (0..context.draw(1..=8)).map(|_| parameters.draw_page(context));
+                node.engine.cache().prefetch(pages.collect::<Vec<_>>());
+            }
+        }
+    }
+
+    /// Applies the repairs that are due at `time`.
+    pub fn apply_repairs(&mut self, time: Duration) {
+        let due: Vec<_> = self.repairs.extract_if(.., |(due_time, _)| *due_time <= time).collect();
+        for (_, repair) in due {
+            trace!(self.world.context, "{repair:?}");
+            match repair {
+                Repair::Restart { node_index } => self.start_node(node_index),
+                Repair::Resume { node_index } => {
+                    let node = self.nodes[node_index].as_mut().expect("a paused node has no fault");
+                    node.is_paused = false;
+                    node.process.jump_to(self.world.context.now());
+                }
+                Repair::Reconnect { node_index } => self.reset_links(node_index),
+                Repair::ResumeReplay { node_index } => {
+                    if let Some(node) = &self.nodes[node_index]
+                        && let Some(compute) = node.engine.as_compute()
+                    {
+                        compute.set_replay_paused(false);
+                    }
+                }
+                Repair::CatchUp { copy_index } => {
+                    self.world.page_copies[copy_index].clear_applied_limit();
+                }
+            }
+        }
+    }
+
+    fn reset_links(&self, node_index: usize) {
+        if let Some(node) = &self.nodes[node_index] {
+            *node.log_link.conditions.lock() = self.link_conditions;
+            *node.page_link.conditions.lock() = self.link_conditions;
+        }
+    }
+
+    /// Ends every fault. Only delay remains.
+    pub fn heal(&mut self) {
+        trace!(self.world.context, "healing");
+        let max_delay_ms = self.link_conditions.max_delay_ms;
+        self.link_conditions = LinkConditions { max_delay_ms, ..LinkConditions::default() };
+        self.heartbeats_ignored_until = Duration::ZERO;
+        self.apply_repairs(Duration::MAX);
+        (0..self.nodes.len()).for_each(|node_index| self.reset_links(node_index));
+    }
+}
+
+impl Call {
+    pub async fn run_promotion(&self, deadline: Deadline) {
+        let Some(compute) = self.engine.as_compute() else { return };
+        let result = self.enforce_deadline("promote", deadline, compute.promote(deadline)).await;
+        trace!(self.world.context, "node-{} promote -> {result:?}", self.node_index);
+        self.world.context.count_outcome("promote", &result);
+    }
+}

@@ -1,0 +1,27 @@
+//! Deterministic simulation of the real cache, primary and replica code.
+//!
+//! A seed fixes a cluster's configuration, its workload, its faults, the delay of every message
+//! and the order of every task. A checker compares each answer with a plain model. See
+//! `docs/testing.md`.
+
+mod checker;
+mod commits;
+mod context;
+mod engine;
+mod faults;
+mod liveness;
+mod model;
+mod network;
+mod node;
+mod parameters;
+mod process;
+mod queries;
+mod remote_log;
+mod remote_pages;
+mod runner;
+mod sessions;
+mod simulation;
+mod world;
+
+pub use context::Coverage;
+pub use runner::{Failure, Report, replay_seed, run_seeds};

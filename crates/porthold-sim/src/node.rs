@@ -1,0 +1,98 @@
+//! One incarnation of a node: its process, its engine and its links.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use porthold_cache::{Cache, CacheServices};
+use porthold_compute::Compute;
+use porthold_core::{Epoch, LogIndex, PatchRedo};
+use tokio::runtime::Handle;
+
+use crate::context::{Coverage, trace};
+use crate::engine::{Endpoint, Engine, replay_slowly};
+use crate::network::{Link, LinkConditions};
+use crate::parameters::draw_cache_config;
+use crate::process::Process;
+use crate::remote_log::{RemoteLog, WriterSlot};
+use crate::remote_pages::RemotePages;
+use crate::world::{World, format_node_name};
+
+pub(crate) struct Node {
+    /// Declared first, so that a crash drops the tasks before anything can wake them.
+    pub process: Process,
+    pub engine: Arc<Engine>,
+    pub log_link: Arc<Link>,
+    pub page_link: Arc<Link>,
+    pub is_paused: bool,
+    writer_slot: WriterSlot,
+}
+
+impl Node {
+    /// Starts a process with no local state and publishes its endpoint.
+    pub fn start(
+        world: &World,
+        node_index: usize,
+        services: &Handle,
+        conditions: LinkConditions,
+    ) -> Self {
+        let (context, node_name) = (&world.context, format_node_name(node_index));
+        let [log_link, page_link] = [(); 2].map(|()| {
+            Arc::new(Link {
+                context: context.clone(),
+                node_name: node_name.clone(),
+                services: services.clone(),
+                conditions: Mutex::new(conditions),
+            })
+        });
+        let writer_slot = WriterSlot::default();
+        let log = RemoteLog {
+            link: log_link.clone(),
+            log: world.log.clone(),
+            writer_slot: writer_slot.clone(),
+        };
+        let pages =
+            Arc::new(RemotePages { link: page_link.clone(), copies: world.page_copies.clone() });
+        let process = Process::new(context.now());
+        let runtime = process.handle().clone();
+        let _guard = runtime.enter();
+        let engine = Arc::new(if node_index < world.parameters.compute_count {
+            let config = world.parameters.draw_compute_config(context, node_index);
+            trace!(context, "{node_name} starts with {config:?}");
+            Engine::Compute(Compute::start(config, Arc::new(log), pages).expect("valid config"))
+        } else {
+            let (config, status) = (draw_cache_config(context), world.log.get_status());
+            trace!(context, "{node_name} starts at lsn={} with {config:?}", status.end_lsn);
+            let index = context.draw_bool(0.85).then(|| Arc::new(log.clone()) as Arc<dyn LogIndex>);
+            let services = CacheServices { pages, log: index, redo: Arc::new(PatchRedo) };
+            let cache = Cache::new(config, status.end_lsn, services).expect("valid config");
+            cache.set_horizon(status.retention.horizon);
+            tokio::spawn(replay_slowly(cache.clone(), log));
+            Engine::Cache(cache)
+        });
+        let endpoint = Endpoint {
+            node_index,
+            runtime: runtime.clone(),
+            engine: Arc::downgrade(&engine),
+            crashed: Arc::default(),
+        };
+        world.endpoints.lock()[node_index] = Some(endpoint);
+        Self { process, engine, log_link, page_link, is_paused: false, writer_slot }
+    }
+
+    /// Returns whether the log now receives heartbeats from this node's writer of `epoch`.
+    pub fn is_heartbeating(&self, epoch: Epoch) -> bool {
+        let is_open = self.writer_slot.lock().upgrade().is_some_and(|open| *open == epoch);
+        is_open && !self.is_paused && !self.log_link.get_conditions().drops_requests
+    }
+
+    /// Adds the engine's counters to `coverage`.
+    pub fn collect_coverage(&self, coverage: &mut Coverage) {
+        let _guard = self.process.handle().enter();
+        let mut metrics = BTreeMap::new();
+        self.engine.collect_metrics(&mut metrics);
+        for (name, value) in metrics.into_iter().filter(|(name, _)| name.ends_with("_total")) {
+            *coverage.entry(name).or_default() += value as u64;
+        }
+    }
+}

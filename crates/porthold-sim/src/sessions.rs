@@ -1,0 +1,154 @@
+//! Client sessions. They run outside the computes, so they survive crashes and retry elsewhere.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_compute::{Position, Transaction};
+use porthold_core::{Error, Lsn, Result};
+use tokio::time::sleep;
+
+use crate::engine::{Call, ClientTimeout, Endpoint};
+use crate::world::World;
+
+pub(crate) struct Session {
+    world: Arc<World>,
+    session_index: usize,
+    transaction_count: u64,
+    /// The highest LSN that the session has seen.
+    token: Lsn,
+    /// Earlier transactions, to send again.
+    history: Vec<Transaction>,
+}
+
+impl Session {
+    pub fn new(world: Arc<World>, session_index: usize) -> Self {
+        Self { world, session_index, transaction_count: 0, token: Lsn(0), history: Vec::new() }
+    }
+
+    /// Sends requests until the simulated time `end_time`.
+    pub async fn run(mut self, end_time: Duration) {
+        let world = self.world.clone();
+        let (context, parameters) = (&world.context, &world.parameters);
+        while context.now() < end_time {
+            if context.draw_bool(parameters.commit_probability) {
+                self.send_write().await;
+            } else {
+                self.send_query().await;
+            }
+            sleep(context.draw_millis(1..=parameters.max_think_time_ms)).await;
+        }
+    }
+
+    fn draw_timeout(&self) -> ClientTimeout {
+        let World { context, parameters, .. } = &*self.world;
+        match context.draw_fault("client.cancel", parameters.cancel_probability) {
+            true => ClientTimeout::Cancel(context.draw_millis(0..=8)),
+            false => ClientTimeout::Detach(context.draw_millis(10..=100)),
+        }
+    }
+
+    /// Draws an LSN that is recent, old, inside a record, near the horizon or in the future.
+    fn draw_lsn(&self) -> Lsn {
+        let (context, checker) = (&self.world.context, self.world.checker.lock());
+        let end_lsn = self.world.log.end_lsn();
+        match context.draw(0..=9) {
+            0 => Lsn(context.draw(0..=end_lsn.0 + 200)),
+            1 => Lsn((checker.get_horizon(end_lsn).0 + context.draw(0..=2)).saturating_sub(1)),
+            2 | 3 => Lsn(context.draw(checker.get_horizon(end_lsn).0..=end_lsn.0)),
+            4 => self.token,
+            _ => checker.get_past_end_lsn(context.draw_millis(0..=60)),
+        }
+    }
+
+    async fn send_query(&mut self) {
+        let World { context, parameters, .. } = &*self.world;
+        let Some(endpoint) = self.world.get_endpoint(context.draw_index(parameters.node_count))
+        else {
+            return;
+        };
+        let position = match context.draw(0..=9) {
+            0..=2 => Position::Latest,
+            3..=5 => Position::Min(self.token),
+            6 => Position::Min(Lsn(0)),
+            _ => Position::At(self.draw_lsn()),
+        };
+        let query =
+            endpoint.call(&self.world, self.draw_timeout(), move |call| call.run_query(position));
+        if let Some(Some(lsn)) = query.await {
+            self.token = self.token.max(lsn);
+        }
+    }
+
+    /// Returns the writer, or sometimes another compute, which may be a deposed primary.
+    fn draw_compute(&self) -> Option<Endpoint> {
+        let World { context, parameters, .. } = &*self.world;
+        self.world.get_endpoint(match context.draw_bool(0.2) {
+            true => context.draw_index(parameters.compute_count),
+            false => self.world.find_writer(),
+        })
+    }
+
+    fn draw_transaction(&mut self) -> Transaction {
+        self.transaction_count += 1;
+        self.world.draw_transaction(format!("s{}-t{}", self.session_index, self.transaction_count))
+    }
+
+    async fn send_write(&mut self) {
+        let world = self.world.clone();
+        let context = &world.context;
+        match (context.draw(0..=19), self.draw_compute()) {
+            (_, None) => {}
+            (0, Some(endpoint)) => {
+                let lsn = self.draw_lsn();
+                endpoint.call(&world, self.draw_timeout(), move |call| call.run_pin(lsn)).await;
+            }
+            (1 | 2, Some(endpoint)) => {
+                let batch: Vec<_> =
+                    (0..context.draw(2..=6)).map(|_| self.draw_transaction()).collect();
+                endpoint.call(&world, self.draw_timeout(), |call| call.run_pipeline(batch)).await;
+            }
+            (3 | 4, _) if !self.history.is_empty() => {
+                let mut transaction = self.history[context.draw_index(self.history.len())].clone();
+                if world.checker.lock().is_committed(&transaction)
+                    && context.draw_fault("client.reused_id", 0.3)
+                {
+                    transaction.operations.push(transaction.operations[0].clone());
+                }
+                context.count("client.late_resend");
+                self.send_commit(&transaction).await;
+            }
+            _ => self.settle_new_commit().await,
+        }
+    }
+
+    /// Sends a new transaction, and again while its outcome is open.
+    async fn settle_new_commit(&mut self) {
+        let transaction = self.draw_transaction();
+        let context = self.world.context.clone();
+        for _ in 0..4 {
+            let result = if context.draw_fault("client.concurrent_resend", 0.1) {
+                let attempts = (self.send_commit(&transaction), self.send_commit(&transaction));
+                futures::join!(attempts.0, attempts.1).1
+            } else {
+                self.send_commit(&transaction).await
+            };
+            match result {
+                Some(Ok(lsn)) => {
+                    self.token = self.token.max(lsn);
+                    break;
+                }
+                Some(Err(Error::Conflict { .. })) => break,
+                _ => sleep(context.draw_millis(1..=20)).await,
+            }
+            context.count("client.retry");
+        }
+        self.history.push(transaction);
+    }
+
+    async fn send_commit(&self, transaction: &Transaction) -> Option<Result<Lsn>> {
+        let transaction = transaction.clone();
+        let serve =
+            |call: Call| async move { call.run_commit(&transaction, call.draw_deadline()).await };
+        self.draw_compute()?.call(&self.world, self.draw_timeout(), serve).await
+    }
+}

@@ -1,0 +1,10 @@
+//! Faults that other storage systems shipped, each with its order of events forced.
+//! `docs/testing.md` lists them.
+
+mod cache_independence;
+mod compute_fixture;
+mod failover;
+mod fetch_ordering;
+mod fixture;
+mod replay;
+mod start_up;

@@ -1,0 +1,40 @@
+//! Runs a fixed set of seeds.
+
+use std::num::NonZeroUsize;
+
+use porthold_sim::run_seeds;
+
+const SEED_COUNT: u64 = 1500;
+
+/// Events that the seeds must produce, besides every counter of the cache and the compute.
+const EXPECTED_EVENTS: &str = "
+    client.cancel client.concurrent_resend client.late_resend client.retry client.reused_id
+    commit.conflict commit.discard commit.ok commit.overloaded commit.pipeline commit.read_only
+    commit.timeout commit.unknown
+    fault.cache_resize fault.cache_wipe fault.crash fault.log_truncation fault.missed_heartbeats
+    fault.page_lag fault.partition fault.pause fault.prefetch fault.promote fault.replay_pause
+    log.epoch log.horizon_advanced log.overloaded log.subscription_truncated
+    network.abandoned_append network.duplicate_append network.interrupted_commit_ids network.loss
+    network.mismatched_image network.partitioned_message network.refusal network.stall
+    network.wrong_hint
+    pin.ok pin.too_old renew_pin.ok unpin.ok promote.ok promote.unknown
+    read.ok read.overloaded read.timeout read.too_old read.without_waiting read_page.ok
+    replay.abandoned replay.suspended run.audited
+    snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
+";
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_path() {
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(4);
+
+    let report = run_seeds(0..SEED_COUNT, thread_count, 3, |_| {});
+
+    let failures: Vec<_> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_eq!(report.coverage["run.recovered"], SEED_COUNT);
+    let counters = report.coverage.keys().map(String::as_str);
+    let missing: Vec<_> = (counters.chain(EXPECTED_EVENTS.split_whitespace()))
+        .filter(|event| report.coverage.get(*event).is_none_or(|count| *count == 0))
+        .collect();
+    assert!(missing.is_empty(), "no seed produced {missing:?}");
+}
