@@ -1,0 +1,94 @@
+//! The messages of a node's HTTP admin port, and its client.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use porthold_config::NodeConfig;
+use porthold_core::DatabaseId;
+use porthold_rpc::NodeStatus;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, Error, Result};
+
+/// The request header that names the intended node, so that a command never reaches another
+/// cluster's node on a reused port. Its value is [`format_node_identity`].
+pub const NODE_HEADER: &str = "porthold-node";
+const MAX_REPLY_BYTES: usize = 16 << 20;
+
+/// The reply to `GET /status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProcessStatus {
+    /// The process id on the node's machine.
+    pub pid: u32,
+    /// The version of the node's binary.
+    pub version: String,
+    /// Whether the node is cut off from the other nodes.
+    pub is_isolated: bool,
+    /// The role's status, with the process's metrics added.
+    #[serde(flatten)]
+    pub node: NodeStatus,
+}
+
+/// Returns the value of [`NODE_HEADER`].
+pub fn format_node_identity(database: DatabaseId, name: &str) -> String {
+    format!("{database}/{name}")
+}
+
+impl Cluster {
+    /// Sends one request to `node`'s admin port: a `POST` of `body`, or a `GET` if there is none.
+    pub(crate) async fn call_admin<T: DeserializeOwned>(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: Option<&serde_json::Value>,
+        timeout: Duration,
+    ) -> Result<T> {
+        let prefix = format!("{} at {}", node.name, node.admin_address);
+        let (status, reply) = tokio::time::timeout(timeout, self.exchange_http(node, path, body))
+            .await
+            .map_err(|_| Error::Unavailable(format!("{prefix} did not answer in {timeout:?}")))?
+            .map_err(|error| Error::Unavailable(format!("{prefix} is unreachable: {error}")))?;
+        let describe_refusal =
+            || format!("{}: {}", node.name, String::from_utf8_lossy(&reply).trim());
+        match status {
+            StatusCode::OK => serde_json::from_slice(&reply).map_err(|error| {
+                Error::Failed(format!("{prefix} sent a malformed reply: {error}"))
+            }),
+            StatusCode::SERVICE_UNAVAILABLE => Err(Error::Unavailable(describe_refusal())),
+            status if status.is_client_error() => Err(Error::Invalid(describe_refusal())),
+            _ => Err(Error::Failed(describe_refusal())),
+        }
+    }
+
+    async fn exchange_http(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: Option<&serde_json::Value>,
+    ) -> Result<(StatusCode, Bytes), Box<dyn std::error::Error + Send + Sync>> {
+        let mut request = if body.is_some() { Request::post(path) } else { Request::get(path) }
+            .header(header::HOST, &node.admin_address)
+            .header(header::CONTENT_TYPE, "application/json")
+            .header(NODE_HEADER, format_node_identity(self.config.database, &node.name));
+        if let Some(token) = self.credentials.get_token() {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let request =
+            request.body(Full::<Bytes>::from(body.map_or(String::new(), ToString::to_string)))?;
+        let stream = self.credentials.connect(&node.admin_address).await?;
+        let (mut sender, connection) =
+            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        // The task ends when `sender` and the response are dropped.
+        tokio::spawn(connection);
+        let response = sender.send_request(request).await?;
+        let status = response.status();
+        Ok((
+            status,
+            Limited::new(response.into_body(), MAX_REPLY_BYTES).collect().await?.to_bytes(),
+        ))
+    }
+}

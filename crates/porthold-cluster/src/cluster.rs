@@ -1,0 +1,255 @@
+//! The handle to a cluster, and operations on its cluster file.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role};
+use porthold_core::DatabaseId;
+use porthold_rpc::{AdminCommand, Credentials};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::data_directory::list_entries;
+use crate::error::PathContext;
+use crate::layout::{Layout, write_file};
+use crate::ports::Reservations;
+use crate::{Error, ProcessState, Result};
+
+/// The interval between two checks of a condition on another process.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Covers a node's start-up and a log election.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers writing a request to a paused node's socket.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A handle to a cluster, as its cluster file was when the handle was made.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub(crate) config: Arc<ClusterConfig>,
+    pub(crate) credentials: Credentials,
+    cluster_file: PathBuf,
+    /// `None` if the nodes are managed elsewhere.
+    pub(crate) layout: Option<Layout>,
+    /// Holds new ports until the supervisor has reserved them too.
+    reservations: Vec<Arc<Reservations>>,
+}
+
+/// Writes `config` to the new file `path`.
+///
+/// # Errors
+///
+/// [`Error::Invalid`] if `config` is invalid or `path` exists.
+pub fn write_cluster_file(config: &ClusterConfig, path: &Path) -> Result<()> {
+    config.validate()?;
+    if path.exists() {
+        return Err(Error::Invalid(format!(
+            "{} exists; a new cluster file would have a new database identity",
+            path.display()
+        )));
+    }
+    write_file(path, config.to_toml()?.as_bytes(), false)
+}
+
+impl Cluster {
+    /// Creates a new database in `directory`, on free loopback ports. It starts no process.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if `spec` is invalid or `directory` holds a cluster's files.
+    pub fn create_local(directory: impl AsRef<Path>, spec: &ClusterSpec) -> Result<Self> {
+        let layout = Layout::new(directory.as_ref())?;
+        let mut reservations = Reservations::default();
+        let config = spec.build_config(DatabaseId(rand::random()), |_, _| {
+            reservations.allocate_addresses(&[])
+        })?;
+        // Without its cluster file, a node's directory is the remains of another database.
+        if let Some(entry) = list_entries(&layout.0).find(|entry| is_cluster_entry(entry)) {
+            return Err(Error::Invalid(format!(
+                "cannot create a database in {}: it already holds {entry:?}",
+                layout.0.display()
+            )));
+        }
+        fs::create_dir_all(&layout.0).describe("create", &layout.0)?;
+        write_file(&layout.creation_marker(), b"", true)?;
+        write_cluster_file(&config, &layout.cluster_file())?;
+        Ok(Self { reservations: vec![Arc::new(reservations)], ..Self::open_local(&layout.0)? })
+    }
+
+    /// Opens the local cluster in `directory`, whether or not it is running.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if there is no valid cluster file.
+    pub fn open_local(directory: impl AsRef<Path>) -> Result<Self> {
+        let layout = Layout::new(directory.as_ref())?;
+        if !layout.cluster_file().exists() {
+            return Err(Error::Invalid(format!(
+                "no cluster in {}; `porthold up` creates one, and --dir names another directory",
+                layout.0.display()
+            )));
+        }
+        let cluster = Self::attach(layout.cluster_file())?;
+        Ok(Self { layout: Some(layout), ..cluster })
+    }
+
+    /// Opens a cluster whose processes are managed elsewhere, with the credentials that its file names.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if the file or the credentials are invalid.
+    pub fn attach(cluster_file: impl AsRef<Path>) -> Result<Self> {
+        let cluster_file = cluster_file.as_ref().to_owned();
+        let config = Arc::new(ClusterConfig::load(&cluster_file)?);
+        let credentials = Credentials::load_for_client(&config, &cluster_file)?;
+        Ok(Self { config, credentials, cluster_file, layout: None, reservations: Vec::new() })
+    }
+
+    /// Returns the contents of the cluster file.
+    pub fn config(&self) -> Arc<ClusterConfig> {
+        self.config.clone()
+    }
+
+    /// Returns the path of the cluster file.
+    pub fn cluster_file(&self) -> &Path {
+        &self.cluster_file
+    }
+
+    /// Returns the credentials that this handle presents.
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// Returns the nodes that match any of `patterns`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a pattern matches no node.
+    pub fn match_nodes(&self, patterns: &[impl AsRef<str>]) -> Result<Vec<NodeConfig>> {
+        Ok(self.config.match_nodes(patterns)?)
+    }
+
+    /// Returns the compute called `name`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] unless `name` matches exactly one node, which is a compute.
+    pub fn find_compute(&self, name: &str) -> Result<NodeConfig> {
+        match <[_; 1]>::try_from(self.match_nodes(&[name])?) {
+            Ok([node]) if node.role.is_compute() => Ok(node),
+            Ok([node]) => {
+                Err(Error::Invalid(format!("{name} is a {} node, expected a compute", node.role)))
+            }
+            Err(nodes) => {
+                Err(Error::Invalid(format!("{name:?} matches {} nodes, expected 1", nodes.len())))
+            }
+        }
+    }
+
+    pub(crate) fn get_layout(&self) -> Result<&Layout> {
+        self.layout.as_ref().ok_or_else(|| {
+            Error::Invalid(
+                "this operation manages processes, so it requires a local cluster (--dir)".into(),
+            )
+        })
+    }
+
+    /// Appends a compute on free loopback ports to `config`, and returns it. A replica gets the
+    /// lowest unused index.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if no port is free.
+    pub fn append_compute<'a>(
+        &mut self,
+        config: &'a mut ClusterConfig,
+        role: Role,
+    ) -> Result<&'a mut NodeConfig> {
+        let name = match role {
+            Role::Primary => role.to_string(),
+            _ => (0..)
+                .map(|index| format!("{role}-{index}"))
+                .find(|name| config.find_node(name).is_none())
+                .expect("the range is unbounded"),
+        };
+        let mut reservations = Reservations::default();
+        let node = NodeConfig::new(name, role, reservations.allocate_addresses(&config.nodes)?);
+        self.reservations.push(Arc::new(reservations));
+        let index =
+            config.nodes.iter().rposition(|node| node.role == role || node.role == Role::Primary);
+        Ok(config.nodes.insert_mut(index.map_or(0, |index| index + 1), node))
+    }
+
+    /// Replaces the cluster file. A node reads it when it starts.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if `config` is invalid, in which case the file is unchanged.
+    pub fn replace_config(&mut self, config: ClusterConfig) -> Result<()> {
+        config.validate()?;
+        if config != *self.config {
+            write_file(&self.cluster_file, config.to_toml()?.as_bytes(), true)?;
+            self.config = Arc::new(config);
+        }
+        Ok(())
+    }
+
+    /// Makes compute `name` the primary.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is not a running compute, and the node's error otherwise.
+    pub async fn promote(&self, name: &str) -> Result<()> {
+        let node = self.find_compute(name)?;
+        if let state @ (ProcessState::Stopped | ProcessState::Paused) =
+            self.get_node_status(&node).await.state
+        {
+            return Err(Error::Invalid(format!("cannot promote {}: it is {state}", node.name)));
+        }
+        self.send_command(&node, "/command", &json!(AdminCommand::Promote)).await?;
+        // `send_command` skips a node that stopped in the meantime.
+        let report = self.get_node_status(&node).await;
+        if report.role != Role::Primary || report.lsn.is_none() {
+            return Err(Error::Failed(format!(
+                "{} is a {} {} after promotion",
+                node.name, report.state, report.role
+            )));
+        }
+        Ok(())
+    }
+
+    /// Sends an idempotent command, retrying while the node is starting or unreachable. A stopped
+    /// node is skipped. A paused node executes the command when it resumes.
+    pub(crate) async fn send_command(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: &Value,
+    ) -> Result<()> {
+        let deadline = Instant::now() + COMMAND_TIMEOUT;
+        loop {
+            if let Some(processes) = self.list_processes().await {
+                let Some(process) = processes.get(&node.name) else { return Ok(()) };
+                if process.is_paused {
+                    let _ = self.call_admin::<()>(node, path, Some(body), QUEUE_TIMEOUT).await;
+                    return Ok(());
+                }
+            }
+            match self.call_admin(node, path, Some(body), COMMAND_TIMEOUT).await {
+                Err(Error::Unavailable(_)) if Instant::now() < deadline => {
+                    sleep(POLL_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+fn is_cluster_entry(entry: &str) -> bool {
+    entry == porthold_config::CLUSTER_FILE_NAME
+        || entry == "primary"
+        || entry.rsplit_once('-').is_some_and(|(role, index)| {
+            ["replica", "log", "page"].contains(&role) && index.parse::<u32>().is_ok()
+        })
+}

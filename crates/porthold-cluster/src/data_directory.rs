@@ -1,0 +1,103 @@
+//! A node's directory: locked by one process, and tied to one database and node name.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use porthold_core::{DatabaseId, FileFormat, compute_checksum};
+
+use crate::error::PathContext;
+use crate::layout::{sync_parent, try_lock_directory, write_file};
+use crate::{Error, Result};
+
+/// The header, the node name, and the name's CRC-32C.
+const IDENTITY_FORMAT: FileFormat = FileFormat { magic: *b"PHLDNODE", version: 1 };
+const IDENTITY_FILE: &str = "identity";
+const ROLE_DIRECTORY: &str = "data";
+
+/// A locked node directory. Dropping it releases the lock.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    identity: Vec<u8>,
+    has_identity: bool,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Locks the directory `path` of node `name`, creating it if it is missing, and checks it.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is in use, belongs to another database or node, holds unrelated
+    /// files, or holds data although `create` asks for a new database.
+    pub fn lock(path: &Path, database: DatabaseId, name: &str, create: bool) -> Result<Self> {
+        let refuse =
+            |text: String| Error::Invalid(format!("data directory {} {text}", path.display()));
+        fs::create_dir_all(path).describe("create", path)?;
+        let lock = try_lock_directory(path)?
+            .ok_or_else(|| refuse("is in use by another process".into()))?;
+        let identity_path = path.join(IDENTITY_FILE);
+        let owner = match fs::read(&identity_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            bytes => decode_identity(&bytes.describe("read", &identity_path)?)
+                .map_err(|error| refuse(format!("is unreadable: {}", Error::from(error))))?,
+        };
+        if let Some((actual_database, actual_name)) = &owner {
+            if *actual_database != database {
+                return Err(refuse(format!(
+                    "belongs to database {actual_database}, expected {database}"
+                )));
+            } else if actual_name != name {
+                return Err(refuse(format!("belongs to node {actual_name}, expected {name}")));
+            }
+        } else if let Some(entry) = list_entries(path).find(|entry| !is_known_entry(entry)) {
+            return Err(refuse(format!("is not a node's directory: it holds {entry:?}")));
+        }
+        if create && list_entries(&path.join(ROLE_DIRECTORY)).next().is_some() {
+            return Err(refuse("already holds data; start the node without --create".into()));
+        }
+        let mut identity = IDENTITY_FORMAT.encode_header(database).to_vec();
+        identity.extend(name.bytes().chain(compute_checksum(name.as_bytes()).to_le_bytes()));
+        Ok(Self { path: path.to_owned(), identity, has_identity: owner.is_some(), _lock: lock })
+    }
+
+    /// Records the owner, and returns the existing subdirectory for the role's own files.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if a write fails.
+    pub fn initialize(&self) -> Result<PathBuf> {
+        let role_directory = self.path.join(ROLE_DIRECTORY);
+        fs::create_dir_all(&role_directory).describe("create", &role_directory)?;
+        if !self.has_identity {
+            write_file(&self.path.join(IDENTITY_FILE), &self.identity, true)?;
+        }
+        sync_parent(&role_directory)?;
+        sync_parent(&fs::canonicalize(&self.path).describe("resolve", &self.path)?)?;
+        Ok(role_directory)
+    }
+}
+
+/// Returns `None` for a damaged file, so that a node with a corrupt disk still starts and rebuilds.
+/// The role's own files name their database too.
+fn decode_identity(bytes: &[u8]) -> porthold_core::Result<Option<(DatabaseId, String)>> {
+    let database = match IDENTITY_FORMAT.decode_header(bytes) {
+        Err(porthold_core::Error::Corrupt(_)) => return Ok(None),
+        database => database?,
+    };
+    let body = bytes[FileFormat::HEADER_BYTES..].split_last_chunk();
+    Ok(body
+        .filter(|(name, checksum)| compute_checksum(name) == u32::from_le_bytes(**checksum))
+        .map(|(name, _)| (database, String::from_utf8_lossy(name).into_owned())))
+}
+
+fn is_known_entry(entry: &str) -> bool {
+    [IDENTITY_FILE, ROLE_DIRECTORY, "lost+found"].contains(&entry) || entry.starts_with('.')
+}
+
+/// Returns the names in `directory`, or none if it cannot be read.
+pub(crate) fn list_entries(directory: &Path) -> impl Iterator<Item = String> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into_owned())
+}

@@ -1,0 +1,192 @@
+//! Fault actions.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytesize::ByteSize;
+use futures::future::join_all;
+use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_rpc::AdminCommand;
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::supervisor_client::Operation;
+use crate::{Cluster, Error, Filler, FillerProgress, Result};
+
+/// What a fault does to its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultAction {
+    /// Sends `SIGKILL`.
+    Kill,
+    /// Spawns a stopped node.
+    Start,
+    /// Kills, then starts.
+    Restart,
+    /// Sends `SIGSTOP`.
+    Pause,
+    /// Sends `SIGCONT`.
+    Resume,
+    /// Empties a compute's cache.
+    WipeCache,
+    /// Deletes the directory of a stopped log or page node.
+    WipeDisk,
+    /// Cuts a node's traffic to and from other nodes, until `Heal` or its exit.
+    Isolate,
+    /// Ends isolation.
+    Heal,
+    /// Stops ingest, holds the page service a number of bytes behind, or releases either.
+    Lag,
+}
+
+impl FromStr for FaultAction {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(text.into_deserializer())
+    }
+}
+
+impl fmt::Display for FaultAction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// One action on a set of nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// The action.
+    pub action: FaultAction,
+    /// Node name patterns. If empty, `start`, `resume` and `heal` apply to every node, `lag` to
+    /// every page node, and `lag` with zero bytes to every node.
+    pub nodes: Vec<String>,
+    /// Whether `start` and `restart` discard a compute's local state.
+    pub is_cold: bool,
+    /// The distance for `lag`. Zero releases the nodes, and `None` only stops their ingest.
+    pub bytes: Option<ByteSize>,
+}
+
+impl Fault {
+    /// Checks the fault against the cluster file.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if an option or a node does not suit the action.
+    pub fn validate(&self, config: &ClusterConfig) -> Result<()> {
+        self.select_nodes(config).map(drop)
+    }
+
+    /// Returns whether the fault writes filler commits, which change data.
+    pub fn writes_filler(&self) -> bool {
+        self.action == FaultAction::Lag && self.bytes.is_some_and(|bytes| bytes.0 > 0)
+    }
+
+    fn select_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
+        use FaultAction::{Heal, Lag, Restart, Resume, Start, WipeCache, WipeDisk};
+        let action = self.action;
+        if self.is_cold && !matches!(action, Start | Restart) {
+            return Err(Error::Invalid(format!(
+                "cold applies to start and restart, not to {action}"
+            )));
+        } else if self.bytes.is_some() && action != Lag {
+            return Err(Error::Invalid(format!("bytes applies to lag, not to {action}")));
+        }
+        let patterns = match action {
+            _ if !self.nodes.is_empty() => self.nodes.iter().map(String::as_str).collect(),
+            Lag if self.bytes != Some(ByteSize(0)) => vec!["page-*"],
+            Start | Resume | Heal | Lag => vec!["*"],
+            _ => return Err(Error::Invalid(format!("{action} requires a node name or pattern"))),
+        };
+        let (roles, description): (&[_], _) = match action {
+            WipeCache => (&[Role::Primary, Role::Replica], "wipe-cache applies to computes"),
+            WipeDisk => (&[Role::Log, Role::Page], "wipe-disk applies to log and page nodes"),
+            Lag if self.writes_filler() => (&[Role::Page], "lag with bytes applies to page nodes"),
+            _ => return Ok(config.match_nodes(&patterns)?),
+        };
+        // A wildcard selects the nodes that suit the action, but each pattern must select one.
+        for pattern in &patterns {
+            if !config.match_nodes(&[pattern])?.iter().any(|node| roles.contains(&node.role)) {
+                return Err(Error::Invalid(format!("{description}, not to {pattern}")));
+            }
+        }
+        let mut nodes = config.match_nodes(&patterns)?;
+        nodes.retain(|node| roles.contains(&node.role));
+        Ok(nodes)
+    }
+}
+
+impl Cluster {
+    /// Applies `fault`. Stopped nodes are skipped, and paused ones act on it when they resume.
+    ///
+    /// Only `lag` with bytes uses `filler`. It calls `on_progress` for every acknowledged batch, and
+    /// returns once the running replicas have replayed them all.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if the fault is invalid or would have no effect because its nodes are
+    /// stopped, and otherwise the first node's error.
+    pub async fn apply_fault(
+        &self,
+        fault: &Fault,
+        filler: &mut Filler,
+        on_progress: impl FnMut(FillerProgress<'_>),
+    ) -> Result<()> {
+        use FaultAction::*;
+        let Fault { action, is_cold, bytes, .. } = *fault;
+        let nodes = fault.select_nodes(&self.config)?;
+        if self.layout.is_some() {
+            let processes = self.call_supervisor(Operation::List, &[]).await?;
+            let needs_process =
+                matches!(action, Pause | WipeCache | Isolate | Lag) && bytes != Some(ByteSize(0));
+            if needs_process && !nodes.iter().any(|node| processes.contains_key(&node.name)) {
+                let names: Vec<_> = nodes.iter().map(|node| node.name.as_str()).collect();
+                return Err(Error::Invalid(format!(
+                    "cannot apply {action} to stopped {}",
+                    names.join(", ")
+                )));
+            }
+        }
+        let operation = match action {
+            Kill => Operation::Kill,
+            Start => Operation::Start { is_cold },
+            Restart => Operation::Restart { is_cold },
+            Pause => Operation::Pause,
+            Resume => Operation::Resume,
+            WipeDisk => Operation::WipeDisk,
+            Isolate | Heal => {
+                return self.broadcast(&nodes, "/isolation", json!(action == Isolate)).await;
+            }
+            WipeCache => return self.broadcast_command(&nodes, AdminCommand::WipeCache).await,
+            Lag => {
+                return match bytes {
+                    None => self.broadcast_command(&nodes, AdminCommand::StopIngest).await,
+                    Some(ByteSize(0)) => {
+                        self.broadcast_command(&nodes, AdminCommand::HoldLag { bytes: 0 }).await
+                    }
+                    Some(ByteSize(bytes)) => {
+                        self.build_lag(&nodes, bytes, filler, on_progress).await
+                    }
+                };
+            }
+        };
+        self.call_supervisor(operation, &nodes).await.map(drop)
+    }
+
+    pub(crate) async fn broadcast_command(
+        &self,
+        nodes: &[NodeConfig],
+        command: AdminCommand,
+    ) -> Result<()> {
+        self.broadcast(nodes, "/command", json!(command)).await
+    }
+
+    /// One node's error does not keep the command from the others.
+    async fn broadcast(&self, nodes: &[NodeConfig], path: &str, body: Value) -> Result<()> {
+        join_all(nodes.iter().map(|node| self.send_command(node, path, &body)))
+            .await
+            .into_iter()
+            .collect()
+    }
+}

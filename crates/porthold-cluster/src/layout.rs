@@ -1,0 +1,101 @@
+//! The files of a local cluster's directory.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
+
+use crate::Result;
+use crate::error::PathContext;
+
+/// The absolute path of a local cluster's directory.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout(pub(crate) PathBuf);
+
+impl Layout {
+    pub(crate) fn new(directory: &Path) -> Result<Self> {
+        std::path::absolute(directory).describe("resolve", directory).map(Self)
+    }
+
+    pub(crate) fn cluster_file(&self) -> PathBuf {
+        self.0.join(CLUSTER_FILE_NAME)
+    }
+
+    /// Exists until the services of a new database first serve. No compute starts before then, so
+    /// an interrupted creation holds no commit and can be repeated.
+    pub(crate) fn creation_marker(&self) -> PathBuf {
+        self.0.join("creating")
+    }
+
+    pub(crate) fn node_directory(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub(crate) fn log_directory(&self) -> PathBuf {
+        self.0.join("logs")
+    }
+
+    pub(crate) fn log_file(&self, name: &str) -> PathBuf {
+        self.log_directory().join(format!("{name}.log"))
+    }
+
+    /// Returns the last line that process `name` logged, for an error message.
+    pub(crate) fn describe_exit(&self, name: &str) -> String {
+        let path = self.log_file(name);
+        let text = fs::read(&path).unwrap_or_default();
+        let text = String::from_utf8_lossy(&text);
+        let line = text.lines().next_back().unwrap_or("no output");
+        format!("{name} exited: {} (see {})", line.trim_start_matches("error: "), path.display())
+    }
+
+    /// Removes everything that stopped node `node` keeps on this machine.
+    pub(crate) fn remove_node_state(
+        &self,
+        _config: &ClusterConfig,
+        node: &NodeConfig,
+    ) -> Result<()> {
+        remove_directory(&self.node_directory(&node.name))
+    }
+
+    /// Removes the local state of every compute. All of them must be stopped.
+    pub(crate) fn remove_compute_state(&self, config: &ClusterConfig) -> Result<()> {
+        let mut computes = config.nodes.iter().filter(|node| node.role.is_compute());
+        computes.try_for_each(|node| self.remove_node_state(config, node))
+    }
+}
+
+/// Removes `path` recursively, if it exists.
+pub(crate) fn remove_directory(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.describe("remove", path),
+    }
+}
+
+/// Makes the entries of the directory that contains `path` durable.
+pub(crate) fn sync_parent(path: &Path) -> Result<()> {
+    let parent = path.with_file_name(".");
+    File::open(&parent).and_then(|directory| directory.sync_all()).describe("sync", &parent)
+}
+
+/// Writes a private file atomically and durably. Fails if it exists, unless `may_replace`.
+pub(crate) fn write_file(path: &Path, bytes: &[u8], may_replace: bool) -> Result<()> {
+    let mut file =
+        tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
+    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).describe("write", path)?;
+    if may_replace { file.persist(path) } else { file.persist_noclobber(path) }
+        .describe("create", path)?;
+    sync_parent(path)
+}
+
+/// Takes the exclusive lock of `directory`, which lasts until the file is closed. Returns `None`
+/// if another process holds it.
+pub(crate) fn try_lock_directory(directory: &Path) -> Result<Option<File>> {
+    let file = File::open(directory).describe("open", directory)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(fs::TryLockError::WouldBlock) => Ok(None),
+        Err(fs::TryLockError::Error(error)) => Err(error).describe("lock", directory),
+    }
+}

@@ -1,0 +1,29 @@
+//! Management of Porthold clusters: local processes, faults and administration.
+//!
+//! A [`Cluster`] is a handle to a cluster file. A local cluster also has a directory and, while it
+//! runs, a supervisor process that is the parent of every node.
+
+pub mod admin;
+mod cluster;
+mod commit_writer;
+mod data_directory;
+mod error;
+mod fault;
+mod filler;
+mod lag;
+mod layout;
+mod lifecycle;
+mod ports;
+pub mod resp;
+mod status;
+mod supervisor;
+mod supervisor_client;
+
+pub use cluster::{Cluster, write_cluster_file};
+pub use data_directory::DataDirectory;
+pub use error::{Error, Result};
+pub use fault::{Fault, FaultAction};
+pub use filler::{Filler, FillerCommit, FillerProgress};
+pub use lifecycle::{RunningCluster, StartOptions};
+pub use status::{NodeReport, ProcessState};
+pub use supervisor::run_supervisor;

@@ -1,0 +1,221 @@
+//! Starting and stopping a local cluster, and changing its set of replicas.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use porthold_config::{ClusterConfig, NodeConfig, Role};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{Child, ChildStdin, Command};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::POLL_INTERVAL;
+use crate::error::PathContext;
+use crate::layout::{Layout, sync_parent, try_lock_directory};
+use crate::supervisor_client::{Operation, SUPERVISOR_TIMEOUT};
+use crate::{Cluster, Error, Result};
+
+/// Covers recovery of large log and page directories on a busy machine.
+const START_TIMEOUT: Duration = Duration::from_secs(300);
+const SUPERVISOR_NAME: &str = "supervisor";
+
+/// How to run a local cluster.
+#[derive(Clone, Debug)]
+pub struct StartOptions {
+    /// The `porthold` binary.
+    pub executable: PathBuf,
+    /// Whether the cluster's directory is deleted when it stops, for whatever reason.
+    pub is_temporary: bool,
+}
+
+/// Ownership of a local cluster's processes. Dropping it, or the death of this process, stops them.
+#[derive(Debug)]
+pub struct RunningCluster {
+    supervisor: Child,
+    /// The supervisor stops the cluster when this pipe closes.
+    pipe: Option<ChildStdin>,
+    layout: Layout,
+}
+
+impl RunningCluster {
+    /// Stops every node, and returns once all have exited.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::wait`].
+    pub async fn stop(mut self) -> Result<()> {
+        self.pipe = None;
+        self.wait().await
+    }
+
+    /// Waits until the cluster is stopped, as by `porthold down`. Cancel safe.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if the supervisor failed.
+    pub async fn wait(&mut self) -> Result<()> {
+        let status =
+            self.supervisor.wait().await.describe("wait for the supervisor of", &self.layout.0)?;
+        if !status.success() {
+            return Err(Error::Failed(format!(
+                "{} ({status})",
+                self.layout.describe_exit(SUPERVISOR_NAME)
+            )));
+        }
+        Ok(())
+    }
+
+    /// Lets the cluster outlive this process.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if the supervisor has exited.
+    pub async fn detach(self) -> Result<()> {
+        let mut pipe = self.pipe.expect("only `stop` closes the pipe");
+        pipe.write_u8(0).await.describe("detach the supervisor of", &self.layout.0)
+    }
+}
+
+impl Cluster {
+    /// Starts every node as its own process, and returns once the cluster serves.
+    ///
+    /// Cancel safe: dropping the future stops the processes.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if the cluster is running or a port is in use, and [`Error::Failed`] if a
+    /// node exits. No process is left behind.
+    pub async fn start(&self, options: StartOptions) -> Result<RunningCluster> {
+        self.require_stopped().await?;
+        let running = self.spawn_supervisor(options).await?;
+        match self.start_nodes().await {
+            Ok(()) => Ok(running),
+            Err(error) => {
+                let _ = running.stop().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Checks that the cluster is not running, after waiting for a stop in progress.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is running.
+    pub async fn require_stopped(&self) -> Result<()> {
+        self.wait_for_lock(true).await.map(drop)
+    }
+
+    /// Waits until no supervisor holds the directory's lock, and returns the lock.
+    async fn wait_for_lock(&self, fails_if_running: bool) -> Result<File> {
+        let directory = &self.get_layout()?.0;
+        let deadline = Instant::now() + SUPERVISOR_TIMEOUT;
+        loop {
+            if let Some(lock) = try_lock_directory(directory)? {
+                return Ok(lock);
+            }
+            let is_running =
+                fails_if_running && self.call_supervisor(Operation::List, &[]).await.is_ok();
+            if is_running || Instant::now() >= deadline {
+                return Err(Error::Invalid(format!(
+                    "directory {} is in use by a running cluster; `porthold down` stops it",
+                    directory.display()
+                )));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn spawn_supervisor(&self, options: StartOptions) -> Result<RunningCluster> {
+        let layout = self.get_layout()?.clone();
+        let log_path = layout.log_file(SUPERVISOR_NAME);
+        let log = fs::create_dir_all(layout.log_directory())
+            .and_then(|()| File::options().create(true).append(true).open(&log_path))
+            .describe("open", &log_path)?;
+        let mut supervisor = Command::new(&options.executable)
+            .args(["supervise", "--dir"])
+            .arg(&layout.0)
+            .args(options.is_temporary.then_some("--temporary"))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(log)
+            .spawn()
+            .describe("run", &options.executable)?;
+        let pipe = supervisor.stdin.take();
+        if supervisor.stdout.take().expect("stdout is piped").read_u8().await.is_err() {
+            let _ = supervisor.wait().await;
+            return Err(Error::Failed(layout.describe_exit(SUPERVISOR_NAME)));
+        }
+        Ok(RunningCluster { supervisor, pipe, layout })
+    }
+
+    async fn start_nodes(&self) -> Result<()> {
+        let marker = self.get_layout()?.creation_marker();
+        if marker.exists() {
+            let mut services = self.config.nodes.clone();
+            services.retain(|node| !node.role.is_compute());
+            self.call_supervisor(Operation::Create, &services).await?;
+            self.wait_until_running(&services, Instant::now() + START_TIMEOUT).await?;
+            fs::remove_file(&marker).describe("remove", &marker)?;
+            sync_parent(&marker)?;
+        }
+        self.call_supervisor(Operation::Start { is_cold: false }, &self.config.nodes).await?;
+        self.wait_until_serving(START_TIMEOUT).await
+    }
+
+    /// Stops every node, keeps the database, and removes the computes' local state. A cluster that
+    /// is already stopped is not an error.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if the supervisor does not answer or a file cannot be removed.
+    pub async fn stop(&self) -> Result<()> {
+        match self.call_supervisor(Operation::Exit, &[]).await {
+            Ok(_) | Err(Error::Unavailable(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let layout = self.get_layout()?;
+        match self.wait_for_lock(false).await {
+            // A supervisor that was killed has not cleaned up.
+            Ok(_lock) => layout.remove_compute_state(&self.config),
+            // A temporary cluster deletes its directory.
+            Err(_) if !layout.0.exists() => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Adds a replica to a running local cluster, and returns it once it serves.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if the cluster is down, and [`Error::Failed`] if the replica exits.
+    pub async fn add_replica(&mut self, is_candidate: bool) -> Result<NodeConfig> {
+        self.call_supervisor(Operation::List, &[]).await?;
+        let mut config = ClusterConfig::clone(&self.config);
+        let replica = self.append_compute(&mut config, Role::Replica)?;
+        replica.candidate = is_candidate;
+        let nodes = [replica.clone()];
+        self.replace_config(config)?;
+        self.call_supervisor(Operation::Start { is_cold: true }, &nodes).await?;
+        self.wait_until_running(&nodes, Instant::now() + START_TIMEOUT).await?;
+        let [replica] = nodes;
+        Ok(replica)
+    }
+
+    /// Stops replica `name` of a running local cluster, and removes it from the cluster file.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is not a replica, or is currently the primary.
+    pub async fn remove_replica(&mut self, name: &str) -> Result<()> {
+        let node = self.find_compute(name)?;
+        if node.role == Role::Primary || self.get_node_status(&node).await.role == Role::Primary {
+            return Err(Error::Invalid(format!("cannot remove {}: it is the primary", node.name)));
+        }
+        self.call_supervisor(Operation::Remove, std::slice::from_ref(&node)).await?;
+        let mut config = ClusterConfig::clone(&self.config);
+        config.nodes.retain(|other| other.name != node.name);
+        self.replace_config(config)
+    }
+}

@@ -1,0 +1,208 @@
+//! The state of each node, from its admin port and the supervisor.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use futures::future::join_all;
+use porthold_config::{NodeConfig, Role};
+use porthold_core::Lsn;
+use porthold_rpc::NodeState;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use crate::admin::ProcessStatus;
+use crate::cluster::POLL_INTERVAL;
+use crate::supervisor_client::ProcessList;
+use crate::{Cluster, Error, Result};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What an operator sees of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProcessState {
+    /// Serving.
+    Running,
+    /// Starting, catching up or rebuilding.
+    Loading,
+    /// Refusing service after an error that needs an operator.
+    Failed,
+    /// Cut off from the other nodes by the `isolate` fault.
+    Isolated,
+    /// Suspended by `SIGSTOP`.
+    Paused,
+    /// Without a process.
+    Stopped,
+    /// Not answering on its admin port.
+    Unreachable,
+}
+
+impl fmt::Display for ProcessState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// One node's status.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NodeReport {
+    /// The node's name.
+    pub name: String,
+    /// The current role if the node answered, and otherwise its initial role.
+    pub role: Role,
+    /// The client port of a compute, or the gRPC port of a service.
+    pub address: String,
+    /// The HTTP port.
+    pub admin_address: String,
+    /// The process id, if there is a process.
+    pub pid: Option<u32>,
+    /// Whether it serves.
+    pub state: ProcessState,
+    /// A compute's visible LSN, a log node's durable LSN or a page node's applied LSN.
+    pub lsn: Option<Lsn>,
+    /// Why the node did not answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// The metrics of the role and the process, by Prometheus name without the prefix.
+    #[serde(skip)]
+    pub metrics: BTreeMap<String, f64>,
+}
+
+impl Cluster {
+    /// Returns the status of every node, in file order, within about 2 s.
+    pub async fn get_status(&self) -> Vec<NodeReport> {
+        self.query_nodes(&self.config.nodes).await
+    }
+
+    /// Returns the status of `node`.
+    pub async fn get_node_status(&self, node: &NodeConfig) -> NodeReport {
+        self.query_node(node, self.list_processes().await.as_ref()).await
+    }
+
+    pub(crate) async fn query_nodes(&self, nodes: &[NodeConfig]) -> Vec<NodeReport> {
+        let processes = self.list_processes().await;
+        join_all(nodes.iter().map(|node| self.query_node(node, processes.as_ref()))).await
+    }
+
+    async fn query_node(&self, node: &NodeConfig, processes: Option<&ProcessList>) -> NodeReport {
+        let process = processes.and_then(|processes| processes.get(&node.name));
+        let mut report = NodeReport {
+            name: node.name.clone(),
+            role: node.role,
+            address: node.address.clone(),
+            admin_address: node.admin_address.clone(),
+            pid: process.map(|process| process.pid),
+            state: ProcessState::Stopped,
+            lsn: None,
+            error: None,
+            metrics: BTreeMap::new(),
+        };
+        if processes.is_some() && process.is_none() {
+            return report;
+        } else if process.is_some_and(|process| process.is_paused) {
+            return NodeReport { state: ProcessState::Paused, ..report };
+        }
+        match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
+            Ok(ProcessStatus { pid, is_isolated, node, .. }) => {
+                report.state = match node.state {
+                    NodeState::Failed => ProcessState::Failed,
+                    _ if is_isolated => ProcessState::Isolated,
+                    NodeState::Loading => ProcessState::Loading,
+                    NodeState::Running => ProcessState::Running,
+                };
+                NodeReport {
+                    pid: Some(pid),
+                    role: node.role,
+                    lsn: Some(node.lsn),
+                    metrics: node.metrics,
+                    ..report
+                }
+            }
+            Err(error) => NodeReport {
+                state: ProcessState::Unreachable,
+                error: Some(error.to_string()),
+                ..report
+            },
+        }
+    }
+
+    /// Returns the running compute that is the writer.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if there is none.
+    pub async fn find_primary(&self) -> Result<NodeConfig> {
+        let computes = self.list_computes();
+        let reports = self.query_nodes(&computes).await;
+        // A fenced primary that has not noticed yet is behind its successor.
+        (computes.into_iter().zip(reports))
+            .filter(|(_, report)| {
+                report.role == Role::Primary && report.state == ProcessState::Running
+            })
+            .max_by_key(|(_, report)| report.lsn)
+            .map(|(node, _)| node)
+            .ok_or_else(|| Error::Unavailable("no running compute is the primary".into()))
+    }
+
+    pub(crate) fn list_computes(&self) -> Vec<NodeConfig> {
+        self.config.nodes.iter().filter(|node| node.role.is_compute()).cloned().collect()
+    }
+
+    /// Waits until every node is running and, if the cluster has a `primary`, one is the writer.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if a node has stopped or failed, and [`Error::Unavailable`] on timeout.
+    pub async fn wait_until_serving(&self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        self.wait_until_running(&self.config.nodes, deadline).await?;
+        if self.config.list_nodes(Role::Primary).next().is_some() {
+            self.wait_for_primary(deadline).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn wait_for_primary(&self, deadline: Instant) -> Result<NodeConfig> {
+        loop {
+            match self.find_primary().await {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    pub(crate) async fn wait_until_running(
+        &self,
+        nodes: &[NodeConfig],
+        deadline: Instant,
+    ) -> Result<()> {
+        let mut pending = nodes.to_vec();
+        loop {
+            let mut reports = self.query_nodes(&pending).await;
+            reports.retain(|report| report.state != ProcessState::Running);
+            pending.retain(|node| reports.iter().any(|report| report.name == node.name));
+            for NodeReport { name, state, .. } in &reports {
+                match (state, &self.layout) {
+                    (ProcessState::Stopped, Some(layout)) => {
+                        return Err(Error::Failed(layout.describe_exit(name)));
+                    }
+                    (ProcessState::Failed, _) => {
+                        return Err(Error::Failed(format!("{name} has failed; see its log")));
+                    }
+                    _ => {}
+                }
+            }
+            if reports.is_empty() {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                let states: Vec<_> = reports
+                    .iter()
+                    .map(|report| format!("{} is {}", report.name, report.state))
+                    .collect();
+                return Err(Error::Unavailable(format!("timed out: {}", states.join(", "))));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! The process that is the parent of every node of a local cluster.
+//!
+//! A child's pid cannot be reused until its parent reaps it, so a signal never reaches another
+//! process. Each node asks the kernel for `SIGKILL` on the supervisor's death, which works while it
+//! is paused. The supervisor in turn stops everything when its standard input, a pipe from the
+//! command that started it, closes. See `journal/local-cluster-processes.md`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use porthold_config::{ClusterConfig, NodeConfig};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::pipe;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::error::PathContext;
+use crate::layout::{Layout, remove_directory, try_lock_directory};
+use crate::ports::Reservations;
+use crate::supervisor_client::{Operation, Process, ProcessList, Request, get_socket_path};
+use crate::{Error, Result};
+
+/// How long a node has between `SIGTERM` and `SIGKILL`.
+const GRACE_PERIOD: Duration = Duration::from_secs(3);
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
+const CHILD_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Supervises the local cluster in `directory` until it is stopped.
+///
+/// It writes one byte to standard output once it accepts requests. One byte on standard input
+/// detaches it from its parent. It must run on the main thread, because the kernel ties a child's
+/// death signal to the thread that spawned it.
+///
+/// # Errors
+///
+/// [`Error::Invalid`] if the directory has a supervisor already.
+pub async fn run_supervisor(
+    directory: &Path,
+    executable: PathBuf,
+    is_temporary: bool,
+) -> Result<()> {
+    // A terminal's signals, and those sent to the parent's process group, must not skip clean-up.
+    rustix::process::setsid().describe("start a session for", directory)?;
+    let layout = Layout::new(directory)?;
+    let lock = try_lock_directory(directory)?.ok_or_else(|| {
+        Error::Invalid(format!("the cluster in {} is already running", directory.display()))
+    })?;
+    let config = ClusterConfig::load(&layout.cluster_file())?;
+    let mut supervisor = Supervisor {
+        layout,
+        config,
+        executable,
+        children: BTreeMap::new(),
+        ports: BTreeMap::new(),
+    };
+    let result =
+        supervisor.serve_requests(&get_socket_path(&lock)).await.describe("supervise", directory);
+    let _ = fs::remove_file(get_socket_path(&lock));
+    // Computes stop first, so that their commits in flight can still finish.
+    let (computes, services): (Vec<_>, Vec<_>) =
+        supervisor.config.nodes.iter().cloned().partition(|node| node.role.is_compute());
+    for nodes in [computes, services] {
+        supervisor.stop_nodes(&nodes, if is_temporary { Signal::KILL } else { Signal::TERM });
+    }
+    supervisor.ports.clear();
+    supervisor.layout.remove_compute_state(&supervisor.config)?;
+    if is_temporary {
+        remove_directory(directory)?;
+    }
+    result
+}
+
+struct Supervisor {
+    layout: Layout,
+    /// The cluster file at start-up, with every node that was started since.
+    config: ClusterConfig,
+    executable: PathBuf,
+    /// Unreaped children only.
+    children: BTreeMap<String, Child>,
+    ports: BTreeMap<String, Reservations>,
+}
+
+impl Supervisor {
+    async fn serve_requests(&mut self, socket_path: &Path) -> io::Result<()> {
+        let mut parent = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+        let mut child_exits = signal(SignalKind::child())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        let _ = fs::remove_file(socket_path);
+        let listener = UnixListener::bind(socket_path)?;
+        io::stdout().write_all(b"\n")?;
+        let mut is_attached = true;
+        loop {
+            tokio::select! {
+                biased;
+                byte = parent.read_u8(), if is_attached => match byte {
+                    Ok(_) => is_attached = false,
+                    Err(_) => return Ok(()),
+                },
+                _ = terminations.recv() => return Ok(()),
+                _ = child_exits.recv() => self.reap_children(),
+                connection = listener.accept() => match self.serve_connection(connection?.0).await {
+                    Ok(Operation::Exit) => return Ok(()),
+                    Ok(_) => {}
+                    Err(error) => tracing::warn!(%error, "dropped a request"),
+                },
+            }
+        }
+    }
+
+    /// Requests run one at a time, so that no start overlaps a wipe or the exit.
+    async fn serve_connection(&mut self, mut stream: UnixStream) -> io::Result<Operation> {
+        let mut bytes = Vec::new();
+        tokio::time::timeout(CLIENT_TIMEOUT, stream.read_to_end(&mut bytes)).await??;
+        let Request { operation, nodes } = serde_json::from_slice(&bytes)?;
+        self.reap_children();
+        let reply = self.execute_operation(operation, &nodes).map(|()| self.list_processes());
+        let _ =
+            tokio::time::timeout(CLIENT_TIMEOUT, stream.write_all(&serde_json::to_vec(&reply)?))
+                .await;
+        Ok(operation)
+    }
+
+    fn execute_operation(&mut self, operation: Operation, nodes: &[NodeConfig]) -> Result<()> {
+        match operation {
+            Operation::List | Operation::Exit => {}
+            Operation::Create => self.start_nodes(nodes, true, |_| true)?,
+            Operation::Start { is_cold } | Operation::Restart { is_cold } => {
+                if matches!(operation, Operation::Restart { .. }) {
+                    self.stop_nodes(nodes, Signal::KILL);
+                }
+                self.start_nodes(nodes, false, |node| is_cold && node.role.is_compute())?;
+            }
+            Operation::Kill => self.stop_nodes(nodes, Signal::KILL),
+            Operation::Pause => {
+                self.signal_nodes(nodes, Signal::STOP);
+                self.wait_for_nodes(nodes, SIGNAL_TIMEOUT, is_paused);
+            }
+            Operation::Resume => self.signal_nodes(nodes, Signal::CONT),
+            Operation::WipeDisk | Operation::Remove => {
+                if operation == Operation::Remove {
+                    self.stop_nodes(nodes, Signal::TERM);
+                    self.ports.retain(|name, _| nodes.iter().all(|node| node.name != *name));
+                }
+                if let Some(NodeConfig { name, .. }) =
+                    nodes.iter().find(|node| self.children.contains_key(&node.name))
+                {
+                    return Err(Error::Invalid(format!(
+                        "cannot wipe the disk of {name}: it is running; kill it first"
+                    )));
+                }
+                nodes
+                    .iter()
+                    .try_for_each(|node| self.layout.remove_node_state(&self.config, node))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts those of `nodes` that have no process.
+    fn start_nodes(
+        &mut self,
+        nodes: &[NodeConfig],
+        create: bool,
+        is_wiped: impl Fn(&NodeConfig) -> bool,
+    ) -> Result<()> {
+        let nodes: Vec<_> =
+            nodes.iter().filter(|node| !self.children.contains_key(&node.name)).collect();
+        for &node in &nodes {
+            self.ports.insert(node.name.clone(), Reservations::reserve_node(node)?);
+        }
+        for node in nodes {
+            if is_wiped(node) {
+                self.layout.remove_node_state(&self.config, node)?;
+            }
+            if self.config.find_node(&node.name).is_none() {
+                self.config.nodes.push(node.clone());
+            }
+            let log_path = self.layout.log_file(&node.name);
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(&log_path)
+                .describe("open", &log_path)?;
+            let child = Command::new(&self.executable)
+                .args(["node", "--cluster"])
+                .arg(self.layout.cluster_file())
+                .args([&node.name, "--data-dir"])
+                .arg(self.layout.node_directory(&node.name))
+                .args(["--allow-faults", "--parent-pid", &std::process::id().to_string()])
+                .args(create.then_some("--create"))
+                .stdin(Stdio::null())
+                .stdout(Stdio::null())
+                .stderr(log)
+                .spawn()
+                .describe("run", &self.executable)?;
+            tracing::info!(node = node.name, pid = child.id(), "started");
+            self.children.insert(node.name.clone(), child);
+        }
+        Ok(())
+    }
+
+    /// Sends `signal`, then `SIGKILL` after the grace period, and returns once the nodes are reaped.
+    fn stop_nodes(&mut self, nodes: &[NodeConfig], signal: Signal) {
+        for (signal, timeout) in [(signal, GRACE_PERIOD), (Signal::KILL, SIGNAL_TIMEOUT)] {
+            self.signal_nodes(nodes, signal);
+            self.signal_nodes(nodes, Signal::CONT);
+            self.wait_for_nodes(nodes, timeout, |_| false);
+        }
+    }
+
+    fn signal_nodes(&self, nodes: &[NodeConfig], signal: Signal) {
+        for child in nodes.iter().filter_map(|node| self.children.get(&node.name)) {
+            kill_process(Pid::from_child(child), signal)
+                .expect("an unreaped child accepts signals");
+        }
+    }
+
+    /// Blocks until each of `nodes` has exited or satisfies `is_done`, or until `timeout`.
+    fn wait_for_nodes(
+        &mut self,
+        nodes: &[NodeConfig],
+        timeout: Duration,
+        is_done: fn(&Child) -> bool,
+    ) {
+        let deadline = Instant::now() + timeout;
+        while Instant::now() < deadline
+            && !nodes.iter().filter_map(|node| self.children.get(&node.name)).all(is_done)
+        {
+            std::thread::sleep(CHILD_POLL_INTERVAL);
+            self.reap_children();
+        }
+    }
+
+    fn reap_children(&mut self) {
+        self.children.retain(|name, child| match child.try_wait() {
+            Ok(None) => true,
+            result => {
+                let status = result.ok().flatten().map(|status| status.to_string());
+                tracing::info!(node = name, status, "exited");
+                false
+            }
+        });
+    }
+
+    fn list_processes(&self) -> ProcessList {
+        let describe = |child: &Child| Process { pid: child.id(), is_paused: is_paused(child) };
+        self.children.iter().map(|(name, child)| (name.clone(), describe(child))).collect()
+    }
+}
+
+/// Asks the kernel, so that a `SIGSTOP` from elsewhere is seen too.
+fn is_paused(child: &Child) -> bool {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    matches!(waitid(WaitId::Pid(Pid::from_child(child)), options), Ok(Some(_)))
+}
