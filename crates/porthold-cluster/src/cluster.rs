@@ -155,29 +155,24 @@ impl Cluster {
         })
     }
 
-    /// Appends a compute on free loopback ports to `config`, and returns it. A replica gets the
-    /// lowest unused index.
+    /// Adds a replica with the lowest unused index and free loopback ports to `config`.
     ///
     /// # Errors
     ///
     /// [`Error::Unavailable`] if no port is free.
-    pub fn append_compute<'a>(
+    pub fn append_replica<'a>(
         &mut self,
         config: &'a mut ClusterConfig,
-        role: Role,
     ) -> Result<&'a mut NodeConfig> {
-        let name = match role {
-            Role::Primary => role.to_string(),
-            _ => (0..)
-                .map(|index| format!("{role}-{index}"))
-                .find(|name| config.find_node(name).is_none())
-                .expect("the range is unbounded"),
-        };
+        let name = (0..)
+            .map(|index| format!("replica-{index}"))
+            .find(|name| config.find_node(name).is_none())
+            .expect("the range is unbounded");
         let mut reservations = Reservations::default();
-        let node = NodeConfig::new(name, role, reservations.allocate_addresses(&config.nodes)?);
+        let node =
+            NodeConfig::new(name, Role::Replica, reservations.allocate_addresses(&config.nodes)?);
         self.reservations.push(Arc::new(reservations));
-        let index =
-            config.nodes.iter().rposition(|node| node.role == role || node.role == Role::Primary);
+        let index = config.nodes.iter().rposition(|node| node.role.is_compute());
         Ok(config.nodes.insert_mut(index.map_or(0, |index| index + 1), node))
     }
 

@@ -193,7 +193,7 @@ impl Cluster {
     pub async fn add_replica(&mut self, is_candidate: bool) -> Result<NodeConfig> {
         self.call_supervisor(Operation::List, &[]).await?;
         let mut config = ClusterConfig::clone(&self.config);
-        let replica = self.append_compute(&mut config, Role::Replica)?;
+        let replica = self.append_replica(&mut config)?;
         replica.candidate = is_candidate;
         let nodes = [replica.clone()];
         self.replace_config(config)?;

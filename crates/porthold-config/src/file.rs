@@ -1,6 +1,6 @@
 //! Reading TOML files, with errors that name the file and line.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use porthold_core::{Error, Result};
 use serde::de::DeserializeOwned;
@@ -50,6 +50,11 @@ impl ClusterConfig {
             .find_violation()
             .map_err(|text| Error::Invalid(format!("{}: {text}", path.display())))?;
         Ok(config)
+    }
+
+    /// Returns the credentials directory, if there is one, given the path of this cluster file.
+    pub fn locate_credentials(&self, cluster_file: &Path) -> Option<PathBuf> {
+        self.credentials.as_ref().map(|directory| cluster_file.with_file_name(directory))
     }
 
     /// Returns the text of the cluster file.

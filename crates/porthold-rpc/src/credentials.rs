@@ -77,10 +77,9 @@ impl Credentials {
 
     fn load(cluster: &ClusterConfig, cluster_file: &Path, is_node: bool) -> Result<Self> {
         let mut credentials = Self::default();
-        let Some(relative_directory) = &cluster.credentials else {
+        let Some(directory) = cluster.locate_credentials(cluster_file) else {
             return Ok(credentials);
         };
-        let directory = cluster_file.with_file_name("").join(relative_directory);
         for (access, file_name) in [
             (Access::ReadWrite, Self::READ_WRITE_TOKEN_FILE),
             (Access::ReadOnly, Self::READ_ONLY_TOKEN_FILE),

@@ -1,3 +1,88 @@
 //! The `porthold` command.
 
-fn main() {}
+mod arguments;
+mod commands;
+mod node;
+mod process;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::arguments::{Directory, Target};
+use crate::commands::{credentials, fault, init, manage, status, up};
+use crate::process::run_async;
+
+/// An LSN-tagged page cache for database compute nodes with remote storage.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Start a local cluster, or reopen one
+    Up(up::UpArguments),
+    /// Stop every node of a local cluster and keep the data
+    Down(Directory),
+    /// Show the state of every node
+    Status(status::StatusArguments),
+    /// Apply one fault action
+    Fault(fault::FaultArguments),
+    /// Make a replica the primary
+    Promote {
+        #[command(flatten)]
+        target: Target,
+        /// The replica's name
+        node: String,
+    },
+    /// Add a replica to a running local cluster
+    AddReplica {
+        #[command(flatten)]
+        directory: Directory,
+        /// Let it take over by itself when the primary is lost
+        #[arg(long)]
+        candidate: bool,
+    },
+    /// Remove a replica from a running local cluster
+    RemoveReplica {
+        #[command(flatten)]
+        directory: Directory,
+        /// The replica's name
+        node: String,
+    },
+    /// Write the cluster file of a new database on several machines
+    Init(init::InitArguments),
+    /// Create the tokens and TLS certificates that a cluster file names
+    Credentials(credentials::CredentialsArguments),
+    /// Run one node of a cluster file
+    Node(node::NodeArguments),
+    /// Run as the parent process of a local cluster's nodes
+    #[command(hide = true)]
+    Supervise {
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long)]
+        temporary: bool,
+    },
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    process::configure_process();
+    let result = match command {
+        Command::Up(arguments) => run_async(up::run_up(arguments)),
+        Command::Down(directory) => run_async(manage::run_down(directory)),
+        Command::Status(arguments) => run_async(status::run_status(arguments)),
+        Command::Fault(arguments) => run_async(fault::run_fault(arguments)),
+        Command::Promote { target, node } => run_async(manage::run_promote(target, node)),
+        Command::AddReplica { directory, candidate } => {
+            run_async(manage::run_add_replica(directory, candidate))
+        }
+        Command::RemoveReplica { directory, node } => {
+            run_async(manage::run_remove_replica(directory, node))
+        }
+        Command::Init(arguments) => init::run_init(arguments),
+        Command::Credentials(arguments) => credentials::run_credentials(arguments),
+        Command::Node(arguments) => node::run_node(arguments),
+        Command::Supervise { dir, temporary } => run_async(manage::run_supervise(dir, temporary)),
+    };
+    result.map_or_else(process::report_error, |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,9 @@
+//! The commands that act on a cluster from outside.
+
+pub mod credentials;
+pub mod fault;
+pub mod init;
+pub mod manage;
+mod output;
+pub mod status;
+pub mod up;

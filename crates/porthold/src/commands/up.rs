@@ -1,0 +1,120 @@
+//! `porthold up`.
+
+use std::path::Path;
+use std::pin::pin;
+
+use anyhow::Result;
+use clap::Args;
+use porthold_cluster::{Cluster, StartOptions};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role, split_address};
+
+use super::output::print_line;
+use super::status::format_reports;
+use crate::arguments::{Directory, SpecArguments};
+use crate::process::{listen_for_termination, refuse};
+
+#[derive(Args)]
+pub struct UpArguments {
+    #[command(flatten)]
+    directory: Directory,
+    /// Return once the cluster serves, and leave it running
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    spec: SpecArguments,
+}
+
+pub async fn run_up(arguments: UpArguments) -> Result<()> {
+    let directory = &arguments.directory.dir;
+    let mut termination = pin!(listen_for_termination()?);
+    let cluster = if directory.join(CLUSTER_FILE_NAME).exists() {
+        reopen_cluster(directory, &arguments.spec).await?
+    } else {
+        Cluster::create_local(directory, &arguments.spec.build_spec()?)?
+    };
+    let options = StartOptions { executable: std::env::current_exe()?, is_temporary: false };
+    let started = tokio::select! {
+        running = cluster.start(options) => Some(running?),
+        () = &mut termination => None,
+    };
+    let Some(mut running) = started else {
+        cluster.stop().await?;
+        anyhow::bail!("interrupted before the cluster served");
+    };
+    let instructions = describe_cluster(&cluster, directory).await;
+    if arguments.detach {
+        running.detach().await?;
+        print_line(format_args!(
+            "{instructions}Stop:     porthold down --dir {}",
+            directory.display()
+        ));
+        return Ok(());
+    }
+    print_line(format_args!("{instructions}Stop:     Ctrl-C"));
+    tokio::select! {
+        result = running.wait() => Ok(result?),
+        () = termination => Ok(running.stop().await?),
+    }
+}
+
+/// Opens an existing cluster, and stores the options that may change between runs.
+async fn reopen_cluster(directory: &Path, options: &SpecArguments) -> Result<Cluster> {
+    let mut cluster = Cluster::open_local(directory)?;
+    cluster.require_stopped().await?;
+    let mut config = ClusterConfig::clone(&cluster.config());
+    let copy_count = config.nodes.iter().filter(|node| node.shard == Some(0)).count() as u64;
+    for (option, requested, stored) in [
+        ("--page-count", options.page_count, Some(config.page_count)),
+        ("--shards", options.shards.map(u64::from), Some(config.shard_count.into())),
+        ("--copies", options.copies.map(u64::from), Some(copy_count)),
+        ("--fill-seed", options.fill_seed, config.fill_seed),
+    ] {
+        if let Some(requested) = requested.filter(|_| requested != stored) {
+            return Err(refuse(format!(
+                "{option} {requested} cannot change the database in {}, which has {}",
+                directory.display(),
+                stored.map_or("none".into(), |stored| stored.to_string())
+            )));
+        }
+    }
+    options.apply_settings(&mut config.settings, &mut config.injection)?;
+    if options.no_primary {
+        config.nodes.retain(|node| node.role != Role::Primary);
+    }
+    if let Some(replica_count) = options.replicas {
+        let mut indexes = 0..replica_count;
+        config.nodes.retain(|node| node.role != Role::Replica || indexes.next().is_some());
+        for _ in indexes {
+            cluster.append_replica(&mut config)?;
+        }
+    }
+    if let Some(candidate_count) = options.candidates {
+        let mut indexes = 0..candidate_count;
+        for node in config.nodes.iter_mut().filter(|node| node.role == Role::Replica) {
+            node.candidate = indexes.next().is_some();
+        }
+        if !indexes.is_empty() {
+            return Err(refuse(format!(
+                "candidates={candidate_count} exceeds replicas={}",
+                indexes.start
+            )));
+        }
+    }
+    cluster.replace_config(config)?;
+    Ok(cluster)
+}
+
+async fn describe_cluster(cluster: &Cluster, directory: &Path) -> String {
+    let reports = cluster.get_status().await;
+    let mut text = format!("{}\n\n", format_reports(&reports));
+    for (role, label, command) in [
+        (Role::Primary, "Commit:", "TXN.COMMIT my-id ADD 7 0 100"),
+        (Role::Replica, "Read:", "PAGE.READ FORMAT I64 7 0 8"),
+    ] {
+        let report = reports.iter().find(|report| report.role == role);
+        if let Some((_, port)) = report.and_then(|report| split_address(&report.address)) {
+            text += &format!("{label:10}redis-cli -p {port} {command}\n");
+        }
+    }
+    text + &format!("Logs:     {}\n", directory.join("logs").display())
+}

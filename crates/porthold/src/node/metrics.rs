@@ -1,0 +1,46 @@
+//! The process's own metrics, and the Prometheus text format.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use porthold_cluster::admin::ProcessStatus;
+use porthold_config::Role;
+use porthold_rpc::NodeState;
+use rustix::time::{ClockId, clock_gettime};
+
+/// Adds memory and CPU use to `metrics`.
+pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    for (field, name) in [("VmRSS:", "resident_bytes"), ("VmHWM:", "peak_resident_bytes")] {
+        let value = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+        if let Some(Ok(kibibytes)) = value.map(|value| value.trim().parse::<f64>()) {
+            metrics.insert(name.into(), kibibytes * 1024.0);
+        }
+    }
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    metrics
+        .insert("cpu_seconds_total".into(), cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
+}
+
+/// Returns `status` in the Prometheus text format, with each name prefixed by `porthold_`.
+pub fn format_prometheus(name: &str, status: ProcessStatus) -> String {
+    let ProcessStatus { version, node, .. } = status;
+    let mut metrics = node.metrics;
+    metrics.extend([
+        (format!("node_info{{node=\"{name}\",role=\"{}\",version=\"{version}\"}}", node.role), 1.0),
+        ("lsn".into(), node.lsn.0 as f64),
+        ("is_ready".into(), (node.state == NodeState::Running).into()),
+        ("is_failed".into(), (node.state == NodeState::Failed).into()),
+        ("is_primary".into(), (node.role == Role::Primary).into()),
+    ]);
+    let (mut text, mut previous_family) = (String::new(), "");
+    for (series, value) in &metrics {
+        let family = series.split_once('{').map_or(series.as_str(), |(family, _)| family);
+        if std::mem::replace(&mut previous_family, family) != family {
+            let kind = if family.ends_with("_total") { "counter" } else { "gauge" };
+            let _ = writeln!(text, "# TYPE porthold_{family} {kind}");
+        }
+        let _ = writeln!(text, "porthold_{series} {value}");
+    }
+    text
+}

@@ -1,0 +1,161 @@
+//! `porthold node`: one node's process.
+
+mod admin_server;
+mod metrics;
+mod resources;
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use porthold_cluster::DataDirectory;
+use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
+use porthold_rpc::{Credentials, Node, NodeContext, Transport};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::admin_server::AdminServer;
+use crate::process::{configure_server, listen_for_termination, refuse};
+
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The node's name in the cluster file
+    name: String,
+    /// The node's own directory [default: NAME, beside the cluster file]
+    #[arg(long, value_name = "DIR", alias = "dir")]
+    data_dir: Option<PathBuf>,
+    /// Create a new database, on the first start only. Without it, an empty directory is a lost
+    /// disk, which is rebuilt from the other nodes
+    #[arg(long)]
+    create: bool,
+    /// Apply the cluster file's `injection` table and accept the faults isolate and lag
+    // Off by default because an injected fault is an outage. Turn it on for tests and benchmarks.
+    // See `journal/security-defaults.md`.
+    #[arg(long)]
+    allow_faults: bool,
+    /// Be killed when this parent process dies
+    #[arg(long, hide = true)]
+    parent_pid: Option<i32>,
+}
+
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    if let Some(parent_pid) = arguments.parent_pid {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(getppid() == Pid::from_raw(parent_pid), "parent process {parent_pid} has exited");
+    }
+    configure_server();
+    let mut cluster = ClusterConfig::load(&arguments.cluster)?;
+    let node = match <[_; 1]>::try_from(cluster.match_nodes(&[&arguments.name])?) {
+        Ok([node]) => node,
+        Err(_) => return Err(refuse(format!("{:?} matches several nodes", arguments.name))),
+    };
+    if !arguments.allow_faults && std::mem::take(&mut cluster.injection) != Injection::default() {
+        tracing::warn!("ignoring the injection table, which requires --allow-faults");
+    }
+    let runtime = resources::build_runtime(&cluster, &node)?;
+    let result = runtime.block_on(serve_node(&arguments, Arc::new(cluster), node));
+    // Blocked threads must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_node(
+    arguments: &NodeArguments,
+    cluster: Arc<ClusterConfig>,
+    node: NodeConfig,
+) -> Result<()> {
+    let mut termination = pin!(listen_for_termination()?);
+    let mut reloads = signal(SignalKind::hangup())?;
+    let transport = Transport::new(Credentials::load_for_node(&cluster, &arguments.cluster)?);
+    let path =
+        arguments.data_dir.clone().unwrap_or_else(|| arguments.cluster.with_file_name(&node.name));
+    let lock_directory =
+        || DataDirectory::lock(&path, cluster.database, &node.name, arguments.create);
+    // A missing directory is created only once the ports are bound.
+    let existing_directory = path.exists().then(lock_directory).transpose()?;
+    let [address, admin_address] = node.get_listen_addresses();
+    let listener = resources::bind_listener(address, &cluster).await?.into_std()?;
+    let admin_listener = resources::bind_listener(admin_address, &cluster).await?;
+    let directory = existing_directory.map_or_else(lock_directory, Ok)?;
+    let context = NodeContext {
+        cluster: cluster.clone(),
+        node: node.clone(),
+        data_directory: directory.initialize()?,
+        create: arguments.create,
+        transport: transport.clone(),
+        listener,
+    };
+    // The role's threads may write until the process exits, so only the exit releases the lock.
+    std::mem::forget(directory);
+    tracing::info!(
+        node = node.name,
+        database = %cluster.database,
+        version = env!("CARGO_PKG_VERSION"),
+        address,
+        admin_address,
+        "starting"
+    );
+    let role = start_role(context).await?;
+    let server = Arc::new(AdminServer::new(
+        &cluster,
+        &node,
+        role.clone(),
+        transport.clone(),
+        arguments.allow_faults,
+    ));
+    tokio::spawn(server.clone().serve(admin_listener));
+    loop {
+        tokio::select! {
+            () = &mut termination => break,
+            _ = reloads.recv() => if let Err(error) = reload_addresses(&arguments.cluster, &cluster, &transport) {
+                tracing::error!(%error, "cannot reload the cluster file");
+            },
+        }
+    }
+    tracing::info!("shutting down");
+    server.mark_stopping();
+    if tokio::time::timeout(SHUTDOWN_TIMEOUT, role.shut_down()).await.is_err() {
+        tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "exiting with work in progress");
+    }
+    Ok(())
+}
+
+async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>> {
+    match context.node.role {
+        Role::Primary | Role::Replica => Err(porthold_core::Error::Unsupported("the compute role")),
+        Role::Log => Err(porthold_core::Error::Unsupported("the log role")),
+        Role::Page => Err(porthold_core::Error::Unsupported("the page role")),
+    }
+}
+
+/// Points the connections to each node of `initial` at the address that the file now gives it.
+fn reload_addresses(
+    cluster_file: &Path,
+    initial: &ClusterConfig,
+    transport: &Transport,
+) -> Result<()> {
+    let current = ClusterConfig::load(cluster_file)?;
+    ensure!(
+        current.database == initial.database,
+        "it names database {}, expected {}",
+        current.database,
+        initial.database
+    );
+    let redirects = (initial.nodes.iter())
+        .filter_map(|node| {
+            Some((node.address.clone(), current.find_node(&node.name)?.address.clone()))
+        })
+        .filter(|(initial_address, current_address)| initial_address != current_address)
+        .collect();
+    tracing::info!(?redirects, "reloaded the node addresses");
+    transport.set_redirects(redirects);
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! A node's CPUs, threads and ports.
+
+use anyhow::Result;
+use porthold_config::{ClusterConfig, NodeConfig, Role, split_address};
+use rustix::thread::{CpuSet, sched_setaffinity};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::process::{count_cpus, refuse};
+
+/// Holds every connection of a client pool that reconnects at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Applies the node's CPU set, which later threads inherit, and builds its runtime.
+pub fn build_runtime(cluster: &ClusterConfig, node: &NodeConfig) -> Result<Runtime> {
+    if let Some(cpus) = &node.process.cpus {
+        let mut set = CpuSet::new();
+        cpus.iter().filter(|&&cpu| cpu < CpuSet::MAX_CPU).for_each(|&cpu| set.set(cpu));
+        sched_setaffinity(None, &set)
+            .map_err(|error| refuse(format!("cannot run on cpus={cpus:?}: {error}")))?;
+    }
+    let thread_count = node
+        .process
+        .thread_count
+        .unwrap_or_else(|| choose_thread_count(cluster, node, count_cpus()));
+    Ok(Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(&node.name)
+        .enable_all()
+        .build()?)
+}
+
+/// A node with a host or a CPU set to itself uses all of it. Otherwise the nodes of one role divide
+/// the CPUs, up to a limit: idle workers cost wake-ups.
+fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: usize) -> usize {
+    fn get_location(node: &NodeConfig) -> (Option<&str>, &Option<Vec<usize>>) {
+        (split_address(&node.address).map(|(host, _)| host), &node.process.cpus)
+    }
+    let neighbors = cluster.nodes.iter().filter(|other| get_location(other) == get_location(node));
+    if neighbors.clone().count() == 1 {
+        return cpu_count;
+    }
+    let peer_count = neighbors.filter(|other| other.role == node.role).count();
+    let limit = if node.role == Role::Primary { 8 } else { 4 };
+    cpu_count.div_ceil(peer_count).clamp(2, limit).min(cpu_count)
+}
+
+/// Binds `address`. Without credentials, only a loopback address is allowed.
+pub async fn bind_listener(address: &str, cluster: &ClusterConfig) -> Result<TcpListener> {
+    let describe =
+        |text: &dyn std::fmt::Display| refuse(format!("cannot listen on {address}: {text}"));
+    let resolved = lookup_host(address).await.map_err(|error| describe(&error))?.next();
+    let resolved = resolved.ok_or_else(|| describe(&"the host has no address"))?;
+    if !resolved.ip().is_loopback() && cluster.credentials.is_none() {
+        return Err(describe(
+            &"it is not a loopback address, so the cluster file must set `credentials`",
+        ));
+    }
+    let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(resolved)
+        .and_then(|()| socket.listen(LISTEN_BACKLOG))
+        .map_err(|error| describe(&error))
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_config::ClusterSpec;
+
+    use super::*;
+
+    #[test]
+    fn divides_shared_cpus_and_uses_dedicated_ones() {
+        let cpu_sets = vec![("replica-0".into(), (0..6).collect())];
+        let spec = ClusterSpec { replica_count: 40, cpu_sets, ..ClusterSpec::default() };
+        let mut ports = 1..;
+        let assign = |_, _| Ok([(); 2].map(|()| format!("localhost:{}", ports.next().unwrap())));
+        let cluster = spec.build_config(Default::default(), assign).unwrap();
+        let choose = |name, cpu_count| {
+            choose_thread_count(&cluster, cluster.find_node(name).unwrap(), cpu_count)
+        };
+        assert_eq!(choose("replica-0", 6), 6);
+        assert_eq!(choose("replica-1", 32), 2);
+        assert_eq!(choose("primary", 32), 8);
+        assert_eq!(choose("log-0", 32), 4);
+        assert_eq!(choose("log-0", 1), 1);
+    }
+}

@@ -1,0 +1,85 @@
+//! Process-wide settings, and the exit status.
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use porthold_cluster::Error;
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+const BAD_INPUT_STATUS: u8 = 2;
+/// Enough to encode filler and backup data at the rate of a loopback connection.
+const MAX_COMMAND_THREADS: usize = 4;
+
+/// Makes new files private to their owner, and raises the open-file limit.
+pub fn configure_process() {
+    umask(Mode::RWXG | Mode::RWXO);
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // A low limit shows up later as `EMFILE`, with the operation that hit it.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Sends `tracing` events to standard error, filtered by `PORTHOLD_LOG`, and makes a panic on any
+/// thread end the process: a node with a broken invariant must not keep serving.
+pub fn configure_server() {
+    let filter = EnvFilter::try_from_env("PORTHOLD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        // The fallback prints to standard error, and so would panic on a full disk.
+        .log_internal_errors(false)
+        .init();
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+}
+
+/// Returns the number of CPUs that the affinity mask and the cgroup quota allow.
+pub fn count_cpus() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Runs `command` on the calling thread, inside a small runtime.
+pub fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(count_cpus().min(MAX_COMMAND_THREADS))
+        .enable_all()
+        .build()?
+        .block_on(command)
+}
+
+/// Installs handlers for `SIGINT` and `SIGTERM`, and returns a future that resolves on either.
+pub fn listen_for_termination() -> Result<impl Future<Output = ()>> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+        }
+    })
+}
+
+/// Returns the error of a bad argument, which gives exit status 2.
+pub fn refuse(message: impl Into<String>) -> anyhow::Error {
+    Error::Invalid(message.into()).into()
+}
+
+/// Prints `error` and returns the exit status: 2 for bad input, and otherwise 1.
+pub fn report_error(error: anyhow::Error) -> ExitCode {
+    // The conversion drops the `ERR` prefix, which belongs to the client protocol.
+    let error = error
+        .downcast::<porthold_core::Error>()
+        .map_or_else(|error| error, |core| Error::from(core).into());
+    eprintln!("error: {error:#}");
+    match error.downcast_ref() {
+        Some(Error::Invalid(_)) => BAD_INPUT_STATUS.into(),
+        _ => ExitCode::FAILURE,
+    }
+}
