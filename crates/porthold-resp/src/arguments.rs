@@ -1,0 +1,135 @@
+//! Typed access to a request's arguments, with errors that name the parameter and the value.
+
+use std::time::Duration;
+
+use porthold_core::{Error, Lsn, PageId, Result};
+
+use crate::limits::MAX_TIMEOUT;
+use crate::parser::Arguments;
+
+/// The timeout of a command that names none.
+pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_QUOTED_BYTES: usize = 64;
+const MAX_KEYWORD_BYTES: usize = 16;
+
+/// An argument in upper case, for matching. One longer than any keyword is empty.
+pub(crate) struct Keyword {
+    bytes: [u8; MAX_KEYWORD_BYTES],
+    length: usize,
+}
+
+impl Keyword {
+    #[inline]
+    pub(crate) fn new(argument: &[u8]) -> Self {
+        let argument = if argument.len() <= MAX_KEYWORD_BYTES { argument } else { &[] };
+        let mut bytes = [0; MAX_KEYWORD_BYTES];
+        for (target, source) in bytes.iter_mut().zip(argument) {
+            *target = source.to_ascii_uppercase();
+        }
+        Self { bytes, length: argument.len() }
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+/// Returns the start of `argument`, escaped and quoted for an error message.
+pub(crate) fn quote_argument(argument: &[u8]) -> String {
+    let ellipsis = if argument.len() > MAX_QUOTED_BYTES { "..." } else { "" };
+    format!("'{}{ellipsis}'", argument[..argument.len().min(MAX_QUOTED_BYTES)].escape_ascii())
+}
+
+/// Returns the error for an `argument` of `parameter` that is not the `expected` kind of value.
+#[cold]
+pub(crate) fn reject_argument(parameter: &str, argument: &[u8], expected: &str) -> Error {
+    Error::Invalid(format!("{parameter}={} is not {expected}", quote_argument(argument)))
+}
+
+/// Fails if `value`, which `parameter` names, is above `limit`.
+#[inline]
+pub(crate) fn check_limit(parameter: &str, value: u64, limit: u64) -> Result<()> {
+    if value > limit {
+        return Err(Error::Invalid(format!("{parameter}={value} exceeds limit={limit}")));
+    }
+    Ok(())
+}
+
+/// Stores an option's value, and fails if the command already gave one.
+#[inline]
+pub(crate) fn set_option<T>(option: &mut Option<T>, parameter: &str, value: T) -> Result<()> {
+    match option.replace(value) {
+        None => Ok(()),
+        Some(_) => Err(Error::Invalid(format!("{parameter} is given twice"))),
+    }
+}
+
+impl<'a> Arguments<'a> {
+    #[inline]
+    pub(crate) fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8]> {
+        self.next().ok_or_else(|| {
+            Error::Invalid(format!("wrong number of arguments: {parameter} is missing"))
+        })
+    }
+
+    /// Accepts leading zeros, which `redis-benchmark` puts in its random numbers.
+    #[inline]
+    pub(crate) fn take_u64(&mut self, parameter: &str) -> Result<u64> {
+        let argument = self.take_bytes(parameter)?;
+        let append_digit = |value: u64, byte: &u8| {
+            let digit = byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?;
+            value.checked_mul(10)?.checked_add(digit)
+        };
+        (argument.iter().try_fold(0, append_digit).filter(|_| !argument.is_empty()))
+            .ok_or_else(|| reject_argument(parameter, argument, "an unsigned 64-bit integer"))
+    }
+
+    pub(crate) fn take_i64(&mut self, parameter: &str) -> Result<i64> {
+        self.take_parsed(parameter, "a signed 64-bit integer")
+    }
+
+    pub(crate) fn take_parsed<T: std::str::FromStr>(
+        &mut self,
+        parameter: &str,
+        expected: &str,
+    ) -> Result<T> {
+        let argument = self.take_bytes(parameter)?;
+        (str::from_utf8(argument).ok().and_then(|text| text.parse().ok()))
+            .ok_or_else(|| reject_argument(parameter, argument, expected))
+    }
+
+    #[inline]
+    pub(crate) fn take_usize(&mut self, parameter: &str) -> Result<usize> {
+        self.take_u64(parameter).map(|value| usize::try_from(value).unwrap_or(usize::MAX))
+    }
+
+    #[inline]
+    pub(crate) fn take_lsn(&mut self) -> Result<Lsn> {
+        self.take_u64("lsn").map(Lsn)
+    }
+
+    #[inline]
+    pub(crate) fn take_page(&mut self, page_count: u64) -> Result<PageId> {
+        let page = self.take_u64("page")?;
+        if page >= page_count {
+            return Err(Error::Invalid(format!(
+                "page={page} is not below page_count={page_count}"
+            )));
+        }
+        Ok(PageId(page))
+    }
+
+    pub(crate) fn take_timeout(&mut self) -> Result<Duration> {
+        let timeout_ms = self.take_u64("timeout_ms")?;
+        check_limit("timeout_ms", timeout_ms, MAX_TIMEOUT.as_millis() as u64)?;
+        Ok(Duration::from_millis(timeout_ms))
+    }
+
+    /// Fails if any argument is left.
+    pub(crate) fn expect_end(&self) -> Result<()> {
+        self.peek().map_or(Ok(()), |argument| {
+            let argument = quote_argument(argument);
+            Err(Error::Invalid(format!("wrong number of arguments: {argument} is unexpected")))
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! The arguments of `TXN.COMMIT`. The compute validates the operations' ranges.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use porthold_compute::{Operation, Transaction};
+use porthold_core::{Error, PageRange, Result};
+
+use crate::arguments::{DEFAULT_TIMEOUT, Keyword, check_limit, reject_argument, set_option};
+use crate::limits::{MAX_ID_BYTES, MAX_OPERATIONS};
+use crate::parser::Arguments;
+
+/// Returns the transaction and its timeout.
+pub(crate) fn parse_commit(
+    mut arguments: Arguments<'_>,
+    page_count: u64,
+) -> Result<(Transaction, Duration)> {
+    let id = arguments.take_bytes("id")?;
+    check_limit("id_bytes", id.len() as u64, MAX_ID_BYTES as u64)?;
+    let (mut since, mut timeout) = (None, None);
+    let mut operations = Vec::with_capacity(arguments.len().div_ceil(4));
+    while operations.is_empty() || arguments.len() > 0 {
+        let word = arguments.take_bytes("operation")?;
+        match Keyword::new(word).as_bytes() {
+            b"SINCE" if operations.is_empty() => {
+                set_option(&mut since, "SINCE", arguments.take_lsn()?)?
+            }
+            b"TIMEOUT" if operations.is_empty() => {
+                set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?)?;
+            }
+            _ => {
+                let operation = parse_operation(word, &mut arguments, page_count);
+                operations.push(operation.map_err(|error| match error {
+                    Error::Invalid(reason) => {
+                        Error::Invalid(format!("operation={} {reason}", operations.len()))
+                    }
+                    other => other,
+                })?);
+            }
+        }
+    }
+    check_limit("operation_count", operations.len() as u64, MAX_OPERATIONS as u64)?;
+    let transaction = Transaction { id: Bytes::copy_from_slice(id), since, operations };
+    Ok((transaction, timeout.unwrap_or(DEFAULT_TIMEOUT)))
+}
+
+fn parse_operation(
+    name: &[u8],
+    arguments: &mut Arguments<'_>,
+    page_count: u64,
+) -> Result<Operation> {
+    Ok(match Keyword::new(name).as_bytes() {
+        b"WRITE" => Operation::Write {
+            page: arguments.take_page(page_count)?,
+            offset: arguments.take_usize("offset")?,
+            bytes: Bytes::copy_from_slice(arguments.take_bytes("bytes")?),
+        },
+        b"ADD" => Operation::Add {
+            page: arguments.take_page(page_count)?,
+            offset: arguments.take_usize("offset")?,
+            delta: arguments.take_i64("delta")?,
+        },
+        b"DISCARD" => Operation::Discard {
+            range: PageRange {
+                first: arguments.take_page(page_count)?,
+                count: arguments.take_u64("count")?,
+            },
+        },
+        b"CHECK" => Operation::Check {
+            page: arguments.take_page(page_count)?,
+            offset: arguments.take_usize("offset")?,
+            bytes: Bytes::copy_from_slice(arguments.take_bytes("bytes")?),
+        },
+        b"CHECKMIN" => Operation::CheckMin {
+            page: arguments.take_page(page_count)?,
+            offset: arguments.take_usize("offset")?,
+            minimum: arguments.take_i64("value")?,
+        },
+        b"CHECKLSN" => Operation::CheckLsn {
+            page: arguments.take_page(page_count)?,
+            lsn: arguments.take_lsn()?,
+        },
+        _ => {
+            return Err(reject_argument(
+                "name",
+                name,
+                "WRITE, ADD, DISCARD, CHECK, CHECKMIN or CHECKLSN",
+            ));
+        }
+    })
+}

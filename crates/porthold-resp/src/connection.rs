@@ -1,0 +1,276 @@
+//! Moves bytes between one socket and its session, within the buffer limits.
+
+use std::io;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use mio::event::Event;
+
+use crate::limits::{Limits, MAX_SMALL_REQUEST_BYTES};
+use crate::parser::RequestParser;
+use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session};
+use crate::socket::Socket;
+
+/// The most input that one turn receives, which bounds how long it delays other connections.
+pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
+/// A turn executes no further request once it has produced this much.
+const TURN_OUTPUT_BYTES: usize = 256 << 10;
+/// A client that transfers less than this within the stall timeout has stalled.
+const MIN_PROGRESS_BYTES: usize = 64 << 10;
+
+/// A first-in, first-out buffer whose capacity follows its length.
+#[derive(Debug, Default)]
+struct ByteQueue {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl ByteQueue {
+    fn as_slice(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    #[inline]
+    fn consume(&mut self, length: usize) {
+        self.start += length;
+        // Moving no more than was consumed keeps the total cost linear.
+        if self.start > 0 && 2 * self.start >= self.bytes.len() {
+            self.bytes.drain(..self.start);
+            self.start = 0;
+            self.bytes.shrink_to((2 * self.bytes.len()).max(RECEIVE_BYTES));
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// Requests are executed.
+    Open,
+    /// The running commands are answered, and further input is discarded.
+    Closing,
+    /// Everything is sent. Closing with unread input would reset the connection, which can
+    /// destroy the last replies, so input is discarded until the client closes.
+    Lingering,
+}
+
+/// One client.
+pub(crate) struct Connection<'a> {
+    socket: Socket,
+    session: Session<'a>,
+    limits: &'a Limits,
+    waker: Waker,
+    parser: RequestParser,
+    input: ByteQueue,
+    /// Replies that the socket has not accepted. No request starts until it is empty.
+    unsent: ByteQueue,
+    phase: Phase,
+    /// False once the parser has asked for more input, until that arrives.
+    may_have_request: bool,
+    has_input_ended: bool,
+    progress_bytes: usize,
+    stalled_duration: Duration,
+}
+
+impl<'a> Connection<'a> {
+    /// `waker` schedules another turn.
+    pub(crate) fn new(
+        socket: Socket,
+        session: Session<'a>,
+        limits: &'a Limits,
+        waker: Waker,
+    ) -> Self {
+        Self {
+            socket,
+            session,
+            limits,
+            waker,
+            parser: RequestParser::default(),
+            input: ByteQueue::default(),
+            unsent: ByteQueue::default(),
+            phase: Phase::Open,
+            may_have_request: false,
+            has_input_ended: false,
+            progress_bytes: 0,
+            stalled_duration: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, event: &Event) {
+        self.socket.handle_event(event);
+    }
+
+    /// Executes no further request, and closes once the running ones are answered.
+    pub(crate) fn start_closing(&mut self) {
+        if self.phase == Phase::Open {
+            self.phase = Phase::Closing;
+            (self.input, self.parser) = Default::default();
+            self.waker.wake_by_ref();
+        }
+    }
+
+    /// Returns whether every reply has reached the kernel, and no more will follow.
+    pub(crate) fn is_lingering(&self) -> bool {
+        self.phase == Phase::Lingering
+    }
+
+    /// Records that `elapsed` has passed, and returns whether the client has stalled.
+    ///
+    /// An idle client, and one that stays within its private buffers, never stalls.
+    pub(crate) fn check_stall(&mut self, elapsed: Duration) -> bool {
+        let is_unestablished = !self.session.is_authenticated() || self.socket.is_handshaking();
+        let is_waiting_for_client = self.session.is_idle() || !self.unsent.is_empty();
+        let is_suspect = self.socket.has_peer_closed()
+            || is_waiting_for_client
+                && (self.phase == Phase::Closing || self.session.uses_shared_buffers());
+        if is_unestablished
+            || self.is_lingering()
+            || is_suspect && self.progress_bytes < MIN_PROGRESS_BYTES
+        {
+            self.stalled_duration += elapsed;
+        } else {
+            (self.stalled_duration, self.progress_bytes) = (Duration::ZERO, 0);
+        }
+        self.stalled_duration > self.limits.stall_timeout
+    }
+
+    /// Does a bounded amount of work, and returns whether the connection stays open.
+    pub(crate) fn run_turn(
+        &mut self,
+        receive_buffer: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> io::Result<bool> {
+        scratch.output.clear();
+        if !self.unsent.is_empty() {
+            let length = self.socket.send(self.unsent.as_slice())?;
+            self.unsent.consume(length);
+            self.progress_bytes += length;
+            self.update_reservation();
+        }
+        let has_room = !self.needs_input() || self.receive_input(receive_buffer, scratch)?;
+
+        // Commands are polled even if the client does not read: others may be waiting for them.
+        self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
+        let can_execute = self.phase == Phase::Open && self.unsent.is_empty();
+        let has_executed = can_execute && self.execute_requests(scratch);
+        self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
+        let has_replied = !scratch.output.is_empty();
+        self.send_output(scratch)?;
+
+        let is_drained =
+            self.session.is_idle() && self.unsent.is_empty() && self.socket.is_flushed();
+        if is_drained
+            && self.has_input_ended
+            && (self.phase != Phase::Open || !self.may_have_request)
+        {
+            return Ok(false);
+        }
+        if is_drained && self.phase == Phase::Closing {
+            self.socket.shut_down_writes()?;
+            self.phase = Phase::Lingering;
+        }
+        // Without progress in this turn, only an event or a finished command can change anything.
+        let can_resume =
+            (has_executed || has_replied) && self.phase == Phase::Open && self.unsent.is_empty();
+        let can_receive = (has_room || can_resume) && self.needs_input();
+        if can_receive || can_resume && self.may_have_request {
+            self.waker.wake_by_ref();
+        }
+        Ok(true)
+    }
+
+    fn get_max_request_bytes(&self) -> usize {
+        if self.session.is_authenticated() {
+            self.limits.max_request_bytes
+        } else {
+            MAX_SMALL_REQUEST_BYTES
+        }
+    }
+
+    fn needs_input(&self) -> bool {
+        if self.has_input_ended || !self.socket.is_readable() {
+            return false;
+        }
+        // redis-py writes a whole pipeline before it reads, so refusing input while its replies
+        // are blocked would deadlock it.
+        self.phase != Phase::Open
+            || !self.may_have_request
+            || !self.unsent.is_empty() && self.input.as_slice().len() < self.get_max_request_bytes()
+    }
+
+    /// Returns false if the buffer budget has no room for more input.
+    fn receive_input(&mut self, buffer: &mut [u8], scratch: &mut Scratch) -> io::Result<bool> {
+        if self.phase == Phase::Open && !self.session.try_reserve(buffer.len()) {
+            if self.session.is_idle() && self.unsent.is_empty() {
+                // The incomplete request can neither finish nor be skipped.
+                self.session.queue_error(BUFFERS_EXHAUSTED, &mut scratch.output);
+                self.start_closing();
+            }
+            return Ok(false);
+        }
+        match self.socket.receive(buffer)? {
+            Some(0) => self.has_input_ended = true,
+            Some(length) if self.phase == Phase::Open => {
+                self.input.bytes.extend_from_slice(&buffer[..length]);
+                self.progress_bytes += length;
+                self.may_have_request = true;
+                self.update_reservation();
+            }
+            _ => {}
+        }
+        Ok(true)
+    }
+
+    /// Offers buffered requests to the session, and returns whether it took any.
+    fn execute_requests(&mut self, scratch: &mut Scratch) -> bool {
+        let mut offset = 0;
+        while scratch.output.len() < TURN_OUTPUT_BYTES && offset <= RECEIVE_BYTES {
+            let max_request_bytes = self.get_max_request_bytes();
+            let input = &self.input.as_slice()[offset..];
+            let admission = match self.parser.parse_request(input, max_request_bytes) {
+                Ok(None) => {
+                    self.may_have_request = false;
+                    break;
+                }
+                Ok(Some((arguments, length))) => {
+                    let admission = self.session.offer_request(arguments, length, scratch);
+                    if admission == Admission::Deferred {
+                        break;
+                    }
+                    offset += length;
+                    self.parser.reset();
+                    admission
+                }
+                Err(error) => {
+                    self.session.queue_error(error, &mut scratch.output);
+                    Admission::Quit
+                }
+            };
+            if admission == Admission::Quit {
+                self.start_closing();
+                return true;
+            }
+        }
+        self.input.consume(offset);
+        offset > 0
+    }
+
+    fn send_output(&mut self, scratch: &mut Scratch) -> io::Result<()> {
+        let length = if self.unsent.is_empty() { self.socket.send(&scratch.output)? } else { 0 };
+        self.progress_bytes += length;
+        self.unsent.bytes.extend_from_slice(&scratch.output[length..]);
+        self.update_reservation();
+        if scratch.output.capacity() > 4 * TURN_OUTPUT_BYTES {
+            scratch.output = Vec::new();
+        }
+        scratch.read_data.shrink_to(TURN_OUTPUT_BYTES);
+        Ok(())
+    }
+
+    fn update_reservation(&mut self) {
+        self.session.set_buffered_bytes(self.input.bytes.len() + self.unsent.bytes.len());
+    }
+}

@@ -1,0 +1,226 @@
+//! One task that serves many connections from an epoll instance of its own.
+//!
+//! A task for each connection is a third slower: all of them share the runtime's epoll instance,
+//! and work stealing moves each socket's kernel state between cores on every request. See
+//! `journal/client-port-runtime.md`.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Events, Interest, Token};
+use parking_lot::Mutex;
+use rustls::{ServerConfig, ServerConnection};
+use slab::Slab;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::connection::{Connection, RECEIVE_BYTES};
+use crate::metrics::Counter;
+use crate::port::{LoopState, PortState};
+use crate::session::{Scratch, Session};
+use crate::socket::Socket;
+
+/// Socket events between two yields to the runtime's other tasks: about 0.3 ms of work.
+const EVENTS_PER_ROUND: usize = 32;
+/// Stall checks within one stall timeout.
+const STALL_CHECK_COUNT: u32 = 8;
+
+/// An accepted socket and its connection id.
+pub(crate) type NewConnection = (std::net::TcpStream, u64);
+
+/// The connections that asked for a turn.
+#[derive(Debug, Default)]
+struct ReadyQueue {
+    keys: Vec<usize>,
+    /// Set only while the event loop sleeps, so that a busy loop is never rescheduled.
+    sleeper: Option<Waker>,
+}
+
+#[derive(Debug)]
+struct ConnectionWaker {
+    key: usize,
+    queue: Arc<Mutex<ReadyQueue>>,
+}
+
+impl Wake for ConnectionWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        let sleeper = {
+            let mut queue = self.queue.lock();
+            queue.keys.push(self.key);
+            queue.sleeper.take()
+        };
+        if let Some(sleeper) = sleeper {
+            sleeper.wake();
+        }
+    }
+}
+
+/// An epoll (or kqueue) instance that the Tokio runtime watches.
+pub(crate) struct Selector(AsyncFd<mio::Poll>);
+
+impl Selector {
+    #[expect(unsafe_code)]
+    pub(crate) fn new() -> io::Result<Self> {
+        let poll = mio::Poll::new()?;
+        // SAFETY: `poll` owns its descriptor until it is dropped, and is never replaced.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(poll, tokio::io::Interest::READABLE) }?))
+    }
+}
+
+struct EventLoop<'a> {
+    port: &'a PortState,
+    state: &'a LoopState,
+    tls: Option<Arc<ServerConfig>>,
+    selector: Selector,
+    connections: Slab<Connection<'a>>,
+    ready: Arc<Mutex<ReadyQueue>>,
+    ready_keys: Vec<usize>,
+    events: Events,
+    receive_buffer: Vec<u8>,
+    scratch: Scratch,
+}
+
+/// Serves the sockets of `arrivals`. Once that closes, answers the running commands and returns.
+pub(crate) async fn run_event_loop(
+    port: &PortState,
+    state: &LoopState,
+    selector: Selector,
+    mut arrivals: mpsc::Receiver<NewConnection>,
+) {
+    let mut event_loop = EventLoop {
+        port,
+        state,
+        tls: port.credentials.get_server_config(),
+        selector,
+        connections: Slab::new(),
+        ready: Arc::default(),
+        ready_keys: Vec::new(),
+        events: Events::with_capacity(EVENTS_PER_ROUND),
+        receive_buffer: vec![0; RECEIVE_BYTES],
+        scratch: Scratch::default(),
+    };
+    let stall_interval =
+        (port.limits.stall_timeout / STALL_CHECK_COUNT).max(Duration::from_millis(1));
+    let mut stall_timer = interval(stall_interval);
+    // A pause of this process is not the clients' fault.
+    stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut is_stopping = false;
+    std::future::poll_fn(|context| {
+        while !is_stopping && let Poll::Ready(arrival) = arrivals.poll_recv(context) {
+            match arrival {
+                Some(arrival) => event_loop.add_connection(arrival),
+                None => {
+                    is_stopping = true;
+                    event_loop.connections.iter_mut().for_each(|(_, open)| open.start_closing());
+                }
+            }
+        }
+        while stall_timer.poll_tick(context).is_ready() {
+            event_loop.close_stalled_connections(stall_interval);
+        }
+        event_loop.run_round(context);
+        if is_stopping && event_loop.connections.iter().all(|(_, open)| open.is_lingering()) {
+            return Poll::Ready(());
+        }
+        Poll::Pending
+    })
+    .await;
+}
+
+impl EventLoop<'_> {
+    /// Serves one batch of events and the woken connections, and arranges the next wake-up.
+    fn run_round(&mut self, context: &mut Context<'_>) {
+        // Readiness is cleared first, so that an event after the poll below sets it again.
+        if let Poll::Ready(Ok(mut guard)) = self.selector.0.poll_read_ready(context) {
+            guard.clear_ready();
+        }
+        // The only possible error is EINTR, which needs events to be absent.
+        let _ = self.selector.0.get_mut().poll(&mut self.events, Some(Duration::ZERO));
+        {
+            let mut ready = self.ready.lock();
+            ready.sleeper = None;
+            std::mem::swap(&mut ready.keys, &mut self.ready_keys);
+        }
+        let mut event_count = 0;
+        for event in &self.events {
+            event_count += 1;
+            if let Some(connection) = self.connections.get_mut(event.token().0) {
+                connection.handle_event(event);
+                self.ready_keys.push(event.token().0);
+            }
+        }
+        // A connection gets one turn in a round. A key that was reused causes a harmless turn.
+        self.ready_keys.sort_unstable();
+        self.ready_keys.dedup();
+        while let Some(key) = self.ready_keys.pop() {
+            self.run_turn(key);
+        }
+
+        let mut ready = self.ready.lock();
+        if event_count < EVENTS_PER_ROUND
+            && ready.keys.is_empty()
+            && self.selector.0.poll_read_ready(context).is_pending()
+        {
+            ready.sleeper = Some(context.waker().clone());
+        } else {
+            // Unlike waking itself, this lets the runtime poll its sockets and timers first.
+            let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+        }
+    }
+
+    fn run_turn(&mut self, key: usize) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let result = connection.run_turn(&mut self.receive_buffer, &mut self.scratch);
+        if !result
+            .inspect_err(|error| tracing::debug!(%error, "a client connection failed"))
+            .unwrap_or(false)
+        {
+            self.connections.remove(key);
+            self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+
+    fn add_connection(&mut self, (stream, id): NewConnection) {
+        let key = self.connections.vacant_key();
+        match self.register_socket(TcpStream::from_std(stream), key) {
+            Ok(socket) => {
+                let session = Session::new(id, self.port, &self.state.counters);
+                let waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
+                self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot set up a client connection");
+                self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+    }
+
+    fn register_socket(&self, mut stream: TcpStream, key: usize) -> io::Result<Socket> {
+        stream.set_nodelay(true)?;
+        let registry = self.selector.0.get_ref().registry();
+        registry.register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
+        let tls =
+            self.tls.clone().map(ServerConnection::new).transpose().map_err(io::Error::other)?;
+        Ok(Socket::new(stream, tls.map(Box::new)))
+    }
+
+    fn close_stalled_connections(&mut self, elapsed: Duration) {
+        self.connections.retain(|_, connection| {
+            let is_stalled = connection.check_stall(elapsed);
+            if is_stalled {
+                self.state.counters.increment(Counter::StalledConnections);
+                self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+            }
+            !is_stalled
+        });
+    }
+}

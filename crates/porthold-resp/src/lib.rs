@@ -1,0 +1,32 @@
+//! A compute's client port, which speaks RESP 2 and 3, and the compute node around it.
+//!
+//! `docs/protocol.md` describes the commands. A request passes through these modules:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `port` | Accepts a connection and assigns it to an event loop |
+//! | `event_loop` | Gives each ready connection a turn |
+//! | `connection`, `socket` | Buffering, backpressure and TLS |
+//! | `parser` | Splits the input into requests |
+//! | `session` | Orders pipelined commands and their replies |
+//! | `read`, `commit`, `control`, `handshake` | The commands |
+
+mod arguments;
+mod commit;
+mod connection;
+mod control;
+mod event_loop;
+mod fuzz;
+mod handshake;
+mod limits;
+mod metrics;
+mod parser;
+mod port;
+mod read;
+mod reply;
+mod session;
+mod socket;
+
+pub use fuzz::fuzz_request_parser;
+pub use limits::Limits;
+pub use port::ClientPort;

@@ -1,0 +1,121 @@
+//! The limits of a client port, and the budget that bounds its buffers.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+/// The most slices in one `PAGE.READ`: 32 MiB of whole pages.
+pub(crate) const MAX_SLICES: usize = 4096;
+/// The most operations in one `TXN.COMMIT`, and the most pages in one `PAGE.PREFETCH`.
+pub(crate) const MAX_OPERATIONS: usize = 65_536;
+/// The longest commit id.
+pub(crate) const MAX_ID_BYTES: usize = 4096;
+/// The most arguments in one request: the largest commit and its options.
+pub(crate) const MAX_ARGUMENTS: usize = 4 * MAX_OPERATIONS + 6;
+/// The longest inline command, and the longest request before authentication.
+pub(crate) const MAX_SMALL_REQUEST_BYTES: usize = 16 << 10;
+/// The longest `TIMEOUT`.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The most commands that run at once on one connection.
+pub(crate) const MAX_RUNNING_COMMANDS: usize = 1024;
+/// What those commands may hold before the next one waits for them.
+pub(crate) const MAX_RUNNING_BYTES: usize = 8 << 20;
+/// What a connection can hold without the shared budget, so whatever other connections do.
+pub(crate) const PRIVATE_BUFFER_BYTES: usize = 128 << 10;
+/// Connections that hold more than this cannot take the last quarter of the shared budget.
+const LARGE_RESERVATION_BYTES: usize = 1 << 20;
+
+/// The adjustable limits of a client port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The most open connections.
+    pub max_connections: usize,
+    /// The longest request, and the most unexecuted input that one connection holds.
+    pub max_request_bytes: usize,
+    /// The requests and replies that all connections hold together, beyond 128 KiB each.
+    pub shared_buffer_bytes: usize,
+    /// How long a client may stall while it holds shared buffers, is unauthenticated or is closing.
+    pub stall_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connections: 10_000,
+            max_request_bytes: 64 << 20,
+            shared_buffer_bytes: 256 << 20,
+            stall_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// The bytes that the connections of one port share.
+#[derive(Debug)]
+pub(crate) struct BufferBudget {
+    capacity_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl BufferBudget {
+    pub(crate) fn new(capacity_bytes: usize) -> Self {
+        Self { capacity_bytes, used_bytes: AtomicUsize::new(0) }
+    }
+
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// One connection's part of a [`BufferBudget`]. Dropping it returns the bytes.
+#[derive(Debug)]
+pub(crate) struct Reservation<'a> {
+    budget: &'a BufferBudget,
+    shared_bytes: usize,
+}
+
+impl<'a> Reservation<'a> {
+    pub(crate) fn new(budget: &'a BufferBudget) -> Self {
+        Self { budget, shared_bytes: 0 }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.shared_bytes == 0
+    }
+
+    /// Returns whether the connection may hold `total_bytes`, and reserves them if so.
+    ///
+    /// Up to [`PRIVATE_BUFFER_BYTES`], it succeeds and touches no shared memory.
+    pub(crate) fn try_grow(&mut self, total_bytes: usize) -> bool {
+        let shared_bytes = total_bytes.saturating_sub(PRIVATE_BUFFER_BYTES);
+        if shared_bytes <= self.shared_bytes {
+            return true;
+        }
+        let mut limit = self.budget.capacity_bytes;
+        if total_bytes > LARGE_RESERVATION_BYTES {
+            limit -= limit / 4;
+        }
+        let add_growth = |used: usize| {
+            Some(used + shared_bytes - self.shared_bytes).filter(|&used| used <= limit)
+        };
+        let result =
+            self.budget.used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, add_growth);
+        if result.is_ok() {
+            self.shared_bytes = shared_bytes;
+        }
+        result.is_ok()
+    }
+
+    /// Returns whatever is reserved beyond `total_bytes`.
+    pub(crate) fn shrink_to(&mut self, total_bytes: usize) {
+        let shared_bytes = total_bytes.saturating_sub(PRIVATE_BUFFER_BYTES);
+        if shared_bytes < self.shared_bytes {
+            self.budget.used_bytes.fetch_sub(self.shared_bytes - shared_bytes, Ordering::Relaxed);
+            self.shared_bytes = shared_bytes;
+        }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}

@@ -1,0 +1,157 @@
+//! Accepts connections and spreads them over the event loops.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_compute::Compute;
+use porthold_core::Deadline;
+use porthold_rpc::{Credentials, accept_connection};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::event_loop::{NewConnection, Selector, run_event_loop};
+use crate::limits::{BufferBudget, Limits};
+use crate::metrics::Counters;
+
+/// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
+const ARRIVAL_QUEUE_LENGTH: usize = 256;
+/// Keepalive probes start after this long, and free the connections of hosts that vanished.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
+
+/// The part of an event loop that other threads see.
+#[derive(Debug, Default)]
+pub(crate) struct LoopState {
+    pub(crate) counters: Counters,
+    pub(crate) connection_count: AtomicUsize,
+}
+
+/// What the connections of one port share.
+pub(crate) struct PortState {
+    pub(crate) compute: Compute,
+    pub(crate) credentials: Credentials,
+    pub(crate) limits: Limits,
+    pub(crate) budget: BufferBudget,
+    loops: Vec<LoopState>,
+    accepted_count: AtomicU64,
+    refused_count: AtomicU64,
+}
+
+impl PortState {
+    pub(crate) fn count_connections(&self) -> usize {
+        self.loops.iter().map(|state| state.connection_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        let mut metrics = BTreeMap::from([
+            ("port_connections".into(), self.count_connections() as f64),
+            ("port_shared_buffer_bytes".into(), self.budget.get_used_bytes() as f64),
+            (
+                "port_accepted_connections_total".into(),
+                self.accepted_count.load(Ordering::Relaxed) as f64,
+            ),
+            (
+                "port_refused_connections_total".into(),
+                self.refused_count.load(Ordering::Relaxed) as f64,
+            ),
+        ]);
+        self.loops.iter().for_each(|state| state.counters.accumulate(&mut metrics));
+        output.append(&mut metrics);
+    }
+}
+
+/// A running client port. Dropping it closes every connection at once.
+pub struct ClientPort {
+    state: Arc<PortState>,
+    acceptor: AbortHandle,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl ClientPort {
+    /// Serves `compute` on `listener`, with one event loop for each worker of the current runtime.
+    ///
+    /// # Errors
+    ///
+    /// The operating system's error if it refuses an epoll instance or the listener.
+    pub fn start(
+        listener: std::net::TcpListener,
+        compute: Compute,
+        credentials: Credentials,
+        limits: Limits,
+    ) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        // Accepted sockets inherit the option.
+        SockRef::from(&listener)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+        let listener = TcpListener::from_std(listener)?;
+        let loop_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let state = Arc::new(PortState {
+            compute,
+            credentials,
+            budget: BufferBudget::new(limits.shared_buffer_bytes),
+            limits,
+            loops: (0..loop_count).map(|_| LoopState::default()).collect(),
+            accepted_count: AtomicU64::new(0),
+            refused_count: AtomicU64::new(0),
+        });
+        let (mut tasks, mut senders) = (JoinSet::new(), Vec::new());
+        for index in 0..loop_count {
+            let (sender, arrivals) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
+            let (state, selector) = (state.clone(), Selector::new()?);
+            senders.push(sender);
+            // The loop yields after each round. Tokio's budget would make the commands that it
+            // polls after the first 128 return early and be polled again.
+            tasks.spawn(tokio::task::unconstrained(async move {
+                run_event_loop(&state, &state.loops[index], selector, arrivals).await;
+            }));
+        }
+        let acceptor = tasks.spawn(accept_clients(listener, state.clone(), senders));
+        Ok(Self { state, acceptor, tasks: Mutex::new(tasks) })
+    }
+
+    /// Adds the port's counters and gauges to `output`, by Prometheus name.
+    pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        self.state.collect_metrics(output);
+    }
+
+    /// Stops accepting connections and requests, and answers the running commands until `deadline`.
+    pub async fn shut_down(&self, deadline: Deadline) {
+        // This drops the senders, which is what stops the event loops.
+        self.acceptor.abort();
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        let _ =
+            tokio::time::timeout_at(deadline, async { while tasks.join_next().await.is_some() {} })
+                .await;
+    }
+}
+
+async fn accept_clients(
+    listener: TcpListener,
+    port: Arc<PortState>,
+    senders: Vec<mpsc::Sender<NewConnection>>,
+) {
+    loop {
+        let Ok(mut stream) = accept_connection(&listener).await.into_std() else { continue };
+        let max_connections = port.limits.max_connections;
+        if port.count_connections() >= max_connections {
+            port.refused_count.fetch_add(1, Ordering::Relaxed);
+            // A new socket's buffer has room for it. A TLS client sees a failed handshake.
+            let refusal =
+                format!("-OVERLOADED retry_after_ms=1000 max_connections={max_connections}\r\n");
+            let _ = stream.write(refusal.as_bytes());
+            continue;
+        }
+        let (state, sender) = (port.loops.iter().zip(&senders))
+            .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
+            .expect("a runtime has a worker");
+        state.connection_count.fetch_add(1, Ordering::Relaxed);
+        let id = port.accepted_count.fetch_add(1, Ordering::Relaxed) + 1;
+        // It fails only after that loop has panicked.
+        let _ = sender.send((stream, id)).await;
+    }
+}

@@ -1,0 +1,184 @@
+//! `PAGE.READ`: its arguments, its execution and its reply.
+
+use std::time::Duration;
+
+use porthold_compute::{Compute, Position, ReadOptions, Slice};
+use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, Result};
+
+use crate::arguments::{DEFAULT_TIMEOUT, Keyword, check_limit, reject_argument, set_option};
+use crate::limits::MAX_SLICES;
+use crate::parser::Arguments;
+use crate::reply::ReplyBuffer;
+
+/// An upper bound on what a slice occupies besides its bytes, in a request or in a reply.
+const SLICE_OVERHEAD_BYTES: usize = 64;
+
+/// How a reply presents each slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Format {
+    Raw,
+    /// Decimal text. A RESP integer would lose precision in JavaScript.
+    I64,
+    Hex,
+}
+
+/// A validated `PAGE.READ`.
+#[derive(Clone, Debug)]
+pub(crate) struct ReadRequest {
+    pub(crate) position: Position,
+    timeout: Duration,
+    format: Format,
+    slices: Vec<Slice>,
+    total_length: usize,
+}
+
+/// The result of a read. The vectors may be longer than the request needs.
+#[derive(Debug, Default)]
+pub(crate) struct ReadData {
+    pub(crate) lsn: Lsn,
+    bytes: Vec<u8>,
+    page_lsns: Vec<Lsn>,
+}
+
+impl Default for ReadRequest {
+    fn default() -> Self {
+        Self {
+            position: Position::Latest,
+            timeout: DEFAULT_TIMEOUT,
+            format: Format::Raw,
+            slices: Vec::new(),
+            total_length: 0,
+        }
+    }
+}
+
+impl ReadRequest {
+    /// Replaces this request, reusing its memory. After an error it is unspecified.
+    pub(crate) fn parse(&mut self, mut arguments: Arguments<'_>, page_count: u64) -> Result<()> {
+        let (mut position, mut timeout, mut format) = (None, None, None);
+        while let Some(option) =
+            arguments.peek().filter(|word| word.first().is_some_and(u8::is_ascii_alphabetic))
+        {
+            arguments.next();
+            match Keyword::new(option).as_bytes() {
+                b"LATEST" => set_option(&mut position, "the position", Position::Latest),
+                b"MIN" => {
+                    set_option(&mut position, "the position", Position::Min(arguments.take_lsn()?))
+                }
+                b"AT" => {
+                    set_option(&mut position, "the position", Position::At(arguments.take_lsn()?))
+                }
+                b"TIMEOUT" => set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?),
+                b"FORMAT" => set_option(&mut format, "FORMAT", parse_format(&mut arguments)?),
+                _ => Err(reject_argument(
+                    "page",
+                    option,
+                    "a number, LATEST, MIN, AT, TIMEOUT or FORMAT",
+                )),
+            }?;
+        }
+        self.position = position.unwrap_or(Position::Latest);
+        self.timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
+        self.format = format.unwrap_or(Format::Raw);
+
+        check_limit("slice_count", arguments.len().div_ceil(3) as u64, MAX_SLICES as u64)?;
+        self.slices.clear();
+        self.total_length = 0;
+        while self.slices.is_empty() || arguments.len() > 0 {
+            let page = arguments.take_page(page_count)?;
+            let (offset, length) =
+                (arguments.take_usize("offset")?, arguments.take_usize("length")?);
+            if offset.saturating_add(length) > PAGE_SIZE {
+                return Err(Error::Invalid(format!(
+                    "page={page} offset={offset} length={length} ends past page_size={PAGE_SIZE}"
+                )));
+            }
+            if self.format == Format::I64 && length != 8 {
+                return Err(Error::Invalid(format!(
+                    "length={length} is not 8, as FORMAT I64 requires"
+                )));
+            }
+            self.slices.push(Slice { page, offset, length });
+            self.total_length += length;
+        }
+        Ok(())
+    }
+
+    /// Returns an upper bound on the length of the reply.
+    pub(crate) fn estimate_reply_bytes(&self) -> usize {
+        let expansion = if self.format == Format::Hex { 2 } else { 1 };
+        self.total_length * expansion + (self.slices.len() + 1) * SLICE_OVERHEAD_BYTES
+    }
+
+    /// Fills `data` and returns true if the read needs no wait. It allocates only to grow `data`.
+    #[inline]
+    pub(crate) fn try_execute(&self, compute: &Compute, data: &mut ReadData) -> Result<bool> {
+        let Some(snapshot) = compute.try_snapshot(self.position)? else {
+            return Ok(false);
+        };
+        data.lsn = snapshot.lsn();
+        let (bytes, page_lsns) = self.prepare_buffers(data);
+        Ok(snapshot.try_read_batch(&self.slices, bytes, page_lsns))
+    }
+
+    /// Executes the read within its timeout. Cancel safe.
+    pub(crate) async fn execute(&self, compute: &Compute) -> Result<ReadData> {
+        let deadline = Deadline::now() + self.timeout;
+        let snapshot = compute.snapshot(self.position, deadline).await?;
+        let mut data = ReadData { lsn: snapshot.lsn(), ..ReadData::default() };
+        let (bytes, page_lsns) = self.prepare_buffers(&mut data);
+        snapshot.read_batch(&self.slices, bytes, page_lsns, ReadOptions::new(deadline)).await?;
+        Ok(data)
+    }
+
+    fn prepare_buffers<'a>(&self, data: &'a mut ReadData) -> (&'a mut [u8], &'a mut [Lsn]) {
+        data.bytes.resize(data.bytes.len().max(self.total_length), 0);
+        data.page_lsns.resize(self.slices.len(), Lsn(0));
+        (&mut data.bytes[..self.total_length], &mut data.page_lsns)
+    }
+
+    /// Appends the reply for `data`, which this request produced.
+    pub(crate) fn encode_reply(&self, data: &ReadData, output: &mut Vec<u8>) {
+        output.put_array_header(1 + self.slices.len());
+        output.put_integer(data.lsn.0);
+        let mut rest = &data.bytes[..];
+        for (slice, page_lsn) in self.slices.iter().zip(&data.page_lsns) {
+            let bytes;
+            (bytes, rest) = rest.split_at(slice.length);
+            output.put_array_header(2);
+            output.put_integer(page_lsn.0);
+            match self.format {
+                Format::Raw => output.put_bulk(bytes),
+                Format::I64 => {
+                    let value = i64::from_le_bytes(bytes.try_into().expect("length is 8"));
+                    output.put_bulk(itoa::Buffer::new().format(value).as_bytes());
+                }
+                Format::Hex => {
+                    let digits = b"0123456789abcdef";
+                    let encode_byte =
+                        |byte| [byte >> 4, byte & 15].map(|half: u8| digits[usize::from(half)]);
+                    output.put_header(b'$', 2 * bytes.len() as u64);
+                    output.extend(bytes.iter().flat_map(encode_byte));
+                    output.extend_from_slice(b"\r\n");
+                }
+            }
+        }
+    }
+}
+
+impl ReadData {
+    /// Frees the memory beyond `capacity_bytes` that a large read left behind.
+    pub(crate) fn shrink_to(&mut self, capacity_bytes: usize) {
+        self.bytes.truncate(capacity_bytes);
+        self.bytes.shrink_to(2 * capacity_bytes);
+    }
+}
+
+fn parse_format(arguments: &mut Arguments<'_>) -> Result<Format> {
+    let name = arguments.take_bytes("format")?;
+    match Keyword::new(name).as_bytes() {
+        b"I64" => Ok(Format::I64),
+        b"HEX" => Ok(Format::Hex),
+        _ => Err(reject_argument("format", name, "I64 or HEX")),
+    }
+}

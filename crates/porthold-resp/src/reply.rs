@@ -1,0 +1,66 @@
+//! Encodes replies. RESP 2 and 3 differ here only in maps.
+
+use porthold_core::Error;
+
+/// The protocol version that a connection chose with `HELLO`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+/// Appends RESP values to a buffer.
+pub(crate) trait ReplyBuffer {
+    fn put_header(&mut self, marker: u8, number: u64);
+    fn put_line(&mut self, marker: u8, text: &str);
+    fn put_bulk(&mut self, bytes: &[u8]);
+
+    fn put_integer(&mut self, value: u64) {
+        self.put_header(b':', value);
+    }
+
+    fn put_array_header(&mut self, element_count: usize) {
+        self.put_header(b'*', element_count as u64);
+    }
+
+    fn put_map_header(&mut self, pair_count: usize, protocol: Protocol) {
+        match protocol {
+            Protocol::Resp2 => self.put_array_header(2 * pair_count),
+            Protocol::Resp3 => self.put_header(b'%', pair_count as u64),
+        }
+    }
+
+    fn put_ok(&mut self) {
+        self.put_line(b'+', "OK");
+    }
+
+    fn put_error(&mut self, error: &Error) {
+        // Messages from other nodes may span lines, which would end the reply early.
+        self.put_line(b'-', &error.to_string().replace(['\r', '\n'], " "));
+    }
+}
+
+impl ReplyBuffer for Vec<u8> {
+    #[inline]
+    fn put_header(&mut self, marker: u8, number: u64) {
+        if number < 10 {
+            self.extend_from_slice(&[marker, b'0' + number as u8, b'\r', b'\n']);
+        } else {
+            self.put_line(marker, itoa::Buffer::new().format(number));
+        }
+    }
+
+    #[inline]
+    fn put_line(&mut self, marker: u8, text: &str) {
+        self.push(marker);
+        self.extend_from_slice(text.as_bytes());
+        self.extend_from_slice(b"\r\n");
+    }
+
+    #[inline]
+    fn put_bulk(&mut self, bytes: &[u8]) {
+        self.put_header(b'$', bytes.len() as u64);
+        self.extend_from_slice(bytes);
+        self.extend_from_slice(b"\r\n");
+    }
+}

@@ -1,0 +1,343 @@
+//! Executes one connection's requests and orders their replies. It does no I/O.
+//!
+//! Pipelined commands behave as if they ran one at a time, but their waits overlap:
+//!
+//! 1. Consecutive reads run together, and so do consecutive commits. Any other command, and a
+//!    change between reads and commits, waits until everything before it has been answered.
+//! 2. Commits take their positions in the log in request order.
+//! 3. A `LATEST` or `MIN` read never returns a lower LSN than an earlier reply (promise P3). One
+//!    that overtook an earlier read is repeated at that read's LSN before its reply is sent.
+
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesOrdered, StreamExt};
+use porthold_compute::{CommitOrder, Position};
+use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_rpc::Access;
+
+use crate::arguments::{Keyword, check_limit};
+use crate::commit::parse_commit;
+use crate::control::ControlCommand;
+use crate::handshake::Handshake;
+use crate::limits::{MAX_OPERATIONS, MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS, Reservation};
+use crate::metrics::{Counter, Counters};
+use crate::parser::Arguments;
+use crate::port::PortState;
+use crate::read::{ReadData, ReadRequest};
+use crate::reply::ReplyBuffer;
+
+/// An estimate of the memory of a running command, besides its request and reply.
+const COMMAND_OVERHEAD_BYTES: usize = 2048;
+/// The refusal of a command that the buffer budget has no room for.
+pub(crate) const BUFFERS_EXHAUSTED: Error = Error::Overloaded { retry_after_ms: 100 };
+const MULTI_REFUSAL: &str = "MULTI is not supported, and nothing was executed: TXN.COMMIT is \
+    atomic by itself, so use a plain pipeline (in redis-py, transaction=False)";
+
+/// Buffers that the connections of one event loop use in turn, so that they stay in the CPU cache.
+#[derive(Debug, Default)]
+pub(crate) struct Scratch {
+    /// The current connection's new replies.
+    pub(crate) output: Vec<u8>,
+    pub(crate) read_data: ReadData,
+    read_request: ReadRequest,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// It is answered or running.
+    Accepted,
+    /// It must be offered again once the running commands or the new replies are gone.
+    Deferred,
+    /// It is answered, and the connection must close.
+    Quit,
+}
+
+/// Commands of one class may run together, except [`Class::Other`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Class {
+    Read,
+    Commit,
+    Other,
+}
+
+enum Outcome {
+    Read(ReadRequest, ReadData),
+    Commit(Lsn),
+    Encoded(Vec<u8>),
+}
+
+/// The result of a running command, and its part of `Session::running_bytes`.
+type Completion = (Result<Outcome>, usize);
+
+/// The protocol state of one connection. Dropping it cancels the running commands.
+pub(crate) struct Session<'a> {
+    port: &'a PortState,
+    counters: &'a Counters,
+    handshake: Handshake,
+    is_inside_multi: bool,
+    /// The highest LSN of any reply so far.
+    session_lsn: Lsn,
+    commit_order: CommitOrder,
+    running: FuturesOrdered<BoxFuture<'a, Completion>>,
+    running_class: Class,
+    running_bytes: usize,
+    /// What the connection holds in its own input and output buffers.
+    buffered_bytes: usize,
+    reservation: Reservation<'a>,
+}
+
+impl<'a> Session<'a> {
+    pub(crate) fn new(id: u64, port: &'a PortState, counters: &'a Counters) -> Self {
+        Self {
+            port,
+            counters,
+            handshake: Handshake::new(id, port),
+            is_inside_multi: false,
+            session_lsn: Lsn(0),
+            commit_order: CommitOrder::default(),
+            running: FuturesOrdered::new(),
+            running_class: Class::Other,
+            running_bytes: 0,
+            buffered_bytes: 0,
+            reservation: Reservation::new(&port.budget),
+        }
+    }
+
+    pub(crate) fn is_authenticated(&self) -> bool {
+        self.handshake.is_authenticated()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    pub(crate) fn uses_shared_buffers(&self) -> bool {
+        !self.reservation.is_empty()
+    }
+
+    /// Returns whether the connection may hold `extra_bytes` more, and reserves them if so.
+    #[inline]
+    pub(crate) fn try_reserve(&mut self, extra_bytes: usize) -> bool {
+        self.reservation.try_grow(self.buffered_bytes + self.running_bytes + extra_bytes)
+    }
+
+    /// Records the size of the connection's buffers, and releases any excess reservation.
+    #[inline]
+    pub(crate) fn set_buffered_bytes(&mut self, buffered_bytes: usize) {
+        self.buffered_bytes = buffered_bytes;
+        self.reservation.shrink_to(buffered_bytes + self.running_bytes);
+    }
+
+    /// Answers the request, starts it or defers it. `request_bytes` is its encoded length.
+    pub(crate) fn offer_request(
+        &mut self,
+        mut arguments: Arguments<'_>,
+        request_bytes: usize,
+        scratch: &mut Scratch,
+    ) -> Admission {
+        let Some(name) = arguments.next() else {
+            return Admission::Accepted;
+        };
+        let class = match () {
+            () if self.is_inside_multi => Class::Other,
+            () if name.eq_ignore_ascii_case(b"PAGE.READ") => Class::Read,
+            () if name.eq_ignore_ascii_case(b"TXN.COMMIT") => Class::Commit,
+            () => Class::Other,
+        };
+        let can_overlap = class == self.running_class
+            && class != Class::Other
+            && self.running.len() < MAX_RUNNING_COMMANDS
+            && self.running_bytes < MAX_RUNNING_BYTES;
+        if !self.is_idle() && !can_overlap {
+            return Admission::Deferred;
+        }
+        self.running_class = class;
+        let result = match class {
+            Class::Read => self.start_read(arguments, scratch),
+            Class::Commit => self.start_commit(arguments, request_bytes, scratch),
+            Class::Other => self.start_other(name, arguments, request_bytes, scratch),
+        };
+        let admission = result.unwrap_or_else(|error| {
+            self.queue_error(error, &mut scratch.output);
+            Admission::Accepted
+        });
+        if admission != Admission::Deferred {
+            self.counters.increment(Counter::Commands);
+        }
+        admission
+    }
+
+    /// Sends `error` after the replies of the running commands.
+    pub(crate) fn queue_error(&mut self, error: Error, output: &mut Vec<u8>) {
+        if self.is_idle() {
+            self.put_error(&error, output);
+        } else {
+            self.push_command(0, async { Err(error) });
+        }
+    }
+
+    /// Polls the running commands, and appends the replies that are next in order.
+    #[inline]
+    pub(crate) fn poll_replies(&mut self, context: &mut Context<'_>, output: &mut Vec<u8>) {
+        while !self.is_idle()
+            && let Poll::Ready(Some((result, bytes))) = self.running.poll_next_unpin(context)
+        {
+            match result {
+                Ok(Outcome::Read(mut request, data))
+                    if data.lsn < self.session_lsn
+                        && !matches!(request.position, Position::At(_)) =>
+                {
+                    // Rule 3. A newer LSN than this one would invalidate every later read too.
+                    request.position = Position::At(self.session_lsn);
+                    self.counters.increment(Counter::RepeatedReads);
+                    let read = execute_read(request, self.port);
+                    self.running.push_front(read.map(move |result| (result, bytes)).boxed());
+                    continue;
+                }
+                Ok(Outcome::Read(request, data)) => self.put_read(&request, &data, output),
+                Ok(Outcome::Commit(lsn)) => {
+                    self.session_lsn = self.session_lsn.max(lsn);
+                    output.put_integer(lsn.0);
+                }
+                Ok(Outcome::Encoded(reply)) => output.extend_from_slice(&reply),
+                Err(error) => self.put_error(&error, output),
+            }
+            self.running_bytes -= bytes;
+        }
+    }
+
+    fn start_read(&mut self, arguments: Arguments<'_>, scratch: &mut Scratch) -> Result<Admission> {
+        self.handshake.require_access(Access::ReadOnly)?;
+        let Scratch { output, read_request: request, read_data } = scratch;
+        request.parse(arguments, self.port.compute.config().page_count)?;
+        let reply_bytes = request.estimate_reply_bytes();
+        if !self.reserve_for_command(reply_bytes, output)? {
+            return Ok(Admission::Deferred);
+        }
+        if let Position::Min(lsn) = &mut request.position {
+            *lsn = self.session_lsn.max(*lsn);
+        }
+        if self.is_idle() && request.try_execute(&self.port.compute, read_data)? {
+            self.counters.increment(Counter::ImmediateReads);
+            self.put_read(request, read_data, output);
+        } else {
+            self.counters.increment(Counter::DeferredReads);
+            self.push_command(reply_bytes, execute_read(request.clone(), self.port));
+        }
+        Ok(Admission::Accepted)
+    }
+
+    fn start_commit(
+        &mut self,
+        arguments: Arguments<'_>,
+        request_bytes: usize,
+        scratch: &Scratch,
+    ) -> Result<Admission> {
+        self.handshake.require_access(Access::ReadWrite)?;
+        if !self.reserve_for_command(request_bytes, &scratch.output)? {
+            return Ok(Admission::Deferred);
+        }
+        let compute = &self.port.compute;
+        let (transaction, timeout) = parse_commit(arguments, compute.config().page_count)?;
+        let commit =
+            compute.commit_after(&mut self.commit_order, transaction, Deadline::now() + timeout);
+        self.counters.increment(Counter::Commits);
+        self.push_command(request_bytes, commit.map(|result| result.map(Outcome::Commit)));
+        Ok(Admission::Accepted)
+    }
+
+    fn start_other(
+        &mut self,
+        name: &[u8],
+        mut arguments: Arguments<'_>,
+        request_bytes: usize,
+        Scratch { output, .. }: &mut Scratch,
+    ) -> Result<Admission> {
+        let port = self.port;
+        match Keyword::new(name).as_bytes() {
+            b"QUIT" => {
+                output.put_ok();
+                return Ok(Admission::Quit);
+            }
+            b"DISCARD" if self.is_inside_multi => {
+                self.is_inside_multi = false;
+                output.put_ok();
+            }
+            keyword if self.is_inside_multi || keyword == b"MULTI" => {
+                self.is_inside_multi = keyword != b"EXEC";
+                return Err(Error::Invalid(MULTI_REFUSAL.into()));
+            }
+            b"EXEC" => return Err(Error::Invalid("EXEC without MULTI".into())),
+            b"DISCARD" => return Err(Error::Invalid("DISCARD without MULTI".into())),
+            b"AUTH" | b"HELLO" => self.handshake.execute(name, arguments, port, output)?,
+            b"PAGE.PREFETCH" => {
+                self.handshake.require_access(Access::ReadOnly)?;
+                check_limit("prefetch_count", arguments.len() as u64, MAX_OPERATIONS as u64)?;
+                let page_count = port.compute.config().page_count;
+                let pages = (0..arguments.len().max(1)).map(|_| arguments.take_page(page_count));
+                let pages = pages.collect::<Result<Vec<_>>>()?;
+                // Fails while the node is loading, when the cache has no LSN to fetch at.
+                port.compute.try_snapshot(Position::Latest)?;
+                port.compute.cache().prefetch(pages);
+                output.put_ok();
+            }
+            keyword => {
+                self.handshake.require_access(Access::ReadOnly)?;
+                // The reply of ECHO is as long as its request.
+                if !self.reserve_for_command(request_bytes, output)? {
+                    return Ok(Admission::Deferred);
+                }
+                match ControlCommand::parse(keyword, arguments.clone())? {
+                    None => self.handshake.execute(name, arguments, port, output)?,
+                    Some(command) => {
+                        if command.needs_write_access() {
+                            self.handshake.require_access(Access::ReadWrite)?;
+                        }
+                        let reply = command.execute(&port.compute);
+                        self.push_command(0, reply.map(|result| result.map(Outcome::Encoded)));
+                    }
+                }
+            }
+        }
+        Ok(Admission::Accepted)
+    }
+
+    /// Returns false if the command must wait for this connection's earlier ones to free `bytes`.
+    #[inline]
+    fn reserve_for_command(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
+        let is_reserved = self.try_reserve(output.len() + bytes + COMMAND_OVERHEAD_BYTES);
+        if !is_reserved && self.is_idle() && output.is_empty() {
+            return Err(BUFFERS_EXHAUSTED);
+        }
+        Ok(is_reserved)
+    }
+
+    fn push_command(
+        &mut self,
+        bytes: usize,
+        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+    ) {
+        let bytes = bytes + COMMAND_OVERHEAD_BYTES;
+        self.running_bytes += bytes;
+        self.running.push_back(command.map(move |result| (result, bytes)).boxed());
+    }
+
+    #[inline]
+    fn put_read(&mut self, request: &ReadRequest, data: &ReadData, output: &mut Vec<u8>) {
+        self.session_lsn = self.session_lsn.max(data.lsn);
+        request.encode_reply(data, output);
+    }
+
+    fn put_error(&self, error: &Error, output: &mut Vec<u8>) {
+        self.counters.count_error(error);
+        output.put_error(error);
+    }
+}
+
+async fn execute_read(request: ReadRequest, port: &PortState) -> Result<Outcome> {
+    let data = request.execute(&port.compute).await?;
+    Ok(Outcome::Read(request, data))
+}
