@@ -12,7 +12,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::ComputeConfig;
-use crate::driver::run_driver;
+use crate::driver::{StopGuard, run_driver};
 use crate::election::PromotionRequest;
 use crate::log_monitor::run_log_monitor;
 use crate::shared::Shared;
@@ -79,6 +79,7 @@ impl Compute {
             monitor: Default::default(),
             started_at: Instant::now(),
             ready: Default::default(),
+            driver_exit: Default::default(),
             is_stopped: Default::default(),
             is_primary: Default::default(),
             is_promoting: Default::default(),
@@ -90,7 +91,7 @@ impl Compute {
         let (promotions, requests) = mpsc::channel(1);
         // The driver goes first, so that it usually joins the monitor's first round.
         let handles = [
-            tokio::spawn(run_driver(shared.clone(), requests)).abort_handle(),
+            tokio::spawn(run_driver(StopGuard(shared.clone()), requests)).abort_handle(),
             tokio::spawn(run_log_monitor(shared.clone())).abort_handle(),
         ];
         Ok(Self { tasks: Arc::new(Tasks { shared: shared.clone(), handles, promotions }), shared })
@@ -119,6 +120,7 @@ impl Compute {
             let _ = last_record.wait(deadline).await;
         }
         self.tasks.stop();
+        self.shared.driver_exit.wait().await;
     }
 
     /// Stops or resumes a replica's replay, for fault injection. A promotion resumes it.

@@ -16,16 +16,17 @@ use crate::sequencer::Sequencer;
 use crate::shared::Shared;
 
 /// Stops the compute when the driver is aborted or panics.
-struct StopGuard(Arc<Shared>);
+pub(crate) struct StopGuard(pub Arc<Shared>);
 
 impl Drop for StopGuard {
     fn drop(&mut self) {
         self.0.stop();
+        self.0.driver_exit.set(()).expect("a compute has one driver");
     }
 }
 
-pub(crate) async fn run_driver(shared: Arc<Shared>, requests: mpsc::Receiver<PromotionRequest>) {
-    let _guard = StopGuard(shared.clone());
+pub(crate) async fn run_driver(guard: StopGuard, requests: mpsc::Receiver<PromotionRequest>) {
+    let shared = guard.0.clone();
     let mut replayer = Replayer::new(shared.clone());
     let mut elector = Elector::new(shared.clone(), requests);
     replayer.skip_to_end().await;

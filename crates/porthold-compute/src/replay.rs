@@ -168,8 +168,6 @@ impl Replayer {
     fn handle_status(&mut self, status: LogStatus) -> bool {
         self.advance_retention_clock();
         let (visible_lsn, horizon) = (self.shared.cache.visible_lsn(), status.retention.horizon);
-        // The page service may be ahead of this replica, and collects versions below the horizon.
-        self.shared.cache.set_horizon(horizon.min(visible_lsn).max(self.retention.horizon));
         let lag_bytes = status.end_lsn.0.saturating_sub(visible_lsn.0);
         let must_skip = (lag_bytes > self.shared.config.max_replay_lag_bytes
             || horizon > visible_lsn)
@@ -177,6 +175,8 @@ impl Replayer {
         if must_skip {
             self.skip_to_status(status);
         }
+        // The page service may be ahead of this replica, and collects versions below the horizon.
+        self.shared.cache.set_horizon(horizon);
         must_skip
     }
 
@@ -192,5 +192,43 @@ impl Replayer {
     fn set_retention(&mut self, retention: Retention) {
         self.shared.cache.set_horizon(retention.horizon);
         self.retention = retention;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_cache::ReadOptions;
+    use porthold_core::PageId;
+    use porthold_memory::{MemoryLog, MemoryPages};
+
+    use super::*;
+    use crate::{Compute, ComputeConfig};
+
+    #[tokio::test(start_paused = true)]
+    async fn publishes_nothing_from_a_corrupt_or_misplaced_batch() {
+        let log = MemoryLog::default();
+        let pages = Arc::new(MemoryPages::new(&log, None));
+        let config = ComputeConfig::new("replica", 10);
+        let compute = Compute::start(config, Arc::new(log.clone()), pages).unwrap();
+        let options = ReadOptions::new(Deadline::now() + Duration::from_secs(60));
+        compute.wait_until_ready(options.deadline).await.unwrap();
+        compute.set_replay_paused(true);
+        let read_byte =
+            async || compute.cache().snapshot().read_page(PageId(1), options).await.unwrap()[0];
+        assert_eq!(read_byte().await, 0);
+
+        let first = log.commit_writes(&[(1, 0, &[1])]);
+        let second = log.commit_writes(&[(1, 0, &[2])]);
+        let intact = log.read_records(Lsn(0), second);
+        let mut bytes = intact.bytes.to_vec();
+        *bytes.last_mut().unwrap() = 3;
+        let corrupt = LogBatch { start_lsn: Lsn(0), bytes: bytes.into() };
+        let mut replayer = Replayer::new(compute.shared.clone());
+        for batch in [corrupt, log.read_records(first, second)] {
+            assert!(matches!(replayer.apply_batch(&batch).await, Err(Error::Corrupt(_))));
+            assert_eq!((compute.cache().visible_lsn(), read_byte().await), (Lsn(0), 0));
+        }
+        replayer.apply_batch(&intact).await.unwrap();
+        assert_eq!((compute.cache().visible_lsn(), read_byte().await), (second, 2));
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub started_at: Instant,
     /// Set once invariant 9 is met and the start role is settled.
     pub ready: SetOnce<()>,
+    /// Set once the driver has dropped its writer and its subscription for good.
+    pub driver_exit: SetOnce<()>,
     pub is_stopped: AtomicBool,
     /// Mirrors `sequencer.is_some()`, for callers that must not block.
     pub is_primary: AtomicBool,

@@ -1,0 +1,11 @@
+//! Tests of the public API against in-memory services, on Tokio's paused clock unless stated.
+
+mod commit_ids;
+mod commit_order;
+mod failover;
+mod fixture;
+mod operations;
+mod pipeline;
+mod replica;
+mod retention;
+mod serializability;

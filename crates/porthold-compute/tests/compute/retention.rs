@@ -1,0 +1,123 @@
+//! The retention horizon and pins (invariant 10).
+
+use std::time::Duration;
+
+use porthold_compute::{MAX_PIN_COUNT, Position};
+use porthold_core::{Error, Lsn};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+async fn sleep_seconds(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn superseded_lsn_expires_after_retention_whatever_is_cached() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let replica = cluster.start_replica().await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    sleep_seconds(100).await;
+    let new = primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    sleep_seconds(60).await;
+    for node in [&primary, &replica] {
+        assert_eq!(node.read_number(Position::At(old), 1).await, Ok((1, old)));
+    }
+    sleep_seconds(3).await;
+    for node in [&primary, &replica, &cluster.start_node("late", |_| {}).await] {
+        let expired = node.try_snapshot(Position::At(old));
+        assert_error!(expired, Error::TooOld { lsn, horizon } if (lsn, horizon) == (old, new));
+        assert_eq!(node.read_number(Position::At(new), 1).await, Ok((2, new)));
+    }
+
+    // Retention records do not cause more retention records.
+    let end_lsn = cluster.log.end_lsn();
+    sleep_seconds(300).await;
+    assert_eq!(cluster.log.end_lsn(), end_lsn);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_does_not_shorten_retention_and_promotion_does_not_stall_it() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let replica = cluster.start_replica().await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    let new = primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    let restarted = cluster.start_primary().await;
+    sleep_seconds(59).await;
+    assert_eq!(restarted.read_number(Position::At(old), 1).await, Ok((1, old)));
+    replica.promote(create_deadline()).await.unwrap();
+    sleep_seconds(4).await;
+    assert_eq!(cluster.log.get_status().retention.horizon, new);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_holds_the_horizon_across_failover_until_it_expires() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    let ttl = Duration::from_secs(100);
+    let pin = primary.pin(old, ttl, create_deadline()).await.unwrap();
+    sleep_seconds(90).await;
+
+    let replica = cluster.start_replica().await;
+    let pins = replica.list_pins(create_deadline()).await.unwrap();
+    assert_eq!(pins.iter().map(|pin| (pin.id, pin.lsn)).collect::<Vec<_>>(), [(pin, old)]);
+    assert_error!(replica.renew_pin(pin, ttl, create_deadline()).await, Error::ReadOnly { .. });
+    replica.promote(create_deadline()).await.unwrap();
+    replica.renew_pin(pin, ttl, create_deadline()).await.unwrap();
+    sleep_seconds(99).await;
+    assert_eq!(replica.read_number(Position::At(old), 1).await, Ok((1, old)));
+
+    sleep_seconds(3).await;
+    assert_error!(replica.read_number(Position::At(old), 1).await, Error::TooOld { .. });
+    assert_error!(replica.renew_pin(pin, ttl, create_deadline()).await, Error::Invalid(_));
+    assert_error!(replica.pin(old, ttl, create_deadline()).await, Error::TooOld { .. });
+    assert_eq!(replica.list_pins(create_deadline()).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpin_releases_the_horizon() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    let new = primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    let pin = primary.pin(old, Duration::from_secs(1000), create_deadline()).await.unwrap();
+    sleep_seconds(100).await;
+    assert_eq!(cluster.log.get_status().retention.horizon, old);
+    primary.unpin(pin, create_deadline()).await.unwrap();
+    sleep_seconds(2).await;
+    assert_eq!(cluster.log.get_status().retention.horizon, new);
+    assert_error!(primary.unpin(pin, create_deadline()).await, Error::Invalid(_));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_bad_pins_and_too_many() {
+    let primary = Cluster::new().start_primary().await;
+    let ttl = Duration::from_secs(100);
+    for (lsn, ttl) in [(Lsn(1 << 40), ttl), (Lsn(0), Duration::ZERO), (Lsn(0), Duration::MAX)] {
+        assert_error!(primary.pin(lsn, ttl, create_deadline()).await, Error::Invalid(_));
+    }
+    let mut ids = std::collections::BTreeSet::new();
+    for _ in 0..MAX_PIN_COUNT {
+        assert!(ids.insert(primary.pin(Lsn(0), ttl, create_deadline()).await.unwrap()));
+    }
+    assert_error!(primary.pin(Lsn(0), ttl, create_deadline()).await, Error::Invalid(_));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_behind_the_horizon_does_not_answer_from_its_cache() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let replica = cluster.start_replica().await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    assert_eq!(replica.read_number(Position::At(old), 1).await, Ok((1, old)));
+    replica.set_replay_paused(true);
+    primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    sleep_seconds(100).await;
+    assert_error!(replica.read_number(Position::At(old), 1).await, Error::TooOld { .. });
+    replica.set_replay_paused(false);
+    assert_eq!(replica.read_latest(1).await, 2);
+}
