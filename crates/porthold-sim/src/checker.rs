@@ -55,6 +55,8 @@ pub(crate) struct Checker {
     /// The horizon from each LSN on.
     horizons: BTreeMap<Lsn, Lsn>,
     transactions: FxHashMap<CommitId, TransactionState>,
+    /// For each commit of a chain, the commit that must precede it.
+    dependencies: FxHashMap<CommitId, CommitId>,
     acknowledged_lsn: Lsn,
     node_lsns: Vec<Lsn>,
     /// The LSN of each acknowledged pin, and the earliest time at which it may expire.
@@ -74,6 +76,7 @@ impl Checker {
             record_times: Vec::new(),
             horizons: BTreeMap::from([(Lsn(0), Lsn(0))]),
             transactions: FxHashMap::default(),
+            dependencies: FxHashMap::default(),
             acknowledged_lsn: Lsn(0),
             node_lsns: vec![Lsn(0); parameters.node_count],
             pins: BTreeMap::new(),
@@ -124,6 +127,13 @@ impl Checker {
 
     fn apply_commit(&mut self, lsn: Lsn, id: CommitId) {
         let context = &self.context;
+        let is_ready = (self.dependencies.get(&id))
+            .is_none_or(|predecessor| self.transactions[predecessor].commit_lsn.is_some());
+        require!(
+            context,
+            is_ready,
+            "a chain committed at lsn={lsn} after an earlier commit failed"
+        );
         let Some(state) = self.transactions.get_mut(&id) else {
             return context.report_violation(format!("no client sent the commit at lsn={lsn}"));
         };
@@ -171,6 +181,10 @@ impl Checker {
             node_lsn: self.node_lsns[node_index],
             stale_lsn: self.get_past_end_lsn(self.max_staleness + 2 * MAX_STEP),
         }
+    }
+
+    pub fn add_dependency(&mut self, transaction: &Transaction, predecessor: &Transaction) {
+        self.dependencies.insert(hash_commit_id(&transaction.id), hash_commit_id(&predecessor.id));
     }
 
     /// Records an attempt to commit `transaction`, before it is sent.

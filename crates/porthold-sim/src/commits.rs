@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use porthold_compute::{CommitOrder, Compute, Operation, Transaction};
-use porthold_core::{Deadline, Lsn, PAGE_SIZE, PageRange, Result};
+use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageRange, Result};
 use tokio::time::sleep;
 
 use crate::context::{require, trace};
@@ -95,6 +95,28 @@ impl Call {
         let lsns: Vec<Lsn> = join_all(commits).await.into_iter().flatten().collect();
         self.world.context.count("commit.pipeline");
         require!(self.world.context, lsns.is_sorted(), "pipelined commits have LSNs {lsns:?}");
+    }
+
+    /// Commits `transactions` as one chain, in which each depends on the one before it.
+    pub async fn run_chain(self, transactions: Vec<Transaction>) {
+        let Ok(chain) = self.get_compute().begin_chain() else { return };
+        // The lock is fair, so the transactions are submitted in order.
+        let (chain, deadline) = (&tokio::sync::Mutex::new(Some(chain)), self.draw_deadline());
+        for pair in transactions.windows(2) {
+            self.world.checker.lock().add_dependency(&pair[1], &pair[0]);
+        }
+        let commits = transactions.iter().map(|transaction| {
+            self.observe_commit(transaction, deadline, async move {
+                let mut slot = chain.lock().await;
+                let mut chain = slot.take().ok_or(Error::Unavailable("the chain ended".into()))?;
+                let pending = chain.submit(transaction.clone(), deadline).await?;
+                *slot = Some(chain);
+                drop(slot);
+                pending.wait().await
+            })
+        });
+        join_all(commits).await;
+        self.world.context.count("commit.chain");
     }
 
     /// Pins `lsn`, and later renews the pin, removes it or lets it expire.

@@ -31,6 +31,8 @@ macro_rules! define_faults {
 
 define_faults! {
     Crash => "fault.crash",
+    /// A graceful stop, after which the process is replaced.
+    Shutdown => "fault.shutdown",
     Pause => "fault.pause",
     /// Cuts one or both directions of one or both of a node's links.
     Partition => "fault.partition",
@@ -69,14 +71,21 @@ impl Simulation {
         };
         trace!(context, "{fault:?} node-{node_index}");
         context.count(fault.name());
-        let _guard = node.process.handle().enter();
+        let runtime_guard = node.process.handle().enter();
         let repair_time = context.now() + context.draw_millis(0..=context.choose(&[20, 100, 400]));
         let mut schedule = |repair| self.repairs.push((repair_time, repair));
         match fault {
             Fault::Crash => {
                 schedule(Repair::Restart { node_index });
-                drop(_guard);
+                drop(runtime_guard);
                 self.stop_node(node_index);
+            }
+            Fault::Shutdown => {
+                if let Some(compute) = node.engine.as_compute().cloned() {
+                    let deadline = Deadline::now() + context.draw_millis(0..=50);
+                    tokio::spawn(async move { compute.shut_down(deadline).await });
+                    schedule(Repair::Restart { node_index });
+                }
             }
             Fault::Pause => {
                 node.is_paused = true;
@@ -136,11 +145,17 @@ impl Simulation {
         for (_, repair) in due {
             trace!(self.world.context, "{repair:?}");
             match repair {
-                Repair::Restart { node_index } => self.start_node(node_index),
+                Repair::Restart { node_index } => {
+                    self.stop_node(node_index);
+                    self.start_node(node_index);
+                }
                 Repair::Resume { node_index } => {
-                    let node = self.nodes[node_index].as_mut().expect("a paused node has no fault");
-                    node.is_paused = false;
-                    node.process.jump_to(self.world.context.now());
+                    if let Some(node) =
+                        self.nodes[node_index].as_mut().filter(|node| node.is_paused)
+                    {
+                        node.is_paused = false;
+                        node.process.jump_to(self.world.context.now());
+                    }
                 }
                 Repair::Reconnect { node_index } => self.reset_links(node_index),
                 Repair::ResumeReplay { node_index } => {

@@ -105,7 +105,11 @@ impl Session {
             (1 | 2, Some(endpoint)) => {
                 let batch: Vec<_> =
                     (0..context.draw(2..=6)).map(|_| self.draw_transaction()).collect();
-                endpoint.call(&world, self.draw_timeout(), |call| call.run_pipeline(batch)).await;
+                let timeout = self.draw_timeout();
+                match context.draw_bool(0.5) {
+                    true => endpoint.call(&world, timeout, |call| call.run_pipeline(batch)).await,
+                    false => endpoint.call(&world, timeout, |call| call.run_chain(batch)).await,
+                };
             }
             (3 | 4, _) if !self.history.is_empty() => {
                 let mut transaction = self.history[context.draw_index(self.history.len())].clone();

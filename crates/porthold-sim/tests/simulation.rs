@@ -10,7 +10,7 @@ const SEED_COUNT: u64 = 1500;
 const EXPECTED_EVENTS: &str = "
     client.cancel client.concurrent_resend client.late_resend client.retry client.reused_id
     commit.conflict commit.discard commit.ok commit.overloaded commit.pipeline commit.read_only
-    commit.timeout commit.unknown
+    commit.chain commit.timeout commit.unknown fault.shutdown
     fault.cache_resize fault.cache_wipe fault.crash fault.log_truncation fault.missed_heartbeats
     fault.page_lag fault.partition fault.pause fault.prefetch fault.promote fault.replay_pause
     log.epoch log.horizon_advanced log.overloaded log.subscription_truncated
