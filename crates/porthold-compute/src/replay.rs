@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
+use porthold_cache::Cache;
 use porthold_core::{Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -118,12 +119,9 @@ impl Replayer {
             }
             self.apply_changes(&changes, end_lsn).await?;
             changes.clear();
-            self.shared.cache.publish(end_lsn);
+            self.publish(retention, |cache| cache.publish(end_lsn));
             self.commit_lsn = commit_lsn;
             self.shared.counters.applied_commits.fetch_add(commit_count, Ordering::Relaxed);
-            if let Some(retention) = retention {
-                self.set_retention(retention);
-            }
             if records.peek().is_some() {
                 yield_now().await;
             }
@@ -180,18 +178,24 @@ impl Replayer {
         must_skip
     }
 
-    fn skip_to_status(&mut self, status: LogStatus) {
-        if status.end_lsn > self.shared.cache.visible_lsn() {
-            self.shared.cache.skip_to(status.end_lsn);
-            (self.applied_lsn, self.commit_lsn) = (status.end_lsn, status.end_lsn);
+    fn skip_to_status(&mut self, LogStatus { end_lsn, retention, .. }: LogStatus) {
+        if end_lsn > self.shared.cache.visible_lsn() {
+            self.publish(Some(retention), |cache| cache.skip_to(end_lsn));
+            (self.applied_lsn, self.commit_lsn) = (end_lsn, end_lsn);
             self.shared.counters.replay_skips.fetch_add(1, Ordering::Relaxed);
         }
-        self.set_retention(status.retention);
     }
 
-    fn set_retention(&mut self, retention: Retention) {
-        self.shared.cache.set_horizon(retention.horizon);
-        self.retention = retention;
+    /// Raises the horizon around `raise_visible_lsn`: as early as possible (invariant 10), but
+    /// never above the visible LSN, which would fail reads of the newest state.
+    fn publish(&mut self, retention: Option<Retention>, raise_visible_lsn: impl FnOnce(&Cache)) {
+        let cache = &self.shared.cache;
+        if let Some(retention) = retention {
+            self.retention = retention;
+        }
+        cache.set_horizon(self.retention.horizon.min(cache.visible_lsn()));
+        raise_visible_lsn(cache);
+        cache.set_horizon(self.retention.horizon);
     }
 }
 
