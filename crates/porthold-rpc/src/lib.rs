@@ -7,6 +7,7 @@ mod node;
 mod page_client;
 pub mod page_reads;
 mod stream;
+mod timer;
 mod transport;
 pub mod wire;
 

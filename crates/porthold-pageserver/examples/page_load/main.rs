@@ -7,6 +7,7 @@ mod log;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::mem::replace;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use futures::stream::{FuturesUnordered, StreamExt};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, ClusterSpec, DelayRange, Role};
@@ -27,6 +29,8 @@ use tokio::runtime::{Builder, Runtime};
 use crate::log::{FILL_SEED, GeneratedLog, HOT_PAGE, RECORD_BYTES, check_image, locate_change};
 
 const COMMITS_PER_SECOND: u64 = 30_000;
+/// Fetches start in bursts, as they do from one pass of a compute's event loop.
+const MEAN_BURST_INTERVAL: Duration = Duration::from_micros(100);
 
 #[derive(Parser)]
 struct Arguments {
@@ -42,6 +46,8 @@ struct Arguments {
     phase_seconds: u64,
     #[arg(long, num_args = 2, default_values_t = [1000, 5000])]
     delay_micros: Vec<u64>,
+    #[arg(long, default_value_t = 1)]
+    client_threads: usize,
     /// The capacity of the whole service, in fetches a second.
     #[arg(long)]
     rate_limit: Option<u64>,
@@ -56,8 +62,13 @@ struct Process {
     _runtime: Runtime,
 }
 
-fn build_runtime(name: &str) -> Runtime {
-    Builder::new_multi_thread().worker_threads(4).thread_name(name).enable_all().build().unwrap()
+fn build_runtime(name: &str, thread_count: usize) -> Runtime {
+    Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .enable_all()
+        .build()
+        .unwrap()
 }
 
 fn start_process(
@@ -67,7 +78,7 @@ fn start_process(
     log: &Arc<GeneratedLog>,
 ) -> Process {
     let node = cluster.list_nodes(Role::Page).nth(index).unwrap().clone();
-    let (runtime, transport) = (build_runtime("node"), Transport::default());
+    let (runtime, transport) = (build_runtime("node", 2), Transport::default());
     let listener = TcpListener::bind(&node.address).unwrap();
     listener.set_nonblocking(true).unwrap();
     let data_directory = directory.join(&node.name);
@@ -110,33 +121,38 @@ impl Load {
         let histograms = Arc::new(Mutex::new([(); 2].map(|()| Histogram::<u64>::new(3).unwrap())));
         let mut random = SmallRng::seed_from_u64(rate);
         let cpu_before = ["client", "node"].map(read_cpu_seconds);
-        let (start, mut offset, mut advance_at) = (Instant::now(), Duration::ZERO, Duration::ZERO);
-        loop {
-            offset += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate as f64);
-            while start.elapsed() < offset {}
-            if offset >= advance_at {
-                advance_at = offset + Duration::from_millis(1);
-                if !advance(offset) {
-                    break;
-                }
+        let (start, mut offset, mut sent_count) = (Instant::now(), Duration::ZERO, 0);
+        while advance(offset) {
+            offset += random.random_range(Duration::ZERO..2 * MEAN_BURST_INTERVAL);
+            let (sent_at, request_lsn) = (start + offset, self.log.get_end_lsn());
+            let fetches = FuturesUnordered::new();
+            while (sent_count as f64) < rate as f64 * offset.as_secs_f64() {
+                sent_count += 1;
+                // Half of the pages are written, and one fetch in 100 is of the hot page.
+                let change_index = random.random_range(0..=6 * request_lsn.0 / RECORD_BYTES);
+                let page =
+                    if sent_count % 100 == 0 { HOT_PAGE } else { locate_change(change_index) };
+                let (priority, deadline) =
+                    (Priority::Demand, (sent_at + Duration::from_secs(1)).into());
+                let request = PageRequest {
+                    page,
+                    request_lsn,
+                    not_modified_since: Lsn(0),
+                    priority,
+                    deadline,
+                };
+                let (client, histograms) = (self.client.clone(), histograms.clone());
+                fetches.push(async move {
+                    let outcome = client.get_page(request).await;
+                    let micros = sent_at.elapsed().as_micros() as u64;
+                    histograms.lock()[usize::from(outcome.is_err())].record(micros).unwrap();
+                    outcome.inspect(|image| check_image(image, change_index)).ok();
+                });
             }
-            // Half of the pages are written, and one fetch in 100 is of the hot page.
-            let request_lsn = self.log.get_end_lsn();
-            let change_index = random.random_range(0..=6 * request_lsn.0 / RECORD_BYTES);
-            let page =
-                if random.random_ratio(1, 100) { HOT_PAGE } else { locate_change(change_index) };
-            let (client, histograms, sent_at) =
-                (self.client.clone(), histograms.clone(), start + offset);
-            let (priority, deadline) =
-                (Priority::Demand, (sent_at + Duration::from_secs(1)).into());
-            let request =
-                PageRequest { page, request_lsn, not_modified_since: Lsn(0), priority, deadline };
-            self.runtime.spawn(async move {
-                let outcome = client.get_page(request).await;
-                let micros = sent_at.elapsed().as_micros() as u64;
-                histograms.lock()[usize::from(outcome.is_err())].record(micros).unwrap();
-                outcome.inspect(|image| check_image(image, change_index)).ok();
-            });
+            while Instant::now() < sent_at {}
+            if !fetches.is_empty() {
+                self.runtime.spawn(fetches.count());
+            }
         }
         while Arc::strong_count(&histograms) > 1 {
             sleep(Duration::from_millis(1));
@@ -183,7 +199,7 @@ fn main() {
     let directory = tempfile::tempdir().unwrap();
     let start_node = |index| start_process(&cluster, index, directory.path(), &log);
     let mut processes: Vec<_> = (0..2 * arguments.shards as usize).map(start_node).collect();
-    let runtime = build_runtime("client");
+    let runtime = build_runtime("client", arguments.client_threads);
     let client =
         runtime.block_on(async { PageClient::new(cluster.clone(), Transport::default(), "load") });
     let load = Load { runtime, client: Arc::new(client.unwrap()), log: log.clone() };
@@ -199,7 +215,9 @@ fn main() {
         let first_count = *log.commit_count.borrow();
         load.run_phase(rate, |elapsed| {
             let count = phase_count.min((elapsed.as_secs_f64() * COMMITS_PER_SECOND as f64) as u64);
-            log.commit_count.send_replace(first_count + count);
+            // The log delivers a batch each millisecond.
+            let count = count - count % (COMMITS_PER_SECOND / 1000);
+            log.commit_count.send_if_modified(|old| replace(old, first_count + count) != *old);
             let is_isolated = arguments.isolate && (phase_count / 2..phase_count).contains(&count);
             if processes[0].transport.is_isolated() != is_isolated {
                 processes[0].transport.set_isolated(is_isolated);

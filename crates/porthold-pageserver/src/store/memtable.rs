@@ -2,6 +2,7 @@
 //!
 //! Nothing here is durable: the log service keeps these changes until they are in a run.
 
+use std::collections::hash_map;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -17,7 +18,7 @@ use super::run_writer::RunWriter;
 /// Separate locks, so that a read rarely meets the writer even while it catches up.
 const PARTITION_COUNT: usize = 256;
 /// The memory that a page or an aligned discarded range takes besides its entries.
-const KEY_OVERHEAD_BYTES: usize = 96;
+const KEY_OVERHEAD_BYTES: usize = 40;
 
 #[derive(Debug)]
 pub(super) struct Memtable {
@@ -25,8 +26,81 @@ pub(super) struct Memtable {
     /// Every change through this LSN is present. Later ones may be present in part.
     end_lsn: AtomicU64,
     size_bytes: AtomicUsize,
-    partitions: Vec<RwLock<FxHashMap<PageId, History>>>,
+    partitions: Vec<RwLock<Partition>>,
     pub discards: RwLock<Discards>,
+}
+
+/// Most pages change once in a memtable's life. Those need no allocation of their own.
+#[derive(Debug, Default)]
+struct Partition {
+    slots: FxHashMap<PageId, Slot>,
+    first_entries: Vec<u8>,
+    histories: Vec<History>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Slot {
+    /// The page's only entry, in `first_entries`.
+    Single { offset: u32, length: u16 },
+    /// An index in `histories`.
+    Several(u32),
+}
+
+impl Partition {
+    /// Adds `entry`, and returns whether its page is new. `discard_lsn` is the page's last discard.
+    fn push(&mut self, entry: Entry<'_>, discard_lsn: Option<Lsn>) -> Result<bool> {
+        let slot = self.slots.entry(entry.page);
+        let is_new = matches!(slot, hash_map::Entry::Vacant(_));
+        let next_history = Slot::Several(self.histories.len() as u32);
+        if is_new
+            && discard_lsn.is_none()
+            && let Ok(offset) = self.first_entries.len().try_into()
+            && let Ok(length) = entry.count_bytes().try_into()
+        {
+            slot.insert_entry(Slot::Single { offset, length });
+            entry.encode(&mut self.first_entries);
+            return Ok(true);
+        }
+        let history = match *slot.or_insert(next_history) {
+            Slot::Several(index) if !is_new => &mut self.histories[index as usize],
+            Slot::Several(_) => self.histories.push_mut(History::default()),
+            single => {
+                let mut history = History::default();
+                if let Some(first) = Entry::split_first(&mut self.get_entries(single))? {
+                    history.push(first)?;
+                }
+                self.slots.insert(entry.page, next_history);
+                self.histories.push_mut(history)
+            }
+        };
+        if discard_lsn > Some(history.last_lsn) {
+            history.push(entry.prepend_zeroing(&mut Patch::default())?)?;
+        } else {
+            history.push(entry)?;
+        }
+        Ok(is_new)
+    }
+
+    fn get_entries(&self, slot: Slot) -> &[u8] {
+        match slot {
+            Slot::Single { offset, length } => {
+                &self.first_entries[offset as usize..][..length.into()]
+            }
+            Slot::Several(index) => &self.histories[index as usize].entries,
+        }
+    }
+
+    /// Applies the entries of `page` through `lsn`, and returns the LSN of the last.
+    fn apply(&self, page: PageId, lsn: Lsn, image: &mut [u8]) -> Result<Option<Lsn>> {
+        let entries = match self.slots.get(&page) {
+            None => return Ok(None),
+            Some(Slot::Several(index)) => {
+                self.histories[*index as usize].apply_checkpoint(lsn, image)
+            }
+            Some(single) => self.get_entries(*single),
+        };
+        visit_patches(entries, page, lsn, |patch| patch.apply_to_slice(0, image))
+    }
 }
 
 /// The changes to one page.
@@ -62,15 +136,15 @@ impl History {
         Ok(())
     }
 
-    fn apply(&self, page: PageId, lsn: Lsn, image: &mut [u8]) -> Result<Option<Lsn>> {
+    /// Applies the last checkpoint that a read at `lsn` can use, and returns the entries after it.
+    fn apply_checkpoint(&self, lsn: Lsn, image: &mut [u8]) -> &[u8] {
         let usable_count =
             self.checkpoints.partition_point(|checkpoint| checkpoint.next_lsn <= lsn);
-        let mut entries = &self.entries[..];
-        if let Some(checkpoint) = self.checkpoints[..usable_count].last() {
-            checkpoint.patch.view().apply_to_slice(0, image);
-            entries = &entries[checkpoint.offset..];
-        }
-        visit_patches(entries, page, lsn, |patch| patch.apply_to_slice(0, image))
+        let Some(checkpoint) = self.checkpoints[..usable_count].last() else {
+            return &self.entries;
+        };
+        checkpoint.patch.view().apply_to_slice(0, image);
+        &self.entries[checkpoint.offset..]
     }
 }
 
@@ -99,7 +173,7 @@ impl Memtable {
     }
 
     pub fn count_pages(&self) -> u64 {
-        self.partitions.iter().map(|partition| partition.read().len() as u64).sum()
+        self.partitions.iter().map(|partition| partition.read().slots.len() as u64).sum()
     }
 
     /// Adds the discards of `commit`, and its changes to the pages that `is_owned` accepts.
@@ -116,15 +190,9 @@ impl Memtable {
         let discards = self.discards.read();
         for (page, patch) in commit.pages().filter(|(page, _)| is_owned(*page)) {
             let entry = Entry { page, lsn, patch };
-            let mut partition = self.find_partition(page).write();
-            let history = partition.entry(page).or_default();
-            added_bytes += entry.count_bytes();
-            added_bytes += if history.entries.is_empty() { KEY_OVERHEAD_BYTES } else { 0 };
-            if discards.find_last(page, lsn) > Some(history.last_lsn) {
-                history.push(entry.prepend_zeroing(&mut Patch::default())?)?;
-            } else {
-                history.push(entry)?;
-            }
+            let is_new =
+                self.find_partition(page).write().push(entry, discards.find_last(page, lsn))?;
+            added_bytes += entry.count_bytes() + usize::from(is_new) * KEY_OVERHEAD_BYTES;
         }
         self.size_bytes.fetch_add(added_bytes, Relaxed);
         Ok(())
@@ -132,12 +200,8 @@ impl Memtable {
 
     pub fn apply(&self, builder: &mut PageBuilder) -> Result<()> {
         let (page, lsn) = (builder.page, builder.through_lsn);
-        let partition = self.find_partition(page).read();
-        let history = partition.get(&page);
-        let entry_lsn =
-            history.map_or(Ok(None), |found| found.apply(page, lsn, &mut builder.image))?;
-        // The writer takes the discards' lock before a partition's.
-        drop(partition);
+        // The partition's lock is released first: the writer takes the two in the other order.
+        let entry_lsn = self.find_partition(page).read().apply(page, lsn, &mut builder.image)?;
         builder.finish_layer(entry_lsn, &self.discards.read());
         Ok(())
     }
@@ -145,9 +209,12 @@ impl Memtable {
     /// Passes every entry to `writer`, in order. The memtable must take no more changes.
     pub fn write_entries(&self, writer: &mut RunWriter<'_>) -> Result<()> {
         let partitions: Vec<_> = self.partitions.iter().map(RwLock::read).collect();
-        let histories = partitions.iter().flat_map(|partition| partition.iter());
-        let mut pages: Vec<_> =
-            histories.map(|(page, found)| (*page, &found.entries[..])).collect();
+        let mut pages = Vec::new();
+        for partition in &partitions {
+            pages.extend(
+                partition.slots.iter().map(|(page, slot)| (*page, partition.get_entries(*slot))),
+            );
+        }
         pages.sort_unstable_by_key(|(page, _)| *page);
         for (_, mut entries) in pages {
             while let Some(entry) = Entry::split_first(&mut entries)? {
@@ -157,7 +224,7 @@ impl Memtable {
         Ok(())
     }
 
-    fn find_partition(&self, page: PageId) -> &RwLock<FxHashMap<PageId, History>> {
+    fn find_partition(&self, page: PageId) -> &RwLock<Partition> {
         let hash = page.0.wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 40;
         &self.partitions[hash as usize % PARTITION_COUNT]
     }

@@ -9,13 +9,13 @@ use futures::stream::{self, BoxStream, Stream, StreamExt};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
-use porthold_core::{Error, Result};
+use porthold_core::Result;
 use rand::Rng;
 
-use super::timer::Timer;
+use crate::timer::Timer;
 
 /// Due times are rounded to the nearest tick, so that one wakeup releases several items.
-const TICK_NANOS: u64 = 100_000;
+const TICK_NANOS: u64 = 200_000;
 
 /// A source of delays drawn uniformly from a range. Clones share their statistics.
 #[derive(Clone, Debug)]
@@ -55,8 +55,7 @@ impl Delay {
 
     /// Creates a queue. Fails if the process has no file descriptor left for its timer.
     pub fn create_queue<T>(&self) -> Result<DelayQueue<T>> {
-        let timer = Timer::new()
-            .map_err(|error| Error::Unavailable(format!("cannot create a timer: {error}")))?;
+        let timer = Timer::new()?;
         Ok(DelayQueue { delay: self.clone(), timer, items: BTreeMap::new(), push_count: 0 })
     }
 

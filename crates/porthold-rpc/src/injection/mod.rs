@@ -2,7 +2,6 @@
 
 mod capacity;
 mod delay;
-mod timer;
 
 pub use capacity::{Admission, CapacityLimiter};
 pub use delay::{Delay, DelayQueue};

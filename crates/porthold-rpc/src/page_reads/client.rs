@@ -34,6 +34,8 @@ pub struct ReadClient {
 
 pub(super) struct Shared {
     pub database: DatabaseId,
+    /// The origin of the ticks at which busy streams send.
+    pub created_at: std::time::Instant,
     dispatcher: Mutex<Dispatcher>,
     has_checks: Notify,
     /// The router's summary, for readers that must not take the lock.
@@ -57,6 +59,7 @@ impl ReadClient {
         let router = Router::new(nodes.iter().map(|node| node.name.clone()), now);
         let shared = Arc::new(Shared {
             database,
+            created_at: now.into_std(),
             dispatcher: Mutex::new(Dispatcher::new(router, now)),
             has_checks: Notify::new(),
             applied_lsn: AtomicU64::new(UNKNOWN_LSN),

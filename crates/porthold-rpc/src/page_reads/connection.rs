@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use tokio::time::MissedTickBehavior;
 use super::client::Shared;
 use super::{HEARTBEAT_INTERVAL, MAX_REPLY_BATCH_BYTES, Progress, compute_reply_checksum};
 use crate::Transport;
+use crate::timer::Timer;
 use crate::wire::page_reads_client::PageReadsClient;
 use crate::wire::{self, decode_status};
 
@@ -29,6 +30,10 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Keeps a message of requests far below gRPC's default limit of 4 MiB.
 const MAX_BATCH_REQUESTS: usize = 1024;
+/// A stream with this many unanswered requests is busy.
+const BUSY_REQUESTS: usize = 16;
+/// A busy stream sends at most once in this interval, since a write costs more than a fetch.
+const SEND_TICK_NANOS: u64 = 200_000;
 
 pub(super) async fn maintain_connection(
     shared: Arc<Shared>,
@@ -75,7 +80,7 @@ impl Connection {
         let report_silence = || Error::Unavailable(format!("{address} is silent"));
         let mut client = PageReadsClient::new(transport.connect(address)?)
             .max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
-        let opening = client.read(self.create_request_stream());
+        let opening = client.read(self.create_request_stream()?);
         let response =
             tokio::time::timeout(RECONNECT_INTERVALS * HEARTBEAT_INTERVAL, opening).await;
         let mut replies =
@@ -105,11 +110,16 @@ impl Connection {
         }
     }
 
-    /// Yields whatever has gathered in the outbox, so batches grow with load and add no delay.
-    fn create_request_stream(&self) -> impl Stream<Item = wire::PageReadBatch> + use<> {
+    /// Yields whatever has gathered in the outbox: at once, or on a busy stream at the next tick.
+    fn create_request_stream(&self) -> Result<impl Stream<Item = wire::PageReadBatch> + use<>> {
         let (shared, index, is_closed) = (self.shared.clone(), self.index, self.is_closed.clone());
         let database = Bytes::copy_from_slice(&shared.database.0.to_le_bytes());
-        stream::poll_fn(move |context| {
+        let (mut timer, mut next_tick) = (Timer::new()?, None);
+        Ok(stream::poll_fn(move |context| {
+            if let Some(tick) = next_tick {
+                ready!(timer.poll_until(context, tick));
+                next_tick = None;
+            }
             shared.update(|dispatcher| {
                 if is_closed.load(Relaxed) {
                     return Poll::Ready(None);
@@ -121,9 +131,15 @@ impl Connection {
                 }
                 let request_count = outbox.requests.len().min(MAX_BATCH_REQUESTS);
                 let requests = outbox.requests.drain(..request_count).collect();
+                let is_busy = dispatcher.router.nodes[index].unanswered_count >= BUSY_REQUESTS;
+                if is_busy && outbox.requests.is_empty() {
+                    let now_nanos = shared.created_at.elapsed().as_nanos() as u64;
+                    let tick_nanos = now_nanos.next_multiple_of(SEND_TICK_NANOS);
+                    next_tick = Some(shared.created_at + Duration::from_nanos(tick_nanos));
+                }
                 Poll::Ready(Some(wire::PageReadBatch { database: database.clone(), requests }))
             })
-        })
+        }))
     }
 
     /// An error breaks the stream, because the id of a damaged reply cannot be trusted.

@@ -1,7 +1,6 @@
 //! A client's requests in flight: sending, hedging, retrying and expiring them. No I/O.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use slab::Slab;
 use tokio::time::Instant;
 
 use super::routing::{NodeSet, Router};
+use super::schedule::Schedule;
 use super::{Progress, ReadReply, ReadRequest};
 use crate::wire;
 
@@ -19,7 +19,9 @@ const INDEX_BITS: u32 = 15;
 const MAX_REQUESTS: usize = 1 << INDEX_BITS;
 /// Unanswered requests on one stream. Cancelled ones count, so this bounds the outbox.
 const MAX_UNANSWERED: usize = 2 * MAX_REQUESTS;
-const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval between the checks of an overdue request doubles up to this.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_BACKOFF: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(60);
 /// Hedging would add load, so it pauses for this long after a node reports overload.
 const OVERLOAD_COOLDOWN: Duration = Duration::from_millis(100);
 
@@ -63,8 +65,8 @@ struct Entry {
     /// Whether `last_node` was known to have applied `need_lsn` at `sent_at`.
     is_timed: bool,
     is_overdue: bool,
-    /// The only item of `checks` that is current for this entry.
-    check_at: Instant,
+    /// The tick of the next check. The entry's id in any other tick is obsolete.
+    check_tick: u64,
     outcome: Option<Result<ReadReply>>,
     waker: Option<Waker>,
 }
@@ -93,8 +95,7 @@ pub(super) struct Dispatcher {
     /// Tasks to wake once the caller has released its lock.
     pub wakers: Vec<Waker>,
     entries: Slab<Entry>,
-    /// When to look at each entry again. One heap replaces a runtime timer for each request.
-    checks: BinaryHeap<Reverse<(Instant, u64)>>,
+    checks: Schedule,
     hedge_budget: Budget,
     retry_budget: Budget,
     hedging_resumes_at: Instant,
@@ -108,7 +109,7 @@ impl Dispatcher {
             counters: Counters::default(),
             wakers: Vec::new(),
             entries: Slab::new(),
-            checks: BinaryHeap::new(),
+            checks: Schedule::new(now),
             hedge_budget: Budget::new(0.045),
             retry_budget: Budget::new(0.1),
             hedging_resumes_at: now,
@@ -144,7 +145,7 @@ impl Dispatcher {
             sent_at: now,
             is_timed: false,
             is_overdue: false,
-            check_at: now,
+            check_tick: 0,
             outcome: None,
             waker: Some(waker.clone()),
         });
@@ -215,15 +216,13 @@ impl Dispatcher {
 
     /// Expires, hedges and resends the requests whose check is due.
     pub fn run_checks(&mut self, now: Instant) {
-        while let Some(&Reverse((check_at, id))) = self.checks.peek() {
-            let current = self.find_unfinished(id);
-            let current = current.filter(|&index| self.entries[index].check_at == check_at);
-            if current.is_some() && check_at > now {
-                break;
-            }
-            self.checks.pop();
-            if let Some(index) = current {
-                self.check_entry(index, now);
+        while let Some((tick, ids)) = self.checks.pop_due(now) {
+            for id in ids {
+                if let Some(index) = self.find_unfinished(id)
+                    && self.entries[index].check_tick == tick
+                {
+                    self.check_entry(index, now);
+                }
             }
         }
     }
@@ -251,7 +250,7 @@ impl Dispatcher {
                 if self.retry_budget.withdraw(0.0) =>
             {
                 self.counters.retries += 1;
-                let backoff = rand::rng().random_range(MAX_CHECK_INTERVAL..3 * MAX_CHECK_INTERVAL);
+                let backoff = rand::rng().random_range(RETRY_BACKOFF);
                 self.schedule_check(index, now + backoff);
             }
             error => self.finish(index, Err(error)),
@@ -293,7 +292,7 @@ impl Dispatcher {
             }
         }
         let age = now - self.entries[index].sent_at;
-        let interval = hedge_delay.saturating_sub(age).max((age / 4).min(MAX_CHECK_INTERVAL));
+        let interval = hedge_delay.abs_diff(age).min(MAX_CHECK_INTERVAL);
         self.schedule_check(index, now + interval);
     }
 
@@ -349,8 +348,7 @@ impl Dispatcher {
 
     fn schedule_check(&mut self, index: usize, check_at: Instant) {
         let entry = &mut self.entries[index];
-        entry.check_at = check_at.min(entry.request.deadline);
-        self.checks.push(Reverse((entry.check_at, entry.id)));
+        entry.check_tick = self.checks.insert(entry.id, check_at.min(entry.request.deadline));
     }
 
     fn finish(&mut self, index: usize, outcome: Result<ReadReply>) {

@@ -9,6 +9,7 @@ mod connection;
 mod dispatcher;
 mod lsn_gate;
 mod routing;
+mod schedule;
 mod server;
 mod session;
 

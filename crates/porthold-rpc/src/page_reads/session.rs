@@ -3,6 +3,7 @@
 //! The reply stream does all the work when the HTTP/2 task polls it, so a read that need not wait
 //! crosses no task or channel. A client that stops reading stops its own requests and no other's.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -11,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
-use porthold_core::{Error, Lsn, PageId, Result};
+use porthold_core::{Error, Lsn, PageId, Priority, Result};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tonic::{Status, Streaming};
 
@@ -24,7 +25,15 @@ use crate::wire::{self, encode_status};
 const MAX_READS_PER_POLL: usize = 16;
 /// A batch is sent once its payload reaches this size.
 const BATCH_BYTES: usize = 256 << 10;
-/// With this many requests unanswered, the session stops reading more. Waiters cannot fill it.
+/// With this many requests not yet started, the session stops reading more.
+const MAX_BACKLOG: usize = 65_536;
+/// When requests arrive faster than one core serves them, those older than this are refused.
+/// Otherwise the queue would grow until every reply came after its deadline.
+const MAX_BACKLOG_AGE: Duration = Duration::from_millis(20);
+/// A shorter backlog is old only because the process was not running, and is served. So is one
+/// burst of the widest read that a client port accepts.
+const MIN_SHED_BACKLOG: usize = 4096;
+/// With this many requests started and unanswered, more are refused. Waiters cannot fill it.
 const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
 /// A request with a later deadline times out after this long, and its client sends it again.
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,9 +43,8 @@ pub(super) struct Session {
     client: Client,
     database: Bytes,
     inbound: Streaming<wire::PageReadBatch>,
-    /// The rest of the last inbound batch, and when it arrived.
-    backlog: std::vec::IntoIter<wire::PageRead>,
-    backlog_arrival: Instant,
+    /// The requests not yet started, and when they arrived.
+    backlog: VecDeque<(Instant, wire::PageRead)>,
     pending: FuturesUnordered<BoxFuture<'static, (wire::PageRead, Result<ReadReply>)>>,
     delayed: DelayQueue<wire::PageReply>,
     ready: Vec<wire::PageReply>,
@@ -56,8 +64,7 @@ impl Session {
             client,
             database: Bytes::copy_from_slice(&shared.database.0.to_le_bytes()),
             inbound,
-            backlog: Vec::new().into_iter(),
-            backlog_arrival: Instant::now(),
+            backlog: VecDeque::new(),
             pending: FuturesUnordered::new(),
             delayed: shared.delay.create_queue()?,
             ready: Vec::new(),
@@ -67,28 +74,32 @@ impl Session {
         })
     }
 
-    /// Starts some requests. Returns `Ready` when the client has closed the stream or broken it.
-    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Status>> {
-        let progress = self.shared.gate.get_progress();
-        let mut started_count = 0;
-        while self.pending.len() + self.delayed.len() < MAX_UNANSWERED {
-            if started_count == MAX_READS_PER_POLL {
-                context.waker().wake_by_ref();
-                break;
-            }
-            let Some(message) = self.backlog.next() else {
-                let Some(batch) = std::task::ready!(self.inbound.poll_next_unpin(context)?) else {
-                    return Poll::Ready(Ok(()));
-                };
-                if batch.database != self.database {
-                    let text = format!("this node holds database {}", self.shared.database);
-                    return Poll::Ready(Err(encode_status(Error::Invalid(text))));
-                }
-                self.backlog = batch.requests.into_iter();
-                self.backlog_arrival = Instant::now();
-                continue;
+    /// Moves requests to the backlog, where their age is known. Returns `Ready` when the client has
+    /// closed the stream or broken it.
+    fn poll_inbound(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Status>> {
+        while self.backlog.len() < MAX_BACKLOG {
+            let Some(batch) = std::task::ready!(self.inbound.poll_next_unpin(context)?) else {
+                return Poll::Ready(Ok(()));
             };
-            started_count += 1;
+            if batch.database != self.database {
+                let text = format!("this node holds database {}", self.shared.database);
+                return Poll::Ready(Err(encode_status(Error::Invalid(text))));
+            }
+            let arrival = Instant::now();
+            self.backlog.extend(batch.requests.into_iter().map(|message| (arrival, message)));
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn start_reads(&mut self, context: &mut Context<'_>) {
+        let (progress, now) = (self.shared.gate.get_progress(), Instant::now());
+        let mut started_count = 0;
+        while let Some(&(arrival, message)) = self.backlog.front() {
+            if started_count == MAX_READS_PER_POLL {
+                return context.waker().wake_by_ref();
+            }
+            self.backlog.pop_front();
             let timeout = Duration::from_micros(message.timeout_micros).min(MAX_TIMEOUT);
             let request = ReadRequest {
                 page: PageId(message.page),
@@ -96,12 +107,20 @@ impl Session {
                 low_lsn: Lsn(message.low_lsn),
                 high_lsn: Lsn(message.high_lsn),
                 priority: message.priority().into(),
-                deadline: self.backlog_arrival + timeout,
+                deadline: arrival + timeout,
             };
-            if request.deadline <= Instant::now() {
+            let is_behind =
+                self.backlog.len() > MIN_SHED_BACKLOG && now - arrival > MAX_BACKLOG_AGE;
+            if request.deadline <= now {
                 self.queue_reply(message, Err(self.shared.report_timeout(&request)));
                 continue;
+            } else if (is_behind && request.priority != Priority::Commit)
+                || self.pending.len() + self.delayed.len() >= MAX_UNANSWERED
+            {
+                self.queue_reply(message, Err(Error::Overloaded { retry_after_ms: 20 }));
+                continue;
             }
+            started_count += 1;
             match self.shared.start_read(&self.client, request, progress) {
                 Started::Finished(outcome) => self.queue_reply(message, outcome),
                 Started::Pending(read) => {
@@ -109,7 +128,6 @@ impl Session {
                 }
             }
         }
-        Poll::Pending
     }
 
     fn poll_pending_reads(&mut self, context: &mut Context<'_>) {
@@ -152,9 +170,10 @@ impl Stream for Session {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let session = &mut *self;
-        if let Poll::Ready(outcome) = session.poll_requests(context) {
+        if let Poll::Ready(outcome) = session.poll_inbound(context) {
             return Poll::Ready(outcome.err().map(Err));
         }
+        session.start_reads(context);
         session.poll_pending_reads(context);
         let mut payload_bytes = 0;
         while payload_bytes < BATCH_BYTES

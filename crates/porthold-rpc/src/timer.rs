@@ -4,9 +4,9 @@
 //! the runtime's `epoll_wait` directly, with no hand-over between threads.
 
 #[cfg(target_os = "linux")]
-pub(super) use linux::Timer;
+pub(crate) use linux::Timer;
 #[cfg(not(target_os = "linux"))]
-pub(super) use portable::Timer;
+pub(crate) use portable::Timer;
 
 #[cfg(target_os = "linux")]
 mod linux {
@@ -14,6 +14,7 @@ mod linux {
     use std::task::{Context, Poll, ready};
     use std::time::Instant;
 
+    use porthold_core::{Error, Result};
     use rustix::time::{
         Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
         timerfd_settime,
@@ -28,7 +29,12 @@ mod linux {
     }
 
     impl Timer {
-        pub fn new() -> std::io::Result<Self> {
+        pub fn new() -> Result<Self> {
+            Self::create()
+                .map_err(|error| Error::Unavailable(format!("cannot create a timer: {error}")))
+        }
+
+        fn create() -> std::io::Result<Self> {
             let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
             let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
             // SAFETY: an `OwnedFd` keeps one descriptor open until the `AsyncFd` that owns it drops.
@@ -74,7 +80,7 @@ mod portable {
     pub struct Timer(Pin<Box<tokio::time::Sleep>>);
 
     impl Timer {
-        pub fn new() -> std::io::Result<Self> {
+        pub fn new() -> porthold_core::Result<Self> {
             Ok(Self(Box::pin(tokio::time::sleep(Duration::ZERO))))
         }
 
