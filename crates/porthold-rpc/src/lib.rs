@@ -15,4 +15,5 @@ pub use credentials::{Access, Credentials};
 pub use node::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
 pub use page_client::PageClient;
 pub use stream::Stream;
+pub use timer::Timer;
 pub use transport::{Channel, Transport, accept_connection, require_write_access};

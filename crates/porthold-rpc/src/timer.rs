@@ -4,9 +4,9 @@
 //! the runtime's `epoll_wait` directly, with no hand-over between threads.
 
 #[cfg(target_os = "linux")]
-pub(crate) use linux::Timer;
+pub use linux::Timer;
 #[cfg(not(target_os = "linux"))]
-pub(crate) use portable::Timer;
+pub use portable::Timer;
 
 #[cfg(target_os = "linux")]
 mod linux {
@@ -22,6 +22,7 @@ mod linux {
     use tokio::io::Interest;
     use tokio::io::unix::AsyncFd;
 
+    /// A reusable one-shot timer of the Tokio runtime that created it.
     #[derive(Debug)]
     pub struct Timer {
         descriptor: AsyncFd<OwnedFd>,
@@ -29,6 +30,7 @@ mod linux {
     }
 
     impl Timer {
+        /// Creates a timer that is not armed.
         pub fn new() -> Result<Self> {
             Self::create()
                 .map_err(|error| Error::Unavailable(format!("cannot create a timer: {error}")))
@@ -76,14 +78,17 @@ mod portable {
     use std::task::{Context, Poll};
     use std::time::{Duration, Instant};
 
+    /// A reusable one-shot timer of the Tokio runtime that created it.
     #[derive(Debug)]
     pub struct Timer(Pin<Box<tokio::time::Sleep>>);
 
     impl Timer {
+        /// Creates a timer that is not armed.
         pub fn new() -> porthold_core::Result<Self> {
             Ok(Self(Box::pin(tokio::time::sleep(Duration::ZERO))))
         }
 
+        /// Resolves once `expiry` has passed, to the millisecond.
         pub fn poll_until(&mut self, context: &mut Context<'_>, expiry: Instant) -> Poll<()> {
             self.0.as_mut().reset(expiry.into());
             self.0.as_mut().poll(context)

@@ -33,6 +33,8 @@ enum Command {
         /// The replica's name
         node: String,
     },
+    /// Run a scenario, check every answer and report
+    Bench(porthold_harness::BenchArguments),
     /// Add a replica to a running local cluster
     AddReplica {
         #[command(flatten)]
@@ -79,6 +81,7 @@ fn main() -> ExitCode {
         Command::RemoveReplica { directory, node } => {
             run_async(manage::run_remove_replica(directory, node))
         }
+        Command::Bench(arguments) => return porthold_harness::run_bench(arguments),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Credentials(arguments) => credentials::run_credentials(arguments),
         Command::Node(arguments) => node::run_node(arguments),

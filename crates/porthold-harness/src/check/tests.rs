@@ -1,0 +1,327 @@
+//! Histories from a plain in-memory server, with one defect at a time.
+
+use std::collections::BTreeMap;
+
+use porthold_core::{PageId, fill_initial_page};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::history::{Failure, HistoryWriter, LowerBounds, Timing};
+use crate::layout::{CommitNumber, compute_entry_offset, create_filler, locate_ledger};
+use crate::request::QueryClass;
+use crate::scenario::Scenario;
+
+/// A server that keeps every version of every page, and the history of its clients.
+struct Fixture {
+    scenario: Scenario,
+    config: ClusterConfig,
+    versions: BTreeMap<(u64, u64), Vec<u8>>,
+    end_lsn: u64,
+    commits: Vec<CommitRecord>,
+    queries: Vec<QueryRecord>,
+}
+
+impl Fixture {
+    fn new(page_count: u64) -> Self {
+        let text = format!("cluster.page_count = {page_count}\nworkload.generator = 'payments'");
+        let scenario = Scenario::parse(&text, "test".as_ref(), &[]).unwrap();
+        let config = scenario.preview_config().unwrap();
+        Self {
+            scenario,
+            config,
+            versions: BTreeMap::new(),
+            end_lsn: 0,
+            commits: Vec::new(),
+            queries: Vec::new(),
+        }
+    }
+
+    /// Returns a fixture whose page 7 changed at LSNs 100, 200 and 300.
+    fn with_three_commits() -> Self {
+        let mut fixture = Self::new(10_000);
+        (0..3).for_each(|_| fixture.commit_pages(CommitKind::Plain, &[7, 8]));
+        fixture
+    }
+
+    fn read_page(&self, page: u64, lsn: u64) -> (u64, Vec<u8>) {
+        if let Some((&(_, page_lsn), image)) =
+            self.versions.range((page, 0)..=(page, lsn)).next_back()
+        {
+            return (page_lsn, image.clone());
+        }
+        let mut image = vec![0; PAGE_SIZE];
+        fill_initial_page(self.config.fill_seed, PageId(page), &mut image);
+        (0, image)
+    }
+
+    fn apply_commit(&mut self, number: CommitNumber, pages: &[u64]) {
+        self.end_lsn += 100;
+        for &page in pages {
+            let (_, mut image) = self.read_page(page, self.end_lsn);
+            if number.get_kind() == CommitKind::Filler {
+                let writes = create_filler(&self.config).get_commit(number.get_index()).writes;
+                image[..64]
+                    .copy_from_slice(&writes.iter().rfind(|write| write.0.0 == page).unwrap().1);
+            } else {
+                let counter = i64::from_le_bytes(image[..8].try_into().unwrap()) + 1;
+                image[..8].copy_from_slice(&counter.to_le_bytes());
+                let offset =
+                    compute_entry_offset(number.locate_entry(page, self.config.page_count));
+                image[offset..offset + 56].copy_from_slice(&number.generate_entry(page));
+            }
+            self.versions.insert((page, self.end_lsn), image);
+        }
+    }
+
+    /// A commit with LSN `n` is scheduled and acknowledged at `n` milliseconds.
+    fn commit_pages(&mut self, kind: CommitKind, pages: &[u64]) {
+        let number = CommitNumber::new(kind, 0, self.commits.len() as u64);
+        let mut pages = pages.to_vec();
+        if kind == CommitKind::Filler {
+            pages.extend(
+                create_filler(&self.config)
+                    .get_commit(number.get_index())
+                    .writes
+                    .map(|write| write.0.0),
+            );
+        }
+        pages.sort_unstable();
+        pages.dedup();
+        let since_lsn = self.end_lsn;
+        self.apply_commit(number, &pages);
+        let time_us = self.end_lsn * 1000;
+        self.commits.push(CommitRecord {
+            timing: Timing { scheduled_us: time_us, finished_us: time_us, ..Timing::default() },
+            number,
+            outcome: CommitOutcome::Committed { lsn: self.end_lsn },
+            since_lsn,
+            discarded_lsn: None,
+            pages: pages.into(),
+        });
+    }
+
+    fn read_slice(&self, page: u64, lsn: u64, is_whole_page: bool) -> SliceRecord {
+        let (page_lsn, image) = self.read_page(page, lsn);
+        let mut slice = SliceRecord::new(page, is_whole_page);
+        slice.set_answer(page_lsn, &image[..compute_slice_length(&slice)]);
+        slice
+    }
+
+    /// Records a query that claims `lsn`, with the answer `slice`.
+    fn add_query(&mut self, lsn: u64, slice: SliceRecord) -> &mut QueryRecord {
+        self.queries.push_mut(QueryRecord {
+            timing: Timing::default(),
+            class: QueryClass::Regular,
+            compute_index: 1,
+            sent_us: 0,
+            bounds: LowerBounds::default(),
+            lsn: Some(lsn),
+            protocol_violation: None,
+            slices: [slice].into_iter().collect(),
+        })
+    }
+
+    /// Checks the history, and a read-back of `read_back_pages` at the end of the server's log.
+    fn check_history(&self, read_back_pages: &[u64]) -> (Findings, Statistics) {
+        let directory = tempfile::tempdir().unwrap();
+        let [commit_paths, query_paths] =
+            ["commits", "queries"].map(|name| [directory.path().join(name)]);
+        self.write_history(&commit_paths[0], &self.commits);
+        self.write_history(&query_paths[0], &self.queries);
+        let checker = Checker::load(&commit_paths, &self.config).unwrap();
+        let statistics =
+            Mutex::new(Statistics::new(&self.scenario.workload, &[], (self.end_lsn + 1000) * 1000));
+        checker.check_commits(&commit_paths, &statistics).unwrap();
+        checker.check_queries(&query_paths, &statistics).unwrap();
+        for &page in read_back_pages {
+            checker.check_read_back(self.end_lsn, &[self.read_slice(page, self.end_lsn, false)]);
+        }
+        (checker.into_findings(), statistics.into_inner())
+    }
+
+    fn write_history<T: Serialize>(&self, path: &std::path::Path, records: &[T]) {
+        let writer = HistoryWriter::create(path, self.config.database).unwrap();
+        let mut recorder = writer.create_recorder();
+        records.iter().for_each(|record| recorder.append_record(record));
+        drop(recorder);
+        writer.finish().unwrap();
+    }
+
+    fn find_violations(&self, read_back_pages: &[u64]) -> Violations {
+        self.check_history(read_back_pages).0.violations
+    }
+}
+
+#[test]
+fn accepts_a_correct_history_with_filler_and_ledger_pages() {
+    let (mut fixture, mut rng) = (Fixture::new(100), SmallRng::seed_from_u64(1));
+    for _ in 0..1500 {
+        let pages = [rng.random_range(0..100), rng.random_range(0..3), locate_ledger(100)];
+        match rng.random_range(0..10) {
+            0 => fixture.commit_pages(CommitKind::Filler, &[]),
+            1 => fixture.commit_pages(CommitKind::Plain, &pages),
+            _ => fixture.commit_pages(CommitKind::Payment, &pages),
+        }
+    }
+    for _ in 0..10_000 {
+        let lsn = rng.random_range(0..=fixture.end_lsn / 50) * 50;
+        fixture.add_query(lsn, fixture.read_slice(rng.random_range(0..100), lsn, rng.random()));
+    }
+    fixture.commits.reverse();
+    let (findings, statistics) = fixture.check_history(&Vec::from_iter(0..100));
+    assert_eq!(findings.examples, [""; 0]);
+    assert_eq!(statistics.measured.queries.verified, 10_000);
+}
+
+#[test]
+fn catches_a_stale_page() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.add_query(200, fixture.read_slice(7, 199, false));
+    let (findings, statistics) = fixture.check_history(&[]);
+    assert_eq!(findings.violations, Violations { wrong_reads: 1, ..Violations::default() });
+    assert!(findings.examples[0].contains("page 7 at lsn=200 has page_lsn=100 (expected 200)"));
+    assert_eq!(
+        (statistics.measured.queries.verified, statistics.measured.queries.over_limit),
+        (0, 1)
+    );
+}
+
+#[test]
+fn catches_a_too_new_page_even_in_a_query_that_failed_later() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.add_query(299, fixture.read_slice(7, 300, false)).timing.failure =
+        Some(Failure::Timeout);
+    assert_eq!(
+        fixture.find_violations(&[]),
+        Violations { wrong_reads: 1, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_wrong_bytes_or_a_wrong_page_lsn_alone() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.add_query(200, SliceRecord { page_lsn: 200, ..fixture.read_slice(7, 100, false) });
+    fixture.add_query(250, SliceRecord { page_lsn: 250, ..fixture.read_slice(7, 200, false) });
+    fixture.add_query(200, SliceRecord { page: 7, ..fixture.read_slice(8, 200, false) });
+    fixture.versions.get_mut(&(7, 300)).unwrap()[PAGE_SIZE - 1] ^= 1;
+    fixture.add_query(300, fixture.read_slice(7, 300, true));
+    assert_eq!(
+        fixture.find_violations(&[]),
+        Violations { wrong_reads: 4, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_a_commit_lost_from_the_end_of_the_log() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.end_lsn = 100;
+    assert_eq!(
+        fixture.find_violations(&[7, 8]),
+        Violations { lost_commits: 2, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_a_lost_commit_behind_later_commits() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.versions.remove(&(7, 300));
+    (0..20).for_each(|_| fixture.commit_pages(CommitKind::Plain, &[7]));
+    assert_eq!(
+        fixture.find_violations(&[7, 8]),
+        Violations { lost_commits: 1, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_an_lsn_that_is_given_out_twice() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.end_lsn = 200;
+    fixture.commit_pages(CommitKind::Plain, &[9]);
+    assert_eq!(
+        fixture.find_violations(&[]),
+        Violations { lost_commits: 1, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_a_double_commit_by_its_counter_and_by_its_lsn() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.apply_commit(fixture.commits[2].number, &[7, 8]);
+    fixture.commits[2].outcome = CommitOutcome::Committed { lsn: 400 };
+    let expected = Violations { duplicate_commits: 1, ..Violations::default() };
+    assert_eq!(fixture.find_violations(&[7]), expected);
+    fixture.commits[2].discarded_lsn = Some(300);
+    assert_eq!(fixture.find_violations(&[]), expected);
+}
+
+#[test]
+fn catches_a_rejected_commit_that_took_effect() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.commits[2].outcome = CommitOutcome::Rejected;
+    fixture.add_query(300, fixture.read_slice(7, 300, false));
+    assert_eq!(
+        fixture.find_violations(&[]),
+        Violations { wrong_reads: 1, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_a_session_or_a_replica_going_backwards() {
+    let mut fixture = Fixture::with_three_commits();
+    let slice = fixture.read_slice(7, 200, false);
+    fixture.add_query(200, slice).bounds.session_lsn = 201;
+    fixture.add_query(200, slice).bounds.compute_lsn = 300;
+    fixture.add_query(200, slice).bounds.session_lsn = 200;
+    assert_eq!(
+        fixture.find_violations(&[]),
+        Violations { session_regressions: 2, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_a_latest_read_that_misses_an_acknowledged_commit() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.add_query(200, fixture.read_slice(7, 200, false)).bounds.acknowledged_lsn = 300;
+    assert_eq!(
+        fixture.find_violations(&[]),
+        Violations { wrong_reads: 1, ..Violations::default() }
+    );
+}
+
+#[test]
+fn answers_that_depend_on_an_unsettled_commit_are_not_verified() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.commits[2].outcome = CommitOutcome::Unsettled;
+    for (page, lsn) in [(7, 300), (7, 200), (9, 300)] {
+        fixture.add_query(lsn, fixture.read_slice(page, lsn, false));
+    }
+    let (findings, statistics) = fixture.check_history(&[7]);
+    assert_eq!(findings.violations, Violations::default());
+    let verified_count = statistics.measured.queries.verified;
+    assert_eq!(
+        (verified_count, statistics.unchecked_queries, statistics.unsettled_commits),
+        (2, 1, 1)
+    );
+}
+
+#[test]
+fn snapshot_age_counts_from_the_earliest_acknowledgement_of_an_unseen_commit() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.commits[1].timing.finished_us = 301_000;
+    fixture.add_query(100, fixture.read_slice(7, 100, false)).sent_us = 302_000;
+    fixture.add_query(300, fixture.read_slice(7, 300, false)).sent_us = 900_000;
+    let ages = fixture.check_history(&[]).1.measured.snapshot_age;
+    assert_eq!([0.5, 1.0].map(|quantile| ages.compute_quantile_ms(quantile)), [0.0, 2.0]);
+}
+
+#[test]
+fn an_outage_lasts_from_an_unanswered_commit_to_the_next_acknowledgement() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.commits[1].timing.failure = Some(Failure::Timeout);
+    fixture.commits[2].timing.latency_us = 5_000;
+    assert_eq!(
+        fixture.check_history(&[]).1.list_outages(9),
+        [Outage { at_s: 0.2, duration_ms: 105 }]
+    );
+}

@@ -1,0 +1,259 @@
+//! The `bench` command: its arguments, the cluster's lifetime, output files and the exit code.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use porthold_cluster::{Cluster, StartOptions};
+use porthold_config::{ClusterConfig, ClusterSpec};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cores::reserve_cores;
+use crate::history_directory::HistoryDirectory;
+use crate::load::{LoadPlan, Share, list_computes};
+use crate::peers::{Message, Peer};
+use crate::progress::ProgressLine;
+use crate::report::Report;
+use crate::run::{Bench, RunKind};
+use crate::scenario::Scenario;
+use crate::search::{search_rate, validate_search};
+use crate::trace::Trace;
+
+const EXIT_BROKEN_PROMISE: u8 = 1;
+const EXIT_BAD_INPUT: u8 = 2;
+const EXIT_RUN_FAILED: u8 = 3;
+const EXIT_INTERRUPTED: u8 = 130;
+
+/// The arguments of `porthold bench`.
+#[derive(Clone, Debug, clap::Args)]
+#[command(
+    after_help = "Exit codes: 0 no broken promise, however slow the run; 1 a broken promise; \
+                        2 bad input; 3 the run could not be completed."
+)]
+pub struct BenchArguments {
+    /// A scenario file, or one of payments, payments-lag, payments-natural-lag, mass-restart,
+    /// overload and chaos [default: a short payments run sized to this machine]
+    scenario: Option<PathBuf>,
+    /// Write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Write the report as one self-contained web page
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Seed the page contents, the workload and random faults
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Override a scenario key, as in replicas=8 or fault.0.bytes=1GiB (repeatable)
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+    /// Search for the highest query rate at which the run is valid and within the latency limit
+    #[arg(long, conflicts_with = "share")]
+    search: bool,
+    /// Keep the cluster's data and logs in this directory instead of a temporary one
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    dir: Option<PathBuf>,
+    /// Use this running cluster, whose data the benchmark overwrites, instead of starting one
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Drive one share of the load; share 0 coordinates and checks all of them
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["cluster", "coordinator"])]
+    share: Option<Share>,
+    /// The address on which share 0 listens for the other shares
+    #[arg(long, value_name = "HOST:PORT", requires = "share")]
+    coordinator: Option<String>,
+}
+
+/// The cluster to run on.
+enum Target {
+    Local(Box<ClusterSpec>),
+    Running(Cluster),
+}
+
+/// The validated inputs of the command.
+struct Inputs {
+    arguments: BenchArguments,
+    scenario: Scenario,
+    trace: Option<Arc<Trace>>,
+    target: Target,
+    notes: Vec<String>,
+}
+
+/// Runs `porthold bench`. The current executable must be `porthold`, which it starts as each node.
+pub fn run_bench(arguments: BenchArguments) -> ExitCode {
+    let progress = Arc::new(ProgressLine::new());
+    let result = load_inputs(arguments)
+        .map_err(|error| (EXIT_BAD_INPUT, error))
+        .and_then(|inputs| run_inputs(inputs, &progress).map_err(|error| (EXIT_RUN_FAILED, error)));
+    ExitCode::from(result.unwrap_or_else(|(exit_code, error)| {
+        progress.print_event(format_args!("error: {error:#}"));
+        exit_code
+    }))
+}
+
+/// Reads and validates everything before any process is started or file is written.
+fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
+    let mut scenario = Scenario::load(arguments.scenario.as_deref(), &arguments.overrides)?;
+    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+    let mut notes = Vec::new();
+    let (config, target) = if let Some(cluster_file) = &arguments.cluster {
+        let cluster = Cluster::attach(cluster_file)?;
+        scenario.validate_for_running_cluster()?;
+        notes.push(format!("the [cluster] section is ignored; {} applies", cluster_file.display()));
+        (ClusterConfig::clone(&cluster.config()), Target::Running(cluster))
+    } else {
+        let mut spec = scenario.to_cluster_spec();
+        if let Some(replica_cores) = scenario.cluster.replica_cores {
+            notes.extend(reserve_cores(&mut spec, replica_cores.into())?);
+        }
+        (scenario.preview_config()?, Target::Local(spec.into()))
+    };
+    let computes = list_computes(&config);
+    ensure!(!computes.is_empty(), "the cluster has no compute");
+    let trace = scenario.workload.trace.as_ref();
+    let trace = trace
+        .map(|path| Trace::load(path, &computes, config.page_count).map(Arc::new))
+        .transpose()?;
+    scenario.validate_for_config(&config, trace.as_deref())?;
+    LoadPlan::new(&scenario, trace.as_ref(), &config, arguments.share.unwrap_or(Share::WHOLE), 0)?;
+    if arguments.search {
+        validate_search(&scenario)?;
+    }
+    for path in arguments.json.iter().chain(&arguments.html) {
+        ensure!(!path.is_dir(), "cannot write the report to {}: it is a directory", path.display());
+        // A device such as /dev/stdout is writable although its directory is not.
+        if !path.exists() {
+            tempfile::tempfile_in(path.with_file_name("."))
+                .with_context(|| format!("cannot write the report to {}", path.display()))?;
+        }
+    }
+    if let Some(directory) = &arguments.dir {
+        let is_empty =
+            std::fs::read_dir(directory).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_empty, "--dir {} is not empty", directory.display());
+    }
+    Ok(Inputs { arguments, scenario, trace, target, notes })
+}
+
+fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(async {
+        let Inputs { arguments, target, .. } = &inputs;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut running = None;
+        let run = async {
+            let (cluster, history_path) = match target {
+                Target::Local(spec) => {
+                    progress.show_stage("starting the cluster");
+                    let directory = match &arguments.dir {
+                        Some(directory) => directory.clone(),
+                        None => tempfile::TempDir::with_prefix("porthold-bench-")?.keep(),
+                    };
+                    let cluster = Cluster::create_local(&directory, spec)?;
+                    let options = StartOptions {
+                        executable: std::env::current_exe()?,
+                        is_temporary: arguments.dir.is_none(),
+                    };
+                    running = Some(cluster.start(options).await?);
+                    (cluster, directory.join("bench-history"))
+                }
+                Target::Running(cluster) => {
+                    let name = format!("bench-history-{}", cluster.config().database);
+                    (cluster.clone(), cluster.cluster_file().with_file_name(name))
+                }
+            };
+            run_on_cluster(&inputs, cluster, history_path, progress).await
+        };
+        let result = tokio::select! {
+            result = run => result,
+            _ = tokio::signal::ctrl_c() => Ok(EXIT_INTERRUPTED),
+            _ = terminate.recv() => Ok(EXIT_INTERRUPTED),
+        };
+        if let Some(running) = running {
+            running.stop().await?;
+        }
+        progress.clear_line();
+        result
+    });
+    // An interrupted check is not waited for.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_on_cluster(
+    inputs: &Inputs,
+    cluster: Cluster,
+    history_path: PathBuf,
+    progress: &Arc<ProgressLine>,
+) -> Result<u8> {
+    let Inputs { arguments, scenario, .. } = inputs;
+    let (share, database) = (arguments.share.unwrap_or(Share::WHOLE), cluster.config().database);
+    let peers = match &arguments.coordinator {
+        None => Vec::new(),
+        Some(address) if share.index == 0 => {
+            progress.show_stage("waiting for the other shares");
+            Peer::accept_peers(address, share.count, scenario, database).await?
+        }
+        Some(address) => vec![Peer::join_coordinator(address, share, scenario, database).await?],
+    };
+    // Only the coordinator keeps histories.
+    let temporary_directory = (share.index > 0).then(tempfile::tempdir).transpose()?;
+    let history_path =
+        temporary_directory.as_ref().map_or(history_path, |directory| directory.path().into());
+    let mut bench = Bench {
+        cluster,
+        trace: inputs.trace.clone(),
+        history: HistoryDirectory::create(history_path)?,
+        share,
+        peers,
+        progress: progress.clone(),
+        notes: inputs.notes.clone(),
+    };
+    let (text, exit_code) = if share.index > 0 {
+        bench.follow_coordinator(scenario).await?
+    } else {
+        let mut report = match arguments.search {
+            true => search_rate(&mut bench, scenario).await?,
+            false => bench.run_scenario(scenario, RunKind::Final).await?,
+        };
+        if let Target::Local(_) = inputs.target {
+            report.notes.extend(find_panics(&bench.cluster.cluster_file().with_file_name("logs")));
+        }
+        write_reports(arguments, &report)?;
+        (report.to_string(), if report.has_violation() { EXIT_BROKEN_PROMISE } else { 0 })
+    };
+    progress.clear_line();
+    // A closed pipe must not hide the exit code.
+    let _ = std::io::stdout().write_all(text.as_bytes());
+    for peer in &mut bench.peers {
+        peer.send_message(&Message::Finished { text: text.clone(), exit_code }).await?;
+    }
+    Ok(exit_code)
+}
+
+fn write_reports(arguments: &BenchArguments, report: &Report) -> Result<()> {
+    let write_file = |path: &Path, text: String| {
+        std::fs::write(path, text)
+            .with_context(|| format!("cannot write the report to {}", path.display()))
+    };
+    if let Some(path) = &arguments.json {
+        write_file(path, serde_json::to_string_pretty(report)? + "\n")?;
+    }
+    if let Some(path) = &arguments.html {
+        write_file(path, report.render_html())?;
+    }
+    Ok(())
+}
+
+/// Returns the first panic in each node's log, since a temporary cluster's logs are deleted.
+fn find_panics(log_directory: &Path) -> Vec<String> {
+    let find_panic = |path: PathBuf| {
+        let text = std::fs::read_to_string(&path).ok()?;
+        let lines = Vec::from_iter(text[text.find("panicked at")?..].lines().take(2));
+        Some(format!("{} {}", path.file_stem()?.display(), lines.join(" ")))
+    };
+    let entries = std::fs::read_dir(log_directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| find_panic(entry.path())).collect()
+}

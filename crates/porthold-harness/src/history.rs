@@ -1,0 +1,248 @@
+//! The record of what clients sent and were told, kept on disk until the checker reads it.
+//!
+//! A file is a header and a sequence of blocks. A block is a `u32` length, a `u32` checksum and
+//! Postcard-encoded records. Times are microseconds since the run was created, except
+//! `scheduled_us`, which is on the scenario's clock.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::marker::PhantomData;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, ensure};
+use porthold_core::{DatabaseId, FileFormat, compute_checksum};
+use rayon::prelude::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::layout::CommitNumber;
+use crate::request::QueryClass;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"PHBENCHH", version: 1 };
+const BLOCK_BYTES: usize = 256 << 10;
+/// Blocks that may wait for the disk before load threads block: 128 MiB.
+const MAX_QUEUED_BLOCKS: usize = 512;
+
+/// Why a request failed: the first word of the error reply, or what the client observed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub enum Failure {
+    Timeout,
+    Overloaded,
+    Loading,
+    #[serde(rename = "TOOOLD")]
+    TooOld,
+    Conflict,
+    #[serde(rename = "READONLY")]
+    ReadOnly,
+    Unknown,
+    #[serde(rename = "NOAUTH")]
+    NoAuth,
+    Err,
+    /// No reply arrived by the deadline.
+    ClientTimeout,
+    /// The connection was lost, or there was none.
+    Disconnected,
+}
+
+/// The schedule and outcome of a query or commit.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Timing {
+    pub scheduled_us: u64,
+    /// How long after its scheduled time the load thread started the request.
+    pub lateness_us: u64,
+    /// From the scheduled time to success or failure, without the waits that a trace asked for.
+    pub latency_us: u64,
+    /// When the last reply arrived.
+    pub finished_us: u64,
+    pub failure: Option<Failure>,
+}
+
+/// One slice of a read's reply.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SliceRecord {
+    pub page: u64,
+    pub is_whole_page: bool,
+    pub page_lsn: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+    /// The lowest byte of the page's counter, which tells a lost commit from a repeated one.
+    pub counter: u8,
+}
+
+impl SliceRecord {
+    pub fn new(page: u64, is_whole_page: bool) -> Self {
+        Self { page, is_whole_page, page_lsn: 0, checksum: 0, counter: 0 }
+    }
+
+    pub fn set_answer(&mut self, page_lsn: u64, bytes: &[u8]) {
+        self.page_lsn = page_lsn;
+        self.checksum = compute_checksum(bytes);
+        self.counter = bytes[0];
+    }
+}
+
+/// What the client knew when it sent a query's first step. The reply's LSN must cover all of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LowerBounds {
+    /// The session's token.
+    pub session_lsn: u64,
+    /// The highest LSN at which the same compute had answered a first step, to any session.
+    pub compute_lsn: u64,
+    /// For `LATEST`, the highest LSN of an acknowledged commit. Otherwise 0.
+    pub acknowledged_lsn: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueryRecord {
+    pub timing: Timing,
+    pub class: QueryClass,
+    /// The compute that was sent the first step.
+    pub compute_index: u16,
+    /// When the first step was sent.
+    pub sent_us: u64,
+    pub bounds: LowerBounds,
+    /// The LSN of the first step's reply.
+    pub lsn: Option<u64>,
+    /// Describes a reply that had the wrong shape, or another LSN than the one requested by `AT`.
+    pub protocol_violation: Option<String>,
+    /// The slices of every answered step, also if a later step failed.
+    pub slices: SmallVec<[SliceRecord; 8]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitOutcome {
+    /// Acknowledged, possibly only after the commit had been counted as failed.
+    Committed { lsn: u64 },
+    /// Every attempt got an error that means it did not commit.
+    Rejected,
+    /// An attempt's outcome is open, and resending never settled it.
+    Unsettled,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitRecord {
+    pub timing: Timing,
+    pub number: CommitNumber,
+    pub outcome: CommitOutcome,
+    /// The highest LSN that the client had seen before the first attempt.
+    pub since_lsn: u64,
+    /// The LSN in a reply that the client pretended to lose.
+    pub discarded_lsn: Option<u64>,
+    /// Distinct pages in ascending order.
+    pub pages: SmallVec<[u64; 4]>,
+}
+
+/// A history file being written by a background thread, so that no load thread waits for the disk.
+pub struct HistoryWriter<T> {
+    sender: SyncSender<Vec<u8>>,
+    thread: JoinHandle<Result<()>>,
+    record_type: PhantomData<T>,
+}
+
+impl<T> HistoryWriter<T> {
+    pub fn create(path: &Path, database: DatabaseId) -> Result<Self> {
+        let context = format!("cannot write the history file {}", path.display());
+        let mut file = File::create_new(path).context(context.clone())?;
+        file.write_all(&FORMAT.encode_header(database)).context(context.clone())?;
+        let (sender, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_BLOCKS);
+        let thread = std::thread::spawn(move || {
+            let result = receiver.into_iter().try_for_each(|block| {
+                file.write_all(&u32::try_from(block.len())?.to_le_bytes())?;
+                file.write_all(&compute_checksum(&block).to_le_bytes())?;
+                anyhow::Ok(file.write_all(&block)?)
+            });
+            result.context(context)
+        });
+        Ok(Self { sender, thread, record_type: PhantomData })
+    }
+
+    pub fn create_recorder(&self) -> Recorder<T> {
+        Recorder { sender: self.sender.clone(), block: Vec::new(), record_type: PhantomData }
+    }
+
+    /// Waits until every recorder is dropped and its records are written.
+    pub fn finish(self) -> Result<()> {
+        drop(self.sender);
+        self.thread.join().expect("the history thread panicked")
+    }
+}
+
+/// One thread's buffer in front of a [`HistoryWriter`]. Dropping it flushes it.
+pub struct Recorder<T> {
+    sender: SyncSender<Vec<u8>>,
+    block: Vec<u8>,
+    record_type: PhantomData<T>,
+}
+
+impl<T: Serialize> Recorder<T> {
+    pub fn append_record(&mut self, record: &T) {
+        postcard::to_io(record, &mut self.block).expect("writing to a Vec cannot fail");
+        if self.block.len() >= BLOCK_BYTES {
+            self.flush_block();
+        }
+    }
+}
+
+impl<T> Recorder<T> {
+    fn flush_block(&mut self) {
+        // Sending fails only after a write error, which `HistoryWriter::finish` reports.
+        let _ = self.sender.send(std::mem::take(&mut self.block));
+    }
+}
+
+impl<T> Drop for Recorder<T> {
+    fn drop(&mut self) {
+        self.flush_block();
+    }
+}
+
+/// Calls `process_block` with the records of every block in `paths`, in parallel and in any order.
+pub fn read_history<T: DeserializeOwned>(
+    paths: &[PathBuf],
+    database: DatabaseId,
+    process_block: impl Fn(Vec<T>) + Sync,
+) -> Result<()> {
+    paths.iter().try_for_each(|path| {
+        read_file(path, database, &process_block)
+            .with_context(|| format!("cannot read the history file {}", path.display()))
+    })
+}
+
+fn read_file<T: DeserializeOwned>(
+    path: &Path,
+    database: DatabaseId,
+    process_block: &(impl Fn(Vec<T>) + Sync),
+) -> Result<()> {
+    let mut reader = BufReader::new(File::open(path)?);
+    let mut header = [0; FileFormat::HEADER_BYTES];
+    reader.read_exact(&mut header)?;
+    FORMAT.check_header(&header, database)?;
+    std::iter::from_fn(|| read_block(&mut reader).transpose()).par_bridge().try_for_each(|block| {
+        let block = block?;
+        let (mut records, mut rest) = (Vec::new(), &block[..]);
+        while !rest.is_empty() {
+            let (record, tail) = postcard::take_from_bytes(rest)?;
+            records.push(record);
+            rest = tail;
+        }
+        process_block(records);
+        Ok(())
+    })
+}
+
+fn read_block(reader: &mut impl BufRead) -> Result<Option<Vec<u8>>> {
+    if reader.fill_buf()?.is_empty() {
+        return Ok(None);
+    }
+    let mut header = [[0; 4]; 2];
+    reader.read_exact(header.as_flattened_mut())?;
+    let [length, checksum] = header.map(u32::from_le_bytes);
+    let mut block = Vec::with_capacity(2 * BLOCK_BYTES);
+    reader.take(length.into()).read_to_end(&mut block)?;
+    ensure!(compute_checksum(&block) == checksum, "checksum mismatch in a block of {length} bytes");
+    Ok(Some(block))
+}

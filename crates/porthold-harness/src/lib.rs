@@ -1,0 +1,30 @@
+//! The `porthold bench` command: scenarios, open-loop load, a checker for every answer, and reports.
+//!
+//! A run has two stages. First, load threads send the scenario's queries and commits on schedule
+//! while faults are applied, and record what they sent and were told. Then the checker builds a
+//! model of every page from those records alone and compares each answer with it.
+
+mod chaos;
+mod check;
+mod clock;
+mod command;
+mod cores;
+mod faults;
+mod history;
+mod history_directory;
+mod layout;
+mod load;
+mod metrics;
+mod payments;
+mod peers;
+mod progress;
+mod protocol;
+mod read_back;
+mod report;
+mod request;
+mod run;
+mod scenario;
+mod search;
+mod trace;
+
+pub use command::{BenchArguments, run_bench};

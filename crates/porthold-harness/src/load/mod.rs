@@ -1,0 +1,216 @@
+//! The open-loop load generator.
+//!
+//! Each load thread owns a share of the sessions and of the connections to every compute, and runs
+//! its own event loop. Threads share only the atomic values in [`LoadState`].
+
+mod commits;
+mod connections;
+mod file_table;
+mod plan;
+mod queries;
+mod worker;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_rpc::Credentials;
+
+pub use plan::{LoadPlan, Share};
+
+use crate::clock::Clock;
+use crate::history::{CommitRecord, Failure, HistoryWriter, QueryRecord};
+use crate::protocol::classify_error;
+use crate::scenario::Workload;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the computes in the order that compute indexes refer to.
+pub fn list_computes(config: &ClusterConfig) -> Vec<NodeConfig> {
+    config.list_nodes(Role::Primary).chain(config.list_nodes(Role::Replica)).cloned().collect()
+}
+
+/// What the load threads share.
+#[derive(Debug)]
+pub struct LoadState {
+    pub clock: Arc<Clock>,
+    pub progress: Progress,
+    pub error_examples: ErrorExamples,
+    computes: Vec<NodeConfig>,
+    credentials: Credentials,
+    page_count: u64,
+    workload: Workload,
+    run_number: u32,
+    share: Share,
+    /// For each compute, the highest LSN at which it has answered a first step.
+    compute_lsns: Vec<AtomicU64>,
+    /// The highest LSN of an acknowledged commit.
+    acknowledged_lsn: AtomicU64,
+    started_commit_count: AtomicU64,
+    /// Makes the threads record what is still open and exit.
+    is_aborted: AtomicBool,
+}
+
+/// Counters for the progress line and for waiting on the threads.
+#[derive(Debug, Default)]
+pub struct Progress {
+    started_requests: AtomicU64,
+    answered_queries: AtomicU64,
+    failed_queries: AtomicU64,
+    acknowledged_commits: AtomicU64,
+    failed_commits: AtomicU64,
+    /// Threads that have opened all their connections.
+    connected_threads: AtomicU64,
+}
+
+impl Progress {
+    /// Returns the numbers of answered and failed queries, and of acknowledged and failed commits.
+    pub fn get_counts(&self) -> [u64; 4] {
+        [
+            &self.answered_queries,
+            &self.failed_queries,
+            &self.acknowledged_commits,
+            &self.failed_commits,
+        ]
+        .map(|counter| counter.load(Relaxed))
+    }
+}
+
+impl LoadState {
+    pub fn get_acknowledged_lsn(&self) -> u64 {
+        self.acknowledged_lsn.load(Relaxed)
+    }
+
+    /// Returns whether the generator is scheduling commits now.
+    pub fn is_scheduling_commits(&self) -> bool {
+        let now_us = self.clock.get_scenario_us();
+        let phase = self.workload.list_phases().into_iter().find(|&(end_us, _)| now_us < end_us);
+        self.workload.trace.is_none() && phase.is_some_and(|(_, rates)| rates.commits > 0)
+    }
+
+    /// After the clock has stopped, waits for the requests in flight, up to their timeout.
+    pub async fn wait_until_drained(&self) {
+        let deadline = tokio::time::Instant::now() + self.workload.timeout;
+        loop {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let ended_count: u64 = self.progress.get_counts().iter().sum();
+            if ended_count >= self.progress.started_requests.load(Relaxed)
+                || tokio::time::Instant::now() >= deadline
+            {
+                return;
+            }
+        }
+    }
+}
+
+/// The first error reply of each kind, for the report.
+#[derive(Debug, Default)]
+pub struct ErrorExamples([OnceLock<String>; Failure::Disconnected as usize]);
+
+impl ErrorExamples {
+    fn record_error(&self, message: &str) {
+        self.0[classify_error(message) as usize].get_or_init(|| message.into());
+    }
+
+    pub fn list_messages(&self) -> Vec<String> {
+        self.0.iter().filter_map(|message| message.get().cloned()).collect()
+    }
+}
+
+/// The running load threads. Dropping it stops them.
+pub struct Load {
+    pub state: Arc<LoadState>,
+    threads: Vec<JoinHandle<Result<()>>>,
+}
+
+/// The inputs of [`Load::start`] besides the plan.
+pub struct LoadContext<'a> {
+    pub config: &'a ClusterConfig,
+    pub credentials: &'a Credentials,
+    pub workload: &'a Workload,
+    pub clock: Arc<Clock>,
+    pub run_number: u32,
+    /// An LSN that the log had reached before this run.
+    pub start_lsn: u64,
+    pub queries: &'a HistoryWriter<QueryRecord>,
+    pub commits: &'a HistoryWriter<CommitRecord>,
+}
+
+impl Load {
+    /// Starts the threads and waits for their connections. They send nothing until the clock runs.
+    pub async fn start(plan: LoadPlan, context: LoadContext<'_>) -> Result<Self> {
+        let computes = list_computes(context.config);
+        let state = Arc::new(LoadState {
+            clock: context.clock,
+            progress: Progress::default(),
+            error_examples: ErrorExamples::default(),
+            compute_lsns: computes.iter().map(|_| AtomicU64::new(0)).collect(),
+            computes,
+            credentials: context.credentials.clone(),
+            page_count: context.config.page_count,
+            workload: context.workload.clone(),
+            run_number: context.run_number,
+            share: plan.share,
+            acknowledged_lsn: AtomicU64::new(context.start_lsn),
+            started_commit_count: AtomicU64::new(0),
+            is_aborted: AtomicBool::new(false),
+        });
+        let mut load = Self { state, threads: Vec::new() };
+        for (index, thread_plan) in plan.threads.into_iter().enumerate() {
+            let state = load.state.clone();
+            let recorders = (context.queries.create_recorder(), context.commits.create_recorder());
+            let thread =
+                std::thread::Builder::new().name(format!("load-{index}")).spawn(move || {
+                    if plan.needs_file_tables {
+                        file_table::unshare_file_table().context(
+                        "the connections exceed the open-file limit; raise `ulimit -n` or lower \
+                         `connections`",
+                    )?;
+                    }
+                    worker::run_worker(state, thread_plan, recorders)
+                });
+            load.threads.push(thread?);
+        }
+        let deadline = tokio::time::Instant::now() + CONNECT_TIMEOUT;
+        while load.state.progress.connected_threads.load(Relaxed) < load.threads.len() as u64 {
+            if let Some(index) = load.threads.iter().position(JoinHandle::is_finished) {
+                load.threads.remove(index).join().expect("a load thread panicked")?;
+            }
+            ensure!(
+                tokio::time::Instant::now() < deadline,
+                "cannot open {} connections to each compute within {CONNECT_TIMEOUT:?}",
+                context.workload.connections
+            );
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Ok(load)
+    }
+
+    /// Waits until every request has ended. Commits with an open outcome are resent until they are
+    /// settled, or until none has been for a minute.
+    pub async fn finish(mut self) -> Result<()> {
+        while !self.threads.iter().all(JoinHandle::is_finished) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        self.threads.drain(..).try_for_each(|thread| thread.join().expect("a load thread panicked"))
+    }
+
+    /// Makes the threads exit without sending the remaining requests.
+    pub fn abort(&self) {
+        self.state.is_aborted.store(true, Relaxed);
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.abort();
+        for thread in self.threads.drain(..) {
+            // Another error is already being returned.
+            let _ = thread.join();
+        }
+    }
+}

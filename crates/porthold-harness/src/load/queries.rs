@@ -1,0 +1,244 @@
+//! The life of a query: its steps, its session's token, and moving to another replica.
+
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+
+use porthold_cluster::resp::Reply;
+use porthold_config::Role;
+use rand::Rng;
+use smallvec::SmallVec;
+
+use super::connections::OperationKey;
+use super::worker::{Worker, compute_backoff_us, prepare_command};
+use crate::history::{Failure, LowerBounds, QueryRecord, SliceRecord, Timing};
+use crate::protocol::{MAX_SLICES_PER_READ, Position, classify_error, decode_read, encode_read};
+use crate::request::{Item, QueryClass, Request, Target};
+use crate::scenario::ReadPosition;
+
+/// One slice in this many is a whole page.
+const WHOLE_PAGE_PERIOD: u32 = 512;
+
+pub(super) struct Query {
+    record: QueryRecord,
+    session_index: usize,
+    target: Target,
+    /// The items not yet requested, in reverse order.
+    items: SmallVec<[Item; 8]>,
+    /// The slices of `record` from this index on belong to the current read.
+    answered_count: usize,
+    /// Latency and the timeout count from this time. Waits between steps advance it.
+    origin_us: u64,
+    /// The compute that failed the last attempt, and how.
+    last_failure: Option<(usize, Failure)>,
+    retry_count: u32,
+}
+
+impl Query {
+    pub fn new(
+        mut request: Request,
+        class: QueryClass,
+        target: Target,
+        timing: Timing,
+        due_us: u64,
+    ) -> Self {
+        request.items.reverse();
+        let record = QueryRecord {
+            timing,
+            class,
+            compute_index: 0,
+            sent_us: 0,
+            bounds: LowerBounds::default(),
+            lsn: None,
+            protocol_violation: None,
+            slices: SmallVec::new(),
+        };
+        Self {
+            record,
+            session_index: request.session_index as usize,
+            target,
+            items: request.items,
+            answered_count: 0,
+            origin_us: due_us,
+            last_failure: None,
+            retry_count: 0,
+        }
+    }
+
+    /// Adds the slices of the next read to the record, and returns how long to wait before it.
+    fn prepare_read(&mut self, rng: &mut impl Rng) -> u64 {
+        let mut delay_us = 0;
+        if let Some(&Item::EndStep { wait_us }) = self.items.last() {
+            self.items.pop();
+            delay_us = wait_us;
+        }
+        while let Some(Item::Pages { first, count }) = self.items.last_mut()
+            && self.record.slices.len() - self.answered_count < MAX_SLICES_PER_READ
+        {
+            let is_whole_page = rng.next_u32().is_multiple_of(WHOLE_PAGE_PERIOD);
+            self.record.slices.push(SliceRecord::new(*first, is_whole_page));
+            (*first, *count) = (*first + 1, *count - 1);
+            if *count == 0 {
+                self.items.pop();
+            }
+        }
+        self.origin_us += delay_us;
+        delay_us
+    }
+}
+
+impl Worker {
+    pub(super) fn start_query(&mut self, query: Query, now_us: u64) {
+        let backlog = &mut self.sessions[query.session_index].backlog;
+        let key = self.queries.insert(query);
+        if backlog.is_empty() {
+            self.advance_query(key, now_us);
+        } else {
+            backlog.push_back(OperationKey::Query(key));
+        }
+    }
+
+    /// Starts a query whose session's earlier commits have ended, and times it from now.
+    pub(super) fn release_query(&mut self, key: usize, now_us: u64) {
+        self.queries[key].origin_us = now_us;
+        self.advance_query(key, now_us);
+    }
+
+    fn advance_query(&mut self, key: usize, now_us: u64) {
+        match self.queries[key].prepare_read(&mut self.rng) {
+            0 => self.send_query(key, now_us),
+            delay_us => self.timers.push(Reverse((now_us + delay_us, OperationKey::Query(key)))),
+        }
+    }
+
+    /// Sends the query's current read.
+    pub(super) fn send_query(&mut self, key: usize, now_us: u64) {
+        let deadline_us = self.queries[key].origin_us + self.timeout_us;
+        if now_us >= deadline_us {
+            let last_failure = self.queries[key].last_failure;
+            let failure = last_failure.map_or(Failure::ClientTimeout, |(_, failure)| failure);
+            return self.finish_query(key, Some(failure), now_us);
+        }
+        let Some(compute_index) = self.route_query(key) else {
+            self.queries[key].retry_count = self.queries[key].retry_count.max(1);
+            return self.retry_query(key, usize::MAX, Failure::Disconnected, now_us);
+        };
+        let Query { record, session_index, answered_count, .. } = &mut self.queries[key];
+        let position = record.lsn.map(Position::At).unwrap_or_else(|| {
+            let is_latest = self.state.workload.position == ReadPosition::Latest;
+            let session_lsn = self.sessions[*session_index].token;
+            record.compute_index = compute_index as u16;
+            record.sent_us = now_us;
+            record.bounds = LowerBounds {
+                session_lsn,
+                compute_lsn: self.state.compute_lsns[compute_index].load(Relaxed),
+                acknowledged_lsn: if is_latest {
+                    self.state.acknowledged_lsn.load(Relaxed)
+                } else {
+                    0
+                },
+            };
+            if is_latest { Position::Latest } else { Position::Min(session_lsn) }
+        });
+        let (timeout_ms, pending) = prepare_command(OperationKey::Query(key), now_us, deadline_us);
+        self.pool.send_command(compute_index, pending, |output| {
+            encode_read(output, position, timeout_ms, &record.slices[*answered_count..]);
+        });
+    }
+
+    /// Returns the query's target if it is usable, or else moves the query to a random replica.
+    fn route_query(&mut self, key: usize) -> Option<usize> {
+        let query = &mut self.queries[key];
+        let target_index = match query.target {
+            Target::Writer => self.router.get_writer_index(),
+            Target::Compute(index) => index.into(),
+        };
+        let is_usable = |index| {
+            self.pool.is_connected(index)
+                && query.last_failure.is_none_or(|(failed_index, _)| failed_index != index)
+        };
+        if is_usable(target_index) {
+            return Some(target_index);
+        }
+        let computes = &self.state.computes;
+        let candidates: SmallVec<[usize; 64]> = (0..computes.len())
+            .filter(|&index| computes[index].role == Role::Replica && is_usable(index))
+            .collect();
+        if candidates.is_empty() {
+            return self.pool.is_connected(target_index).then_some(target_index);
+        }
+        let index = candidates[self.rng.random_range(0..candidates.len())];
+        query.target = Target::Compute(index as u16);
+        Some(index)
+    }
+
+    pub(super) fn handle_read_reply(
+        &mut self,
+        key: usize,
+        compute_index: usize,
+        reply: Reply<'_>,
+        now_us: u64,
+    ) {
+        if let Reply::Error(message) = reply {
+            self.state.error_examples.record_error(message);
+            return match classify_error(message) {
+                Failure::Loading => self.retry_query(key, compute_index, Failure::Loading, now_us),
+                failure => self.finish_query(key, Some(failure), now_us),
+            };
+        }
+        let query = &mut self.queries[key];
+        let record = &mut query.record;
+        match (decode_read(reply, &mut record.slices[query.answered_count..]), record.lsn) {
+            (Some(lsn), None) => {
+                record.lsn = Some(lsn);
+                let token = &mut self.sessions[query.session_index].token;
+                *token = lsn.max(*token);
+                self.state.compute_lsns[compute_index].fetch_max(lsn, Relaxed);
+            }
+            (Some(lsn), Some(requested_lsn)) if lsn == requested_lsn => {}
+            (lsn, requested_lsn) => {
+                record.protocol_violation = Some(match lsn.zip(requested_lsn) {
+                    Some((lsn, requested_lsn)) => format!("AT {requested_lsn} returned lsn={lsn}"),
+                    None => "the reply does not match the requested slices".into(),
+                });
+                return self.finish_query(key, None, now_us);
+            }
+        }
+        query.answered_count = record.slices.len();
+        (query.last_failure, query.retry_count) = (None, 0);
+        if !query.items.is_empty() {
+            return self.advance_query(key, now_us);
+        }
+        let is_late = now_us > query.origin_us + self.timeout_us;
+        self.finish_query(key, is_late.then_some(Failure::ClientTimeout), now_us);
+    }
+
+    /// Sends the current read again, to another replica than `compute_index` if there is one.
+    pub(super) fn retry_query(
+        &mut self,
+        key: usize,
+        compute_index: usize,
+        failure: Failure,
+        now_us: u64,
+    ) {
+        let query = &mut self.queries[key];
+        query.last_failure = Some((compute_index, failure));
+        query.retry_count += 1;
+        let deadline_us = query.origin_us + self.timeout_us;
+        match (now_us + compute_backoff_us(query.retry_count)).min(deadline_us) {
+            due_us if due_us <= now_us => self.send_query(key, now_us),
+            due_us => self.timers.push(Reverse((due_us, OperationKey::Query(key)))),
+        }
+    }
+
+    fn finish_query(&mut self, key: usize, failure: Option<Failure>, now_us: u64) {
+        let Query { mut record, answered_count, origin_us, .. } = self.queries.remove(key);
+        record.slices.truncate(answered_count);
+        let latency_us = now_us.saturating_sub(origin_us);
+        record.timing = Timing { latency_us, finished_us: now_us, failure, ..record.timing };
+        self.query_recorder.append_record(&record);
+        let progress = &self.state.progress;
+        failure
+            .map_or(&progress.answered_queries, |_| &progress.failed_queries)
+            .fetch_add(1, Relaxed);
+    }
+}

@@ -1,0 +1,149 @@
+//! The nodes' own counters, sampled once a second and accumulated across restarts.
+
+use std::collections::BTreeMap;
+
+use porthold_cluster::{Cluster, NodeReport};
+use porthold_config::Role;
+use serde::Serialize;
+
+use crate::clock::Clock;
+
+pub type Counters = BTreeMap<String, f64>;
+
+/// How many samples of a new process keep its byte counters.
+const START_SAMPLE_COUNT: usize = 30;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct NodeMetrics {
+    pub max_rss_bytes: u64,
+    /// Increases after the warm-up. `cpu_seconds_total` is one of them.
+    pub counters: Counters,
+    /// The last value of each metric that is not a counter.
+    pub gauges: Counters,
+    /// The real time and the byte counters of each process's first samples.
+    #[serde(skip)]
+    pub start_samples: Vec<(u64, Counters)>,
+    #[serde(skip)]
+    process: Process,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Process {
+    pid: Option<u32>,
+    counters: Counters,
+    sample_count: usize,
+}
+
+/// The nodes' activity in one second of the scenario.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SecondMetrics {
+    /// How far the most advanced page node was behind the log's end.
+    pub page_lag_bytes: Option<u64>,
+    /// The counters that increased, by role.
+    pub counters: BTreeMap<String, Counters>,
+}
+
+/// Activity while the scenario's clock is stopped is left out.
+#[derive(Clone, Debug, Default)]
+pub struct Metrics {
+    pub nodes: BTreeMap<String, NodeMetrics>,
+    /// Increases after the warm-up, by the role that a node had at the time.
+    pub roles: BTreeMap<String, Counters>,
+    pub seconds: BTreeMap<u64, SecondMetrics>,
+    pub replica_max_rss_bytes: u64,
+    pub warmup_us: u64,
+    /// The scenario time of the last sample.
+    pub sampled_us: u64,
+}
+
+impl Metrics {
+    /// Attributes the activity since the last sample to the scenario time up to `scenario_us`, or
+    /// discards it if the scenario's clock has not advanced.
+    pub async fn sample_nodes(&mut self, cluster: &Cluster, clock: &Clock, scenario_us: u64) {
+        let reports = cluster.get_status().await;
+        self.add_reports(reports, clock.get_real_us(), scenario_us);
+    }
+
+    fn add_reports(&mut self, mut reports: Vec<NodeReport>, real_us: u64, scenario_us: u64) {
+        let start_us = self.sampled_us;
+        self.sampled_us = scenario_us.max(start_us);
+        let mut second =
+            (scenario_us > start_us).then(|| self.seconds.entry(start_us / 1_000_000).or_default());
+        let is_measured = second.is_some() && start_us >= self.warmup_us;
+        reports.retain(|report| report.lsn.is_some());
+        let find_max_lsn = |role| {
+            reports
+                .iter()
+                .filter(|report| report.role == role)
+                .filter_map(|report| report.lsn)
+                .max()
+        };
+        if let Some(second) = &mut second {
+            let lsns = find_max_lsn(Role::Log).zip(find_max_lsn(Role::Page));
+            second.page_lag_bytes = lsns.map(|(log, page)| log.0.saturating_sub(page.0));
+        }
+        for NodeReport { name, role, pid, metrics, .. } in reports {
+            let node = self.nodes.entry(name).or_default();
+            if node.process.pid != pid {
+                node.process = Process { pid, ..Process::default() };
+            }
+            let rss_bytes = metrics.get("peak_resident_bytes").copied().unwrap_or(0.0) as u64;
+            node.max_rss_bytes = node.max_rss_bytes.max(rss_bytes);
+            if role == Role::Replica {
+                self.replica_max_rss_bytes = self.replica_max_rss_bytes.max(rss_bytes);
+            }
+            let (counters, gauges): (Counters, _) = metrics
+                .into_iter()
+                .partition(|(name, _)| name.ends_with("_total") || name.contains("_total{"));
+            for (name, &value) in &counters {
+                let previous = node.process.counters.get(name).copied().unwrap_or(0.0);
+                let increase = if value >= previous { value - previous } else { value };
+                let add_increase =
+                    |sums: &mut Counters| *sums.entry(name.clone()).or_default() += increase;
+                if is_measured {
+                    add_increase(&mut node.counters);
+                    add_increase(self.roles.entry(role.to_string()).or_default());
+                }
+                if let Some(second) = second.as_mut().filter(|_| increase > 0.0) {
+                    add_increase(second.counters.entry(role.to_string()).or_default());
+                }
+            }
+            node.process.sample_count += 1;
+            if node.process.sample_count <= START_SAMPLE_COUNT && role.is_compute() {
+                let mut byte_counters = counters.clone();
+                byte_counters.retain(|name, _| name.ends_with("_bytes_total"));
+                node.start_samples.push((real_us, byte_counters));
+            }
+            (node.process.counters, node.gauges) = (counters, gauges);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_cluster::ProcessState;
+    use porthold_core::Lsn;
+
+    use super::*;
+
+    #[test]
+    fn counters_skip_the_warmup_and_a_stopped_clock_and_survive_a_restart() {
+        let mut metrics = Metrics { warmup_us: 1_000_000, ..Metrics::default() };
+        let samples = [(0, 1, 5.0), (1, 1, 50.0), (2, 1, 53.0), (2, 1, 900.0), (3, 2, 1000.0)];
+        for (second, pid, read_count) in samples {
+            let report = NodeReport {
+                name: "replica-0".into(),
+                role: Role::Replica,
+                address: String::new(),
+                admin_address: String::new(),
+                pid: Some(pid),
+                state: ProcessState::Running,
+                lsn: Some(Lsn(1)),
+                error: None,
+                metrics: [("cache_reads_total".into(), read_count)].into(),
+            };
+            metrics.add_reports(vec![report], 0, second * 1_000_000);
+        }
+        assert_eq!(metrics.roles["replica"]["cache_reads_total"], 1003.0);
+    }
+}

@@ -1,0 +1,210 @@
+//! The `payments` workload: dashboard queries and payments with Poisson arrivals.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, Exp1, Zipf};
+use smallvec::smallvec;
+
+use crate::layout::{locate_ledger, mix_bits};
+use crate::request::{Item, QueryClass, Request, RequestKind, Target};
+use crate::scenario::{Rates, Workload};
+
+/// The smallest database that has room for the index pages, the accounts and the ledger.
+pub const MIN_PAGE_COUNT: u64 = 10_000;
+const MAX_ACCOUNT_COUNT: u64 = 16_000_000;
+const PAGES_PER_ACCOUNT: u64 = 24;
+const ZIPF_EXPONENT: f64 = 1.1;
+/// The number of accounts that `Hot` queries draw from.
+const HOT_ACCOUNT_COUNT: u64 = 64;
+
+/// The accounts of a database. Below 390 million pages, their number shrinks in proportion.
+#[derive(Clone, Debug)]
+pub struct Accounts {
+    first_page: u64,
+    count: u64,
+    seed: u64,
+    popularity: Zipf<f64>,
+}
+
+impl Accounts {
+    pub fn new(page_count: u64, seed: u64) -> Self {
+        assert!(page_count >= MIN_PAGE_COUNT);
+        let first_page = (page_count / 390).clamp(2_000, 1_000_000);
+        let count =
+            ((locate_ledger(page_count) - first_page) / PAGES_PER_ACCOUNT).min(MAX_ACCOUNT_COUNT);
+        let popularity = Zipf::new(count as f64, ZIPF_EXPONENT).expect("count is positive");
+        Self { first_page, count, seed, popularity }
+    }
+
+    /// Returns the account with popularity rank `rank`, by a seeded permutation.
+    fn permute_rank(&self, rank: u64) -> u64 {
+        let bit_count = self.count.next_power_of_two().trailing_zeros();
+        let mask = (1 << bit_count) - 1;
+        let mut account = rank;
+        // Each round is a bijection on `bit_count` bits; cycle walking restricts it to `count`.
+        loop {
+            for round in 0..3 {
+                let key = mix_bits(self.seed.wrapping_add(round));
+                account = account.wrapping_add(key).wrapping_mul(0x9E37_79B9_7F4A_7C15) & mask;
+                account ^= account >> (bit_count / 2);
+            }
+            if account < self.count {
+                return account;
+            }
+        }
+    }
+
+    fn draw_account(&self, class: QueryClass, rng: &mut SmallRng) -> u64 {
+        match class {
+            QueryClass::Regular => {
+                self.permute_rank((self.popularity.sample(rng) as u64).clamp(1, self.count) - 1)
+            }
+            QueryClass::Hot => self.permute_rank(rng.random_range(0..HOT_ACCOUNT_COUNT)),
+            QueryClass::Uniform => rng.random_range(0..self.count),
+        }
+    }
+
+    fn locate_account(&self, account: u64) -> u64 {
+        self.first_page + PAGES_PER_ACCOUNT * account
+    }
+}
+
+/// The part of the workload that one load thread generates.
+#[derive(Clone, Debug)]
+pub struct Partition {
+    /// Distinguishes this thread's random numbers from those of all threads, machines and runs.
+    pub stream_number: u64,
+    /// The queries' targets.
+    pub targets: Vec<Target>,
+    /// This thread's fraction of the queries to each target.
+    pub query_fraction: f64,
+    /// This thread's fraction of the commits.
+    pub commit_fraction: f64,
+    pub session_count: u32,
+}
+
+/// An iterator over one partition's requests.
+pub struct PaymentsGenerator {
+    accounts: Accounts,
+    partition: Partition,
+    /// The end time and rates of each remaining phase, the current one last.
+    phases: Vec<(u64, Rates)>,
+    time_us: f64,
+    rng: SmallRng,
+}
+
+impl PaymentsGenerator {
+    pub fn new(workload: &Workload, accounts: Accounts, partition: Partition) -> Self {
+        let mut phases = workload.list_phases();
+        phases.reverse();
+        let rng = SmallRng::seed_from_u64(mix_bits(accounts.seed) ^ partition.stream_number);
+        Self { accounts, partition, phases, time_us: 0.0, rng }
+    }
+
+    /// Advances to the next arrival and returns its class, or `Some(None)` for a payment.
+    fn draw_arrival(&mut self) -> Option<Option<QueryClass>> {
+        loop {
+            let (end_us, rates) = *self.phases.last()?;
+            let scale = self.partition.query_fraction * self.partition.targets.len() as f64;
+            let streams = [
+                (None, rates.commits as f64 * self.partition.commit_fraction),
+                (Some(QueryClass::Regular), rates.queries as f64 * scale),
+                (Some(QueryClass::Hot), rates.hot_queries as f64 * scale),
+                (Some(QueryClass::Uniform), rates.uniform_queries as f64 * scale),
+            ];
+            let total_rate: f64 = streams.iter().map(|(_, rate)| rate).sum();
+            self.time_us += self.rng.sample::<f64, _>(Exp1) * 1e6 / total_rate;
+            if total_rate == 0.0 || self.time_us >= end_us as f64 {
+                // The process is memoryless, so it restarts exactly at the phase boundary.
+                self.time_us = end_us as f64;
+                self.phases.pop();
+                continue;
+            }
+            let mut remainder = self.rng.random::<f64>() * total_rate;
+            for (class, rate) in streams {
+                if remainder < rate {
+                    return Some(class);
+                }
+                remainder -= rate;
+            }
+        }
+    }
+}
+
+impl Iterator for PaymentsGenerator {
+    type Item = Request;
+
+    fn next(&mut self) -> Option<Request> {
+        let class = self.draw_arrival()?;
+        let Self { accounts, partition, rng, .. } = self;
+        let session_index = rng.random_range(0..partition.session_count);
+        let (kind, items) = if let Some(class) = class {
+            let account = accounts.draw_account(class, rng);
+            let target = partition.targets[session_index as usize % partition.targets.len()];
+            let end_step = Item::EndStep { wait_us: 0 };
+            let items = smallvec![
+                Item::from_page(0),
+                end_step,
+                Item::from_page(1 + account / 1_000_000),
+                end_step,
+                Item::from_page(1_000 + account / 1_000),
+                end_step,
+                Item::Pages { first: accounts.locate_account(account), count: 5 },
+            ];
+            (RequestKind::Query { class, target }, items)
+        } else {
+            let payer = accounts.locate_account(accounts.draw_account(QueryClass::Uniform, rng));
+            let payee = accounts.locate_account(accounts.draw_account(QueryClass::Regular, rng));
+            let pages = [payer, payee, payee + rng.random_range(1..=4)];
+            (RequestKind::Payment, pages.into_iter().map(Item::from_page).collect())
+        };
+        Some(Request { scheduled_us: self.time_us as u64, session_index, kind, items })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn full_size_database_has_the_documented_layout() {
+        let accounts = Accounts::new(390_000_000, 1);
+        assert_eq!((accounts.first_page, accounts.count), (1_000_000, 16_000_000));
+        assert_eq!(accounts.locate_account(accounts.count), locate_ledger(390_000_000));
+    }
+
+    #[test]
+    fn popularity_ranks_are_a_permutation() {
+        let accounts = Accounts::new(100_000, 7);
+        let mut permuted: Vec<_> =
+            (0..accounts.count).map(|rank| accounts.permute_rank(rank)).collect();
+        assert!(!permuted.is_sorted());
+        permuted.sort_unstable();
+        assert!(permuted.into_iter().eq(0..accounts.count));
+    }
+
+    #[test]
+    fn rates_follow_the_phases() {
+        let text = "[workload]\ngenerator = 'payments'\nwarmup = '0s'\nduration = '3s'\n\
+            commits_per_second = 10000\nqueries_per_second = 0\n\
+            [[workload.phase]]\nfrom = '1s'\nuntil = '2s'\nqueries_per_second = 20000";
+        let scenario = Scenario::parse(text, "test".as_ref(), &[]).unwrap();
+        let partition = Partition {
+            stream_number: 0,
+            targets: vec![Target::Compute(1), Target::Compute(2)],
+            query_fraction: 0.5,
+            commit_fraction: 0.5,
+            session_count: 100,
+        };
+        let mut counts = [[0u32; 2]; 3];
+        for request in
+            PaymentsGenerator::new(&scenario.workload, Accounts::new(100_000, 1), partition)
+        {
+            let is_query = request.kind != RequestKind::Payment;
+            counts[request.scheduled_us as usize / 1_000_000][usize::from(is_query)] += 1;
+        }
+        let thousands = counts.map(|second| second.map(|count| (count + 500) / 1000));
+        assert_eq!(thousands, [[5, 0], [5, 20], [5, 0]]);
+    }
+}

@@ -1,0 +1,361 @@
+//! The report of one run. Its serialized form is the output of `--json`.
+
+mod text;
+
+use std::collections::BTreeMap;
+
+use porthold_config::{ClusterConfig, Role};
+use serde::Serialize;
+
+use crate::check::{
+    COMMIT_LIMIT_US, Distribution, FRESH_AGE_US, Findings, Group, Outage, Statistics, Tally,
+    Violations,
+};
+use crate::faults::FaultEvent;
+use crate::load::list_computes;
+use crate::metrics::{Counters, Metrics, NodeMetrics, SecondMetrics};
+use crate::read_back::ReadBack;
+use crate::request::QueryClass;
+use crate::run::Observations;
+use crate::scenario::Scenario;
+use crate::search::Search;
+
+const MIN_COMMIT_SUCCESS_SHARE: f64 = 0.99;
+const REPORTED_OUTAGE_COUNT: usize = 10;
+
+pub struct RunResults {
+    pub observations: Observations,
+    pub findings: Findings,
+    pub statistics: Statistics,
+    pub read_back: Option<ReadBack>,
+    pub check_seconds: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub valid: bool,
+    pub invalid_reasons: Vec<String>,
+    /// Whether the queries' p99 is at or under `latency_limit`.
+    pub meets_latency_limit: bool,
+    pub latency_limit_ms: f64,
+    pub violations: Violations,
+    pub violation_examples: Vec<String>,
+    /// Set if the cluster did not resume after a round of `chaos`.
+    pub resume_error: Option<String>,
+    pub queries: Queries,
+    pub commits: Commits,
+    pub cache: Cache,
+    pub generator: Generator,
+    pub read_back: Option<ReadBack>,
+    pub search: Option<Search>,
+    pub notes: Vec<String>,
+    /// The first error reply of each kind.
+    pub error_examples: Vec<String>,
+    pub faults: Vec<FaultEvent>,
+    pub restarts: Vec<Restart>,
+    /// The measured time, divided at each change of rate and each fault.
+    pub intervals: Vec<Interval>,
+    pub counters: BTreeMap<String, Counters>,
+    pub nodes: BTreeMap<String, NodeMetrics>,
+    pub warmup_s: f64,
+    pub measured_s: f64,
+    pub replica_count: usize,
+    pub scenario: Scenario,
+    pub timeline: Vec<Second>,
+}
+
+/// `scheduled`, `verified`, `failed` and `unchecked` cover the whole run, the rest its measured time.
+#[derive(Debug, Serialize)]
+pub struct Queries {
+    pub scheduled: u64,
+    pub verified: u64,
+    pub failed: u64,
+    pub unchecked: u64,
+    pub over_limit_share: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub per_second_per_replica: f64,
+    pub snapshot_age_p99_ms: f64,
+    pub snapshot_age: Distribution,
+    pub measured: Tally,
+    pub classes: BTreeMap<QueryClass, Tally>,
+}
+
+/// `scheduled`, `acknowledged`, `unsettled` and `filler` cover the whole run.
+#[derive(Debug, Serialize)]
+pub struct Commits {
+    pub scheduled: u64,
+    pub acknowledged: u64,
+    pub unsettled: u64,
+    pub filler: u64,
+    pub per_second: f64,
+    pub p99_ms: f64,
+    pub longest_outage_ms: u64,
+    pub outages: Vec<Outage>,
+    pub measured: Tally,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Cache {
+    pub miss_ratio: f64,
+    pub fetches_per_query: f64,
+    pub max_rss_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Generator {
+    /// On the coordinator, as is `cpu_seconds`, which includes the warm-up.
+    pub thread_count: usize,
+    pub cpu_seconds: f64,
+    /// How long after their scheduled times requests were started.
+    pub lateness: Distribution,
+    /// The time taken by the model, the read-back and the check.
+    pub check_seconds: f64,
+}
+
+/// One start of a replica's process.
+#[derive(Debug, Serialize)]
+pub struct Restart {
+    pub node: String,
+    pub at_s: f64,
+    /// From the fault to the end of the first correct query with a snapshot age of at most 100 ms.
+    pub first_fresh_answer_ms: Option<f64>,
+    /// The new process's byte counters at the first sample after that answer.
+    pub byte_counters: Counters,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Interval {
+    pub from_s: f64,
+    pub until_s: f64,
+    pub queries: Tally,
+    pub classes: BTreeMap<QueryClass, Tally>,
+    pub commits: Tally,
+    pub snapshot_age: Distribution,
+    /// Fetches a second by all computes, over the interval's whole seconds.
+    pub fetches_per_second: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Second {
+    pub second: u64,
+    #[serde(flatten)]
+    pub queries: Tally<2>,
+    pub classes: BTreeMap<QueryClass, Tally<2>>,
+    pub commits: Tally<2>,
+    pub snapshot_age_p99_ms: f64,
+    pub lateness_p99_ms: f64,
+    #[serde(flatten)]
+    pub metrics: SecondMetrics,
+}
+
+/// Returns 0 for a `denominator` of 0, since JSON has no NaN.
+fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
+    if denominator > 0.0 { numerator / denominator } else { 0.0 }
+}
+
+fn get_counter(roles: &BTreeMap<String, Counters>, role: Role, name: &str) -> f64 {
+    roles.get(&role.to_string()).and_then(|counters| counters.get(name)).copied().unwrap_or(0.0)
+}
+
+impl Report {
+    pub fn new(scenario: &Scenario, config: &ClusterConfig, results: RunResults) -> Self {
+        let RunResults { observations, findings, statistics, read_back, check_seconds } = results;
+        let warmup_s = scenario.workload.warmup.as_secs_f64();
+        let measured_s = (observations.end_us as f64 / 1e6 - warmup_s).max(0.0);
+        let replica_count = config.list_nodes(Role::Replica).count();
+        let queries = summarize_queries(&statistics, measured_s * replica_count.max(1) as f64);
+        let get_cache_counter =
+            |name| get_counter(&observations.metrics.roles, Role::Replica, name);
+        let mut report = Self {
+            name: scenario.name.clone().unwrap_or_default(),
+            valid: false,
+            invalid_reasons: Vec::new(),
+            meets_latency_limit: queries.over_limit_share <= 0.01,
+            latency_limit_ms: scenario.workload.latency_limit.as_secs_f64() * 1e3,
+            violations: findings.violations,
+            violation_examples: findings.examples,
+            cache: Cache {
+                miss_ratio: compute_ratio(
+                    get_cache_counter("cache_misses_total"),
+                    get_cache_counter("cache_reads_total"),
+                ),
+                fetches_per_query: compute_ratio(
+                    get_cache_counter("cache_fetches_total"),
+                    queries.measured.scheduled as f64,
+                ),
+                max_rss_bytes: observations.metrics.replica_max_rss_bytes,
+            },
+            queries,
+            commits: summarize_commits(&statistics, measured_s),
+            read_back,
+            search: None,
+            restarts: list_restarts(config, &statistics, &observations),
+            intervals: list_intervals(statistics.intervals, &observations),
+            generator: Generator {
+                thread_count: observations.load_thread_count,
+                cpu_seconds: observations.load_cpu_seconds,
+                lateness: statistics.measured.lateness,
+                check_seconds,
+            },
+            timeline: list_seconds(statistics.seconds, &observations.metrics),
+            resume_error: observations.resume_error,
+            notes: observations.notes,
+            error_examples: observations.error_examples,
+            faults: observations.events,
+            counters: observations.metrics.roles,
+            nodes: observations.metrics.nodes,
+            warmup_s,
+            measured_s,
+            replica_count,
+            scenario: scenario.clone(),
+        };
+        report.update_validity();
+        report
+    }
+
+    pub fn render_html(&self) -> String {
+        String::new()
+    }
+
+    pub fn has_violation(&self) -> bool {
+        self.violations != Violations::default() || self.resume_error.is_some()
+    }
+
+    /// Sets `valid` and `invalid_reasons` from the other fields.
+    pub fn update_validity(&mut self) {
+        let Commits { measured: commits, p99_ms, unsettled, .. } = &self.commits;
+        let age_ms = self.queries.snapshot_age_p99_ms;
+        let (commit_limit_ms, age_limit_ms) = (COMMIT_LIMIT_US / 1000, FRESH_AGE_US / 1000);
+        let conditions = [
+            (self.violations != Violations::default(), "a promise was broken".into()),
+            (
+                (commits.verified as f64) < MIN_COMMIT_SUCCESS_SHARE * commits.scheduled as f64,
+                format!("{} of {} commits failed", commits.failed, commits.scheduled),
+            ),
+            (
+                *p99_ms > commit_limit_ms as f64,
+                format!("commit p99 is {p99_ms:.1} ms, over {commit_limit_ms} ms"),
+            ),
+            (
+                age_ms > age_limit_ms as f64,
+                format!("snapshot age p99 is {age_ms:.1} ms, over {age_limit_ms} ms"),
+            ),
+            (*unsettled > 0, format!("the outcome of {unsettled} commits is unknown")),
+        ];
+        let read_back_error =
+            self.read_back.as_ref().and_then(|read_back| read_back.error.as_ref());
+        self.invalid_reasons = (conditions.into_iter())
+            .filter_map(|(is_broken, reason)| is_broken.then_some(reason))
+            .chain(self.resume_error.clone())
+            .chain(read_back_error.map(|error| format!("the read-back failed: {error}")))
+            .chain(
+                self.faults
+                    .iter()
+                    .filter(|_| self.scenario.chaos.is_none())
+                    .filter(|fault| fault.error.is_some())
+                    .map(|fault| format!("the fault at {fault}")),
+            )
+            .collect();
+        self.valid = self.invalid_reasons.is_empty();
+    }
+}
+
+fn summarize_queries(statistics: &Statistics, replica_seconds: f64) -> Queries {
+    let Group { queries, classes, snapshot_age, .. } = statistics.measured.clone();
+    let tallies = || statistics.seconds.iter().map(|second| &second.queries);
+    Queries {
+        scheduled: tallies().map(|tally| tally.scheduled).sum(),
+        verified: tallies().map(|tally| tally.verified).sum(),
+        failed: tallies().map(|tally| tally.failed).sum(),
+        unchecked: statistics.unchecked_queries,
+        over_limit_share: compute_ratio(queries.over_limit as f64, queries.scheduled as f64),
+        p50_ms: queries.latency.compute_quantile_ms(0.5),
+        p99_ms: queries.latency.compute_quantile_ms(0.99),
+        p999_ms: queries.latency.compute_quantile_ms(0.999),
+        per_second_per_replica: compute_ratio(queries.verified as f64, replica_seconds),
+        snapshot_age_p99_ms: snapshot_age.compute_quantile_ms(0.99),
+        snapshot_age,
+        measured: queries,
+        classes,
+    }
+}
+
+fn summarize_commits(statistics: &Statistics, measured_s: f64) -> Commits {
+    let measured = statistics.measured.commits.clone();
+    let outages = statistics.list_outages(REPORTED_OUTAGE_COUNT);
+    Commits {
+        scheduled: statistics.seconds.iter().map(|second| second.commits.scheduled).sum(),
+        acknowledged: statistics.seconds.iter().map(|second| second.commits.verified).sum(),
+        unsettled: statistics.unsettled_commits,
+        filler: statistics.filler_commits,
+        per_second: compute_ratio(measured.verified as f64, measured_s),
+        p99_ms: measured.latency.compute_quantile_ms(0.99),
+        longest_outage_ms: outages.first().map_or(0, |outage| outage.duration_ms),
+        outages,
+        measured,
+    }
+}
+
+fn list_restarts(
+    config: &ClusterConfig,
+    statistics: &Statistics,
+    observations: &Observations,
+) -> Vec<Restart> {
+    let computes = list_computes(config);
+    let describe_start = |(&(index, start_us), &fresh_us): (&(u16, u64), &Option<u64>)| {
+        let node = computes[usize::from(index)].name.clone();
+        let event = observations.events.iter().find(|event| event.real_us == start_us);
+        let sample = fresh_us.and_then(|fresh_us| {
+            let samples = &observations.metrics.nodes.get(&node)?.start_samples;
+            samples.iter().find(|(sample_us, _)| *sample_us >= fresh_us)
+        });
+        Restart {
+            at_s: event.map_or(0.0, |event| event.at_s),
+            first_fresh_answer_ms: fresh_us.map(|fresh_us| (fresh_us - start_us) as f64 / 1e3),
+            byte_counters: sample.map(|(_, counters)| counters.clone()).unwrap_or_default(),
+            node,
+        }
+    };
+    statistics.first_fresh_us.iter().map(describe_start).collect()
+}
+
+fn list_intervals(groups: Vec<(u64, Group)>, observations: &Observations) -> Vec<Interval> {
+    let ends_us =
+        Vec::from_iter(groups.iter().skip(1).map(|group| group.0).chain([observations.end_us]));
+    let describe_interval = |((start_us, group), end_us): ((u64, Group), u64)| {
+        let first_second = start_us.div_ceil(1_000_000);
+        let seconds = first_second..(end_us / 1_000_000).max(first_second);
+        let fetch_count: f64 = (observations.metrics.seconds.range(seconds.clone()))
+            .flat_map(|(_, second)| {
+                [Role::Primary, Role::Replica]
+                    .map(|role| get_counter(&second.counters, role, "cache_fetches_total"))
+            })
+            .sum();
+        Interval {
+            from_s: start_us as f64 / 1e6,
+            until_s: end_us as f64 / 1e6,
+            queries: group.queries,
+            classes: group.classes,
+            commits: group.commits,
+            snapshot_age: group.snapshot_age,
+            fetches_per_second: compute_ratio(fetch_count, seconds.count() as f64),
+        }
+    };
+    groups.into_iter().zip(ends_us).map(describe_interval).collect()
+}
+
+fn list_seconds(groups: Vec<Group<2>>, metrics: &Metrics) -> Vec<Second> {
+    let describe_second = |(second, group): (u64, Group<2>)| Second {
+        second,
+        snapshot_age_p99_ms: group.snapshot_age.compute_quantile_ms(0.99),
+        lateness_p99_ms: group.lateness.compute_quantile_ms(0.99),
+        queries: group.queries,
+        classes: group.classes,
+        commits: group.commits,
+        metrics: metrics.seconds.get(&second).cloned().unwrap_or_default(),
+    };
+    (0..).zip(groups).map(describe_second).collect()
+}

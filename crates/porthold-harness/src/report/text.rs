@@ -1,0 +1,195 @@
+//! The report as text.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use bytesize::ByteSize;
+
+use super::{Report, compute_ratio};
+use crate::check::{Tally, Violations};
+
+/// Above this p99 lateness, the generator's own delay is a noticeable part of the latency.
+const SATURATED_LATENESS_MS: f64 = 2.0;
+
+fn write_row(formatter: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
+    writeln!(formatter, "{label:<12}{text}")
+}
+
+/// Returns the serialized name of an enum's variant.
+fn get_name(variant: impl serde::Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().into()
+}
+
+fn describe_tally(tally: &Tally, seconds: f64) -> String {
+    let [p50, p99, p999] =
+        [0.5, 0.99, 0.999].map(|quantile| tally.latency.compute_quantile_ms(quantile));
+    let rate = compute_ratio(tally.verified as f64, seconds);
+    let mut text = format!(
+        "{rate:.0}/s, p50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms, {} failed",
+        tally.failed
+    );
+    for (failure, latency) in &tally.failures {
+        let (count, p99) = (latency.count_samples(), latency.compute_quantile_ms(0.99));
+        text += &format!("; {count} {} (p99 {p99:.1} ms)", get_name(failure));
+    }
+    text
+}
+
+impl Report {
+    pub(super) fn describe_verdict(&self) -> String {
+        let validity = if self.valid {
+            "valid".into()
+        } else {
+            format!("NOT VALID ({})", self.invalid_reasons.join("; "))
+        };
+        format!(
+            "{validity}; {:.0} verified queries/s per replica with p99 {:.2} ms, {} the {} ms limit",
+            self.queries.per_second_per_replica,
+            self.queries.p99_ms,
+            if self.meets_latency_limit { "within" } else { "OVER" },
+            self.latency_limit_ms
+        )
+    }
+
+    fn write_load(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { queries, commits, cache, .. } = self;
+        write_row(formatter, "queries", describe_tally(&queries.measured, self.measured_s))?;
+        let (share, age_ms) = (100.0 * queries.over_limit_share, queries.snapshot_age_p99_ms);
+        write_row(
+            formatter,
+            "",
+            format!("{share:.2}% over the limit, snapshot age p99 {age_ms:.2} ms"),
+        )?;
+        write_row(formatter, "commits", describe_tally(&commits.measured, self.measured_s))?;
+        if let Some(outage) = commits.outages.first() {
+            write_row(
+                formatter,
+                "",
+                format!("longest outage {} ms, at {:.1} s", outage.duration_ms, outage.at_s),
+            )?;
+        }
+        let text = format!(
+            "miss ratio {:.2}%, {:.2} fetches a query, peak resident size {}",
+            100.0 * cache.miss_ratio,
+            cache.fetches_per_query,
+            ByteSize(cache.max_rss_bytes)
+        );
+        write_row(formatter, "cache", text)?;
+        for interval in self.intervals.iter().filter(|_| self.intervals.len() > 1) {
+            let seconds = interval.until_s - interval.from_s;
+            let label = format!("{:.0}-{:.0} s", interval.from_s, interval.until_s);
+            write_row(
+                formatter,
+                &label,
+                format!("queries {}", describe_tally(&interval.queries, seconds)),
+            )?;
+            for (class, tally) in &interval.classes {
+                write_row(
+                    formatter,
+                    "",
+                    format!("  {} {}", get_name(class), describe_tally(tally, seconds)),
+                )?;
+            }
+            write_row(
+                formatter,
+                "",
+                format!("commits {}", describe_tally(&interval.commits, seconds)),
+            )?;
+            write_row(formatter, "", format!("fetches {:.0}/s", interval.fetches_per_second))?;
+        }
+        Ok(())
+    }
+
+    fn write_restarts(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let times_ms = Vec::from_iter(
+            self.restarts.iter().filter_map(|restart| restart.first_fresh_answer_ms),
+        );
+        let text = format!(
+            "{} of {} started replicas gave a correct, fresh answer, the slowest after {:.0} ms",
+            times_ms.len(),
+            self.restarts.len(),
+            times_ms.iter().copied().fold(0.0, f64::max)
+        );
+        write_row(formatter, "restarts", text)?;
+        let mut maxima = BTreeMap::new();
+        for (name, &value) in self.restarts.iter().flat_map(|restart| &restart.byte_counters) {
+            let maximum = maxima.entry(name).or_insert(0);
+            *maximum = (value as u64).max(*maximum);
+        }
+        maxima.retain(|_, maximum| *maximum > 0);
+        maxima.iter().try_for_each(|(name, &maximum)| {
+            write_row(formatter, "", format!("{name} by then: at most {}", ByteSize(maximum)))
+        })
+    }
+
+    fn write_resources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let cores = Vec::from_iter(self.counters.iter().map(|(role, counters)| {
+            let cpu_seconds = counters.get("cpu_seconds_total").copied().unwrap_or(0.0);
+            format!("{role} {:.2}", compute_ratio(cpu_seconds, self.measured_s))
+        }));
+        write_row(formatter, "cores used", cores.join(", "))?;
+        let generator = &self.generator;
+        let lateness_ms = generator.lateness.compute_quantile_ms(0.99);
+        let text = format!(
+            "{} threads, {:.2} cores, lateness p99 {lateness_ms:.2} ms{}",
+            generator.thread_count,
+            compute_ratio(generator.cpu_seconds, self.warmup_s + self.measured_s),
+            if lateness_ms > SATURATED_LATENESS_MS {
+                " (SATURATED: latencies include this)"
+            } else {
+                ""
+            }
+        );
+        write_row(formatter, "generator", text)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{}: replicas {}, seed {}, {:.0} s measured after {:.0} s of warm-up",
+            self.name, self.replica_count, self.scenario.seed, self.measured_s, self.warmup_s
+        )?;
+        self.write_load(formatter)?;
+        if !self.restarts.is_empty() {
+            self.write_restarts(formatter)?;
+        }
+        self.write_resources(formatter)?;
+        let mut checked = format!(
+            "{} queries and {} commits, in {:.1} s",
+            self.queries.verified,
+            self.commits.acknowledged + self.commits.filler,
+            self.generator.check_seconds
+        );
+        if let Some(read_back) = &self.read_back {
+            checked += &format!(
+                "; read back {} of {} pages",
+                read_back.checked_pages, read_back.selected_pages
+            );
+        }
+        write_row(formatter, "checked", checked)?;
+        let Violations { wrong_reads, lost_commits, session_regressions, duplicate_commits } =
+            self.violations;
+        let text = format!(
+            "{wrong_reads} wrong reads, {lost_commits} lost commits, {session_regressions} session \
+             regressions, {duplicate_commits} duplicate commits"
+        );
+        write_row(formatter, "violations", text)?;
+        for (label, lines) in [
+            ("", &self.violation_examples),
+            ("first error", &self.error_examples),
+            ("note", &self.notes),
+        ] {
+            lines.iter().try_for_each(|line| write_row(formatter, label, line))?;
+        }
+        if let Some(search) = &self.search {
+            search.trials.iter().try_for_each(|trial| write_row(formatter, "trial", trial))?;
+            let text = search.queries_per_second.map_or("no rate was confirmed".into(), |rate| {
+                format!("the highest rate that holds is {rate} queries/s per replica")
+            });
+            write_row(formatter, "search", text)?;
+        }
+        write_row(formatter, "result", self.describe_verdict())
+    }
+}

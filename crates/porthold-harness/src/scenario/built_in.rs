@@ -1,0 +1,45 @@
+//! The scenarios embedded in the binary.
+
+pub const SCENARIOS: [(&str, &str); 6] = [
+    ("payments", include_str!("../../scenarios/payments.toml")),
+    ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
+    ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
+    ("mass-restart", include_str!("../../scenarios/mass-restart.toml")),
+    ("overload", include_str!("../../scenarios/overload.toml")),
+    ("chaos", include_str!("../../scenarios/chaos.toml")),
+];
+
+pub fn find_scenario(name: &str) -> Option<&'static str> {
+    SCENARIOS.iter().find(|scenario| scenario.0 == name).map(|scenario| scenario.1)
+}
+
+pub fn list_names() -> String {
+    SCENARIOS.map(|(name, _)| name).join(", ")
+}
+
+/// Returns a short `payments` scenario that leaves headroom on `core_count` cores.
+pub fn generate_default(core_count: usize) -> String {
+    let commit_rate = (1_000 * core_count.saturating_sub(2)).clamp(200, 30_000);
+    let query_rate = (500 * core_count.saturating_sub(2)).clamp(200, 15_000);
+    let cache_mib = (32 * core_count).clamp(128, 1024);
+    let connection_count = (32 * core_count).min(512);
+    format!(
+        r#"
+        name = "payments, scaled to {core_count} cores"
+
+        [cluster]
+        replicas = 1
+        page_count = 390_000_000
+        cache_size = "{cache_mib}MiB"
+        fetch_delay = ["1ms", "5ms"]
+
+        [workload]
+        generator = "payments"
+        commits_per_second = {commit_rate}
+        queries_per_second = {query_rate}
+        connections = {connection_count}
+        warmup = "5s"
+        duration = "10s"
+        "#
+    )
+}

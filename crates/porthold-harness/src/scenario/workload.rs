@@ -1,0 +1,203 @@
+//! The `[workload]` section of a scenario.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+const MAX_RATE: u64 = 10_000_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    pub trace: Option<PathBuf>,
+    pub generator: Option<Generator>,
+    /// Connections to each compute.
+    pub connections: u32,
+    #[serde(with = "humantime_serde")]
+    pub warmup: Duration,
+    /// The generator's running time after the warm-up.
+    #[serde(with = "humantime_serde")]
+    pub duration: Option<Duration>,
+    /// For a whole query or commit.
+    #[serde(with = "humantime_serde")]
+    pub timeout: Duration,
+    #[serde(with = "humantime_serde")]
+    pub latency_limit: Duration,
+    /// The position of a query's first step.
+    pub position: ReadPosition,
+    /// The share of commits whose first reply is lost.
+    pub lost_reply_share: f64,
+    /// Defaults to a number derived from the peak request rate.
+    pub load_threads: Option<u16>,
+    /// The generator's number of sessions.
+    pub sessions: Option<u32>,
+    pub commits_per_second: Option<u64>,
+    /// For each replica, as are the other query rates.
+    pub queries_per_second: Option<u64>,
+    pub hot_queries_per_second: Option<u64>,
+    pub uniform_queries_per_second: Option<u64>,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            trace: None,
+            generator: None,
+            connections: 512,
+            warmup: Duration::ZERO,
+            duration: None,
+            timeout: Duration::from_secs(1),
+            latency_limit: Duration::from_millis(10),
+            position: ReadPosition::Min,
+            lost_reply_share: 0.0,
+            load_threads: None,
+            sessions: None,
+            commits_per_second: None,
+            queries_per_second: None,
+            hot_queries_per_second: None,
+            uniform_queries_per_second: None,
+            phases: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Generator {
+    Payments,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ReadPosition {
+    #[serde(alias = "MIN")]
+    Min,
+    #[serde(alias = "LATEST")]
+    Latest,
+}
+
+/// An interval in which some of the generator's rates differ. Later phases take precedence.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    #[serde(with = "humantime_serde")]
+    pub from: Duration,
+    /// Defaults to the end of the run.
+    #[serde(with = "humantime_serde")]
+    pub until: Option<Duration>,
+    pub commits_per_second: Option<u64>,
+    pub queries_per_second: Option<u64>,
+    pub hot_queries_per_second: Option<u64>,
+    pub uniform_queries_per_second: Option<u64>,
+}
+
+/// Requests a second: commits in all, and queries for each replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rates {
+    pub commits: u64,
+    pub queries: u64,
+    pub hot_queries: u64,
+    pub uniform_queries: u64,
+}
+
+impl Rates {
+    pub fn sum_queries(self) -> u64 {
+        self.queries + self.hot_queries + self.uniform_queries
+    }
+}
+
+impl Workload {
+    pub(super) fn validate(&self) -> Result<()> {
+        match (&self.trace, self.generator) {
+            (Some(_), Some(_)) => bail!("[workload] has both trace and generator; set only one"),
+            (None, None) => bail!("[workload] needs trace = \"FILE\" or generator = \"payments\""),
+            _ => {}
+        }
+        let generator_keys = [
+            ("duration", self.duration.is_some()),
+            ("sessions", self.sessions.is_some()),
+            ("commits_per_second", self.commits_per_second.is_some()),
+            ("queries_per_second", self.queries_per_second.is_some()),
+            ("hot_queries_per_second", self.hot_queries_per_second.is_some()),
+            ("uniform_queries_per_second", self.uniform_queries_per_second.is_some()),
+            ("phase", !self.phases.is_empty()),
+        ];
+        for (key, is_set) in generator_keys {
+            ensure!(!is_set || self.trace.is_none(), "{key} applies to a generator, not a trace");
+        }
+        let positive_values = [
+            ("connections", u128::from(self.connections)),
+            ("timeout", self.timeout.as_millis()),
+            ("duration", self.duration.map_or(1, |duration| duration.as_millis())),
+            ("sessions", self.sessions.map_or(1, u128::from)),
+            ("load_threads", self.load_threads.map_or(1, u128::from)),
+        ];
+        for (key, value) in positive_values {
+            ensure!(value > 0, "{key} is 0; it must be positive");
+        }
+        ensure!(self.connections <= 65_535, "connections = {} exceeds 65535", self.connections);
+        let durations = [
+            ("warmup", self.warmup),
+            ("duration", self.duration.unwrap_or_default()),
+            ("timeout", self.timeout),
+        ];
+        for (key, value) in durations {
+            ensure!(value <= MAX_DURATION, "{key} = {value:?} exceeds {MAX_DURATION:?}");
+        }
+        let share = self.lost_reply_share;
+        ensure!((0.0..=1.0).contains(&share), "lost_reply_share = {share} is not in 0 to 1");
+        for Phase { from, until, .. } in &self.phases {
+            let until = until.unwrap_or(Duration::MAX);
+            ensure!(*from < until, "phase from = {from:?} is not before until = {until:?}");
+        }
+        for (_, rates) in self.list_phases() {
+            for rate in [rates.commits, rates.queries, rates.hot_queries, rates.uniform_queries] {
+                ensure!(rate <= MAX_RATE, "a rate of {rate} a second exceeds {MAX_RATE}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns when the generator stops.
+    pub fn compute_end_time(&self) -> Duration {
+        self.warmup + self.duration.unwrap_or(Duration::from_secs(10))
+    }
+
+    /// Returns the end time in microseconds and the rates of each interval of constant rates.
+    pub fn list_phases(&self) -> Vec<(u64, Rates)> {
+        let end_time = self.compute_end_time();
+        let mut boundaries = vec![Duration::ZERO, end_time];
+        boundaries.extend(self.phases.iter().flat_map(|phase| phase.until.into_iter()));
+        boundaries.extend(self.phases.iter().map(|phase| phase.from));
+        boundaries.retain(|time| *time <= end_time);
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        boundaries
+            .windows(2)
+            .map(|pair| (pair[1].as_micros() as u64, self.compute_rates(pair[0])))
+            .collect()
+    }
+
+    fn compute_rates(&self, time: Duration) -> Rates {
+        let base_rates = Rates {
+            commits: self.commits_per_second.unwrap_or(1_000),
+            queries: self.queries_per_second.unwrap_or(1_000),
+            hot_queries: self.hot_queries_per_second.unwrap_or(0),
+            uniform_queries: self.uniform_queries_per_second.unwrap_or(0),
+        };
+        self.phases
+            .iter()
+            .filter(|phase| (phase.from..phase.until.unwrap_or(Duration::MAX)).contains(&time))
+            .fold(base_rates, |rates, phase| Rates {
+                commits: phase.commits_per_second.unwrap_or(rates.commits),
+                queries: phase.queries_per_second.unwrap_or(rates.queries),
+                hot_queries: phase.hot_queries_per_second.unwrap_or(rates.hot_queries),
+                uniform_queries: phase.uniform_queries_per_second.unwrap_or(rates.uniform_queries),
+            })
+    }
+}
