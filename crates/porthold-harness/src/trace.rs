@@ -1,6 +1,5 @@
 //! A trace file: the user's own traffic as CSV.
 
-use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -40,13 +39,13 @@ pub struct Trace {
 impl Trace {
     pub fn load(path: &Path, computes: &[NodeConfig], page_count: u64) -> Result<Self> {
         let names: Vec<_> = computes.iter().map(|compute| compute.name.as_str()).collect();
-        std::fs::File::open(path)
+        std::fs::read(path)
             .map_err(Into::into)
-            .and_then(|file| Self::parse(file, &names, page_count))
+            .and_then(|input| Self::parse(&input, &names, page_count))
             .with_context(|| format!("trace {}", path.display()))
     }
 
-    fn parse(input: impl Read, compute_names: &[&str], page_count: u64) -> Result<Self> {
+    fn parse(input: &[u8], compute_names: &[&str], page_count: u64) -> Result<Self> {
         let mut reader = csv::ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
@@ -56,8 +55,7 @@ impl Trace {
         let mut record = csv::StringRecord::new();
         while reader.read_record(&mut record)? {
             if record.iter().any(|field| !field.is_empty()) {
-                let line_number = record.position().map_or(0, csv::Position::line);
-                parser.parse_record(&record).with_context(|| format!("line {line_number}"))?;
+                parser.parse_record(&record).with_context(|| describe_position(input, &record))?;
             }
         }
         ensure!(!parser.trace.rows.is_empty(), "the file has no rows");
@@ -216,6 +214,15 @@ impl Parser<'_> {
         ensure!(last < self.page_count, "page {last} is not below page_count {}", self.page_count);
         Ok((first, last))
     }
+}
+
+/// The reader's own line numbers are those of the line endings that it skips before a record.
+fn describe_position(input: &[u8], record: &csv::StringRecord) -> String {
+    let start = record.position().map_or(0, |position| position.byte() as usize);
+    let skipped_count = input[start..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
+    let newline_count =
+        input[..start + skipped_count].iter().filter(|&&byte| byte == b'\n').count();
+    format!("line {}", newline_count + 1)
 }
 
 fn parse_header(record: &csv::StringRecord) -> Result<[usize; 5]> {

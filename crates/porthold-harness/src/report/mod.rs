@@ -1,5 +1,7 @@
 //! The report of one run. Its serialized form is the output of `--json`.
 
+mod chart;
+mod html;
 mod text;
 
 use std::collections::BTreeMap;
@@ -214,10 +216,6 @@ impl Report {
         };
         report.update_validity();
         report
-    }
-
-    pub fn render_html(&self) -> String {
-        String::new()
     }
 
     pub fn has_violation(&self) -> bool {
