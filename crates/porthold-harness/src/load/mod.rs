@@ -8,6 +8,8 @@ mod connections;
 mod file_table;
 mod plan;
 mod queries;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,0 +1,158 @@
+//! The load generator against real computes and client ports, over in-memory services.
+
+use std::net::TcpListener;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use porthold_compute::{Compute, ComputeConfig};
+use porthold_memory::{MemoryLog, MemoryPages};
+use porthold_resp::{ClientPort, Limits};
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+
+use super::*;
+use crate::check::{Checker, Statistics};
+use crate::clock::Interval;
+use crate::history::read_history;
+use crate::scenario::Scenario;
+use crate::trace::Trace;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Fixture {
+    directory: TempDir,
+    scenario: Scenario,
+    config: ClusterConfig,
+    log: MemoryLog,
+    computes: Vec<Compute>,
+    ports: Vec<ClientPort>,
+}
+
+impl Fixture {
+    /// Starts a primary and two replicas for the `[workload]` keys in `workload`.
+    async fn start(workload: &str, trace_rows: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let trace = format!("time_us,session,node,op,pages\n{trace_rows}");
+        std::fs::write(directory.path().join("trace.csv"), trace).unwrap();
+        let text = format!(
+            "[cluster]\nreplicas = 2\npage_count = 100000\ncache_size = '16MiB'\n\
+             [workload]\nconnections = 4\ntimeout = '30s'\n{workload}"
+        );
+        let scenario = Scenario::parse(&text, &directory.path().join("test.toml"), &[]).unwrap();
+        let mut config = scenario.preview_config().unwrap();
+        let log = MemoryLog::default();
+        let pages = MemoryPages::new(&log, config.fill_seed);
+        let (mut computes, mut ports) = (Vec::new(), Vec::new());
+        for index in 0..3 {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            config.nodes[index].address = listener.local_addr().unwrap().to_string();
+            let compute_config = ComputeConfig::for_node(&config, &config.nodes[index]);
+            let compute =
+                Compute::start(compute_config, Arc::new(log.clone()), Arc::new(pages.clone()))
+                    .unwrap();
+            compute.wait_until_ready(tokio::time::Instant::now() + TEST_TIMEOUT).await.unwrap();
+            ports.push(
+                ClientPort::start(
+                    listener,
+                    compute.clone(),
+                    Credentials::default(),
+                    Limits::default(),
+                )
+                .unwrap(),
+            );
+            computes.push(compute);
+        }
+        Self { directory, scenario, config, log, computes, ports }
+    }
+
+    /// Runs the workload, with `disturb` beside it, and asserts that the checker finds nothing.
+    async fn run_load(&self, disturb: impl Future<Output = ()>) -> Statistics {
+        let Self { scenario, config, .. } = self;
+        let [query_paths, commit_paths] =
+            ["queries", "commits"].map(|name| [self.directory.path().join(name)]);
+        let trace = (scenario.workload.trace.as_ref()).map(|path| {
+            Arc::new(Trace::load(path, &list_computes(config), config.page_count).unwrap())
+        });
+        let queries = HistoryWriter::create(&query_paths[0], config.database).unwrap();
+        let commits = HistoryWriter::create(&commit_paths[0], config.database).unwrap();
+        let clock = Arc::new(Clock::new(Instant::now(), 0));
+        let context = LoadContext {
+            config,
+            credentials: &Credentials::default(),
+            workload: &scenario.workload,
+            clock: clock.clone(),
+            run_number: 0,
+            start_lsn: 0,
+            queries: &queries,
+            commits: &commits,
+        };
+        let plan = LoadPlan::new(scenario, trace.as_ref(), config, Share::WHOLE, 0).unwrap();
+        let load = Load::start(plan, context).await.unwrap();
+        clock.set_interval(Interval { offset_us: clock.get_real_us(), limit_us: u64::MAX });
+        tokio::join!(load.finish(), disturb).0.unwrap();
+        queries.finish().unwrap();
+        commits.finish().unwrap();
+
+        let end_us = scenario.compute_end_us(trace.as_deref());
+        let statistics = Mutex::new(Statistics::new(&scenario.workload, &[], end_us));
+        let checker = Checker::load(&commit_paths, config).unwrap();
+        checker.check_commits(&commit_paths, &statistics).unwrap();
+        checker.check_queries(&query_paths, &statistics).unwrap();
+        assert_eq!(checker.into_findings().examples, [""; 0]);
+        statistics.into_inner()
+    }
+
+    fn read_records<T: DeserializeOwned + Send>(&self, name: &str) -> Vec<T> {
+        let records = Mutex::new(Vec::new());
+        let paths = [self.directory.path().join(name)];
+        read_history(&paths, self.config.database, |block| records.lock().extend(block)).unwrap();
+        records.into_inner()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_replies_are_settled_by_resending_the_id() {
+    let workload = "generator = 'payments'\nduration = '1s'\nlost_reply_share = 0.5\nsessions = 20\nload_threads = 2";
+    let fixture = Fixture::start(workload, "").await;
+    let measured = fixture.run_load(async {}).await.measured;
+    assert!(measured.queries.verified > 1500 && measured.commits.verified > 800);
+    assert_eq!((measured.queries.failed, measured.commits.failed), (0, 0));
+    let commits: Vec<CommitRecord> = fixture.read_records("commits");
+    assert!(commits.iter().filter(|commit| commit.discarded_lsn.is_some()).count() > 300);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait() {
+    let rows = "0,1,primary,commit,5 10-2000\n\
+                1,1,replica-1,query,5;+2000;5 10-3000\n\
+                500000,2,primary,commit,5\n";
+    let fixture = Fixture::start("trace = 'trace.csv'", rows).await;
+    fixture.log.gates().append.replies.set_delay(Duration::from_millis(100));
+    assert_eq!(fixture.run_load(async {}).await.measured.queries.verified, 1);
+    let commit: CommitRecord = fixture.read_records("commits").remove(0);
+    let query: QueryRecord = fixture.read_records("queries").remove(0);
+    assert_eq!((commit.pages.len(), query.slices.len(), query.compute_index), (1992, 2993, 2));
+    assert!(query.bounds.session_lsn > 0 && query.slices[0].page_lsn >= query.bounds.session_lsn);
+    let waited_us = query.timing.finished_us - commit.timing.finished_us - query.timing.latency_us;
+    assert_eq!(waited_us, 2_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_follow_a_promotion_and_queries_leave_a_stopped_replica() {
+    let mut fixture = Fixture::start("generator = 'payments'\nduration = '2s'", "").await;
+    let (port, start_lsn) = (fixture.ports.remove(1), fixture.log.end_lsn());
+    let disturb = async {
+        while fixture.log.end_lsn().0 < start_lsn.0 + 50_000 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        drop(port);
+        fixture.computes[2].promote(tokio::time::Instant::now() + TEST_TIMEOUT).await.unwrap();
+    };
+    let statistics = fixture.run_load(disturb).await;
+    let measured = statistics.measured;
+    assert!(measured.queries.verified > 3500 && measured.commits.verified > 1700);
+    assert_eq!(
+        (measured.queries.failed, measured.commits.failed, statistics.unsettled_commits),
+        (0, 0, 0)
+    );
+}
