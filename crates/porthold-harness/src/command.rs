@@ -16,7 +16,7 @@ use crate::load::{LoadPlan, Share, list_computes};
 use crate::peers::{Message, Peer};
 use crate::progress::ProgressLine;
 use crate::report::Report;
-use crate::run::{Bench, RunKind};
+use crate::run::{Bench, RunKind, read_end_lsn};
 use crate::scenario::Scenario;
 use crate::search::{search_rate, validate_search};
 use crate::trace::Trace;
@@ -190,6 +190,17 @@ async fn run_on_cluster(
 ) -> Result<u8> {
     let Inputs { arguments, scenario, .. } = inputs;
     let (share, database) = (arguments.share.unwrap_or(Share::WHOLE), cluster.config().database);
+    // Only the coordinator keeps histories.
+    let temporary_directory = (share.index > 0).then(tempfile::tempdir).transpose()?;
+    let history = HistoryDirectory::create(
+        temporary_directory.as_ref().map_or(history_path, |directory| directory.path().into()),
+    )?;
+    if share.index == 0
+        && let Err(error) = history.validate_coverage(read_end_lsn(&cluster).await?)
+    {
+        progress.print_event(format_args!("error: {error:#}"));
+        return Ok(EXIT_BAD_INPUT);
+    }
     let peers = match &arguments.coordinator {
         None => Vec::new(),
         Some(address) if share.index == 0 => {
@@ -198,14 +209,10 @@ async fn run_on_cluster(
         }
         Some(address) => vec![Peer::join_coordinator(address, share, scenario, database).await?],
     };
-    // Only the coordinator keeps histories.
-    let temporary_directory = (share.index > 0).then(tempfile::tempdir).transpose()?;
-    let history_path =
-        temporary_directory.as_ref().map_or(history_path, |directory| directory.path().into());
     let mut bench = Bench {
         cluster,
         trace: inputs.trace.clone(),
-        history: HistoryDirectory::create(history_path)?,
+        history,
         share,
         peers,
         progress: progress.clone(),

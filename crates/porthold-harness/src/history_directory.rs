@@ -4,7 +4,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+
+/// A log up to this long can consist of epoch and retention records alone.
+const EMPTY_LOG_BYTES: u64 = 64 << 10;
+/// A history file up to this long can consist of headers alone.
+const EMPTY_FILE_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Debug)]
 pub struct HistoryDirectory(PathBuf);
@@ -26,6 +31,27 @@ impl HistoryDirectory {
 
     pub fn count_runs(&self) -> u32 {
         (0..).take_while(|&run_number| self.locate_commits(run_number, 0).exists()).count() as u32
+    }
+
+    /// Checks that these histories can account for a database whose log ends at `end_lsn`.
+    pub fn validate_coverage(&self, end_lsn: u64) -> Result<()> {
+        let Some(last_run) = self.count_runs().checked_sub(1) else {
+            ensure!(
+                end_lsn <= EMPTY_LOG_BYTES,
+                "the database already has data (lsn={end_lsn}) that is not recorded in {}; bench \
+                 overwrites pages, so it needs a new database",
+                self.0.display()
+            );
+            return Ok(());
+        };
+        // The check deletes a run's query history.
+        let path = self.locate_queries(last_run, 0);
+        ensure!(
+            !path.metadata().is_ok_and(|metadata| metadata.len() > EMPTY_FILE_BYTES),
+            "{} is from an interrupted run, whose commits are unknown; bench needs a new database",
+            path.display()
+        );
+        Ok(())
     }
 
     /// Returns the commit histories of every run.

@@ -181,8 +181,7 @@ impl Bench {
         kind: RunKind,
     ) -> Result<Observations> {
         let clock = Arc::new(Clock::new(Instant::now(), 0));
-        let writer = self.cluster.find_primary().await?;
-        let start_lsn = self.cluster.get_node_status(&writer).await.lsn.unwrap_or_default().0;
+        let start_lsn = read_end_lsn(&self.cluster).await?;
         let mut peers = std::mem::take(&mut self.peers);
         let prepare_peers = try_join_all(peers.iter_mut().map(|peer| async {
             peer.send_message(&Message::Welcome { run_number, start_lsn }).await?;
@@ -347,6 +346,12 @@ impl Bench {
         }
         Ok(statistics)
     }
+}
+
+/// Returns the writer's visible LSN.
+pub async fn read_end_lsn(cluster: &Cluster) -> Result<u64> {
+    let writer = cluster.find_primary().await?;
+    Ok(cluster.get_node_status(&writer).await.lsn.unwrap_or_default().0)
 }
 
 /// Returns the CPU time of this process.
