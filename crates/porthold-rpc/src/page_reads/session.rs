@@ -22,7 +22,7 @@ use crate::injection::DelayQueue;
 use crate::wire::{self, encode_status};
 
 /// Requests started or resumed in one poll, so that a burst does not delay the replies that are due.
-const MAX_READS_PER_POLL: usize = 16;
+const MAX_READS_PER_POLL: usize = 48;
 /// A batch is sent once its payload reaches this size.
 const BATCH_BYTES: usize = 256 << 10;
 /// With this many requests not yet started, the session stops reading more.
@@ -88,18 +88,15 @@ impl Session {
             let arrival = Instant::now();
             self.backlog.extend(batch.requests.into_iter().map(|message| (arrival, message)));
         }
-        context.waker().wake_by_ref();
         Poll::Pending
     }
 
-    fn start_reads(&mut self, context: &mut Context<'_>) {
+    fn start_reads(&mut self) {
         let (progress, now) = (self.shared.gate.get_progress(), Instant::now());
         let mut started_count = 0;
-        while let Some(&(arrival, message)) = self.backlog.front() {
-            if started_count == MAX_READS_PER_POLL {
-                return context.waker().wake_by_ref();
-            }
-            self.backlog.pop_front();
+        while started_count < MAX_READS_PER_POLL
+            && let Some((arrival, message)) = self.backlog.pop_front()
+        {
             let timeout = Duration::from_micros(message.timeout_micros).min(MAX_TIMEOUT);
             let request = ReadRequest {
                 page: PageId(message.page),
@@ -173,7 +170,7 @@ impl Stream for Session {
         if let Poll::Ready(outcome) = session.poll_inbound(context) {
             return Poll::Ready(outcome.err().map(Err));
         }
-        session.start_reads(context);
+        session.start_reads();
         session.poll_pending_reads(context);
         let mut payload_bytes = 0;
         while payload_bytes < BATCH_BYTES
@@ -187,6 +184,9 @@ impl Stream for Session {
             is_heartbeat_due |= !std::mem::take(&mut session.has_sent_since_heartbeat);
         }
         if session.ready.is_empty() && !is_heartbeat_due {
+            if !session.backlog.is_empty() {
+                context.waker().wake_by_ref();
+            }
             return Poll::Pending;
         }
         session.has_sent_since_heartbeat = !session.ready.is_empty();
