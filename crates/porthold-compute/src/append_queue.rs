@@ -4,13 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use porthold_core::{Deadline, LogBatch, Lsn, PageId};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 use tokio::time::timeout_at;
+
+use crate::ComputeConfig;
+use crate::inbox::Reply;
 
 /// A batch stops accepting records at this size. One record may exceed it.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
-/// Consecutive records that share one append and one wakeup.
+/// Consecutive records that share one append.
 #[derive(Default)]
 pub(crate) struct Batch {
     end_lsn: Lsn,
@@ -19,12 +22,17 @@ pub(crate) struct Batch {
     /// The pages that the records patch.
     pub pages: Vec<PageId>,
     pub has_discards: bool,
+    replies: Vec<(Lsn, oneshot::Sender<Reply>)>,
     is_durable: Arc<SetOnce<bool>>,
 }
 
 impl Batch {
     /// Wakes the waiters. The batch must be durable and published.
-    pub fn report_durable(self) {
+    pub fn report_durable(mut self) {
+        for (lsn, sender) in self.replies.drain(..) {
+            // The caller may have timed out.
+            let _ = sender.send(Reply::Durable(lsn));
+        }
         self.is_durable.set(true).expect("a batch is reported once");
     }
 }
@@ -69,6 +77,8 @@ pub(crate) struct AppendQueue {
     batches: VecDeque<Batch>,
     /// The first `sent_count` batches were handed to the log.
     sent_count: usize,
+    max_sent_count: usize,
+    max_bytes: usize,
     sent_lsn: Lsn,
     /// The size of the last batch sent, which predicts the next one's.
     last_batch_bytes: usize,
@@ -79,10 +89,12 @@ pub(crate) struct AppendQueue {
 }
 
 impl AppendQueue {
-    pub fn new(start_lsn: Lsn) -> Self {
+    pub fn new(start_lsn: Lsn, config: &ComputeConfig) -> Self {
         Self {
             batches: VecDeque::new(),
             sent_count: 0,
+            max_sent_count: config.max_appends_in_flight,
+            max_bytes: config.max_bytes_in_flight,
             sent_lsn: start_lsn,
             last_batch_bytes: 0,
             durable_lsn: start_lsn,
@@ -94,7 +106,21 @@ impl AppendQueue {
         (self.end_lsn.0 - self.durable_lsn.0) as usize
     }
 
-    pub fn has_unsent_batch(&self) -> bool {
+    /// A record of any size is admitted below the bound, so that a large commit cannot starve.
+    pub fn is_full(&self) -> bool {
+        self.get_bytes_in_flight() >= self.max_bytes
+    }
+
+    /// Returns whether the number of unacknowledged appends allows another.
+    pub fn has_free_append(&self) -> bool {
+        self.sent_count < self.max_sent_count
+    }
+
+    pub fn can_send_batch(&self) -> bool {
+        self.has_unsent_batch() && self.has_free_append()
+    }
+
+    fn has_unsent_batch(&self) -> bool {
         self.sent_count < self.batches.len()
     }
 
@@ -114,6 +140,11 @@ impl AppendQueue {
         Durability { lsn: self.end_lsn, is_durable: Some(batch.is_durable.clone()) }
     }
 
+    /// Has `sender` answered once the last record, which ends at `lsn`, is durable.
+    pub fn add_reply(&mut self, lsn: Lsn, sender: oneshot::Sender<Reply>) {
+        self.batches.back_mut().expect("a record was pushed").replies.push((lsn, sender));
+    }
+
     /// Returns the durability of `lsn`, which is at most `end_lsn`.
     pub fn watch_lsn(&self, lsn: Lsn) -> Durability {
         let is_durable = (lsn > self.durable_lsn).then(|| {
@@ -123,9 +154,12 @@ impl AppendQueue {
         Durability { lsn, is_durable }
     }
 
-    /// Closes the oldest unsent batch and returns its records.
+    /// Closes the oldest unsent batch and returns its records, if another append is allowed.
     pub fn take_unsent_batch(&mut self) -> Option<LogBatch> {
-        let batch = self.batches.get_mut(self.sent_count)?;
+        if !self.can_send_batch() {
+            return None;
+        }
+        let batch = &mut self.batches[self.sent_count];
         self.sent_count += 1;
         self.last_batch_bytes = batch.bytes.len().min(MAX_BATCH_BYTES / 2);
         let start_lsn = std::mem::replace(&mut self.sent_lsn, batch.end_lsn);

@@ -1,14 +1,16 @@
 //! The commit path: read outside the sequencer, decide inside it, reply once durable.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use porthold_cache::{ReadOptions, Slice};
 use porthold_core::{Deadline, Epoch, Error, Lsn, Priority, Result};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
+use tokio::sync::oneshot;
+use tokio::time::timeout_at;
 
-use crate::append_queue::Unconfirmed;
-use crate::sequencer::{BaseState, Decision, Sequencer};
+use crate::append_queue::{Durability, Unconfirmed};
+use crate::inbox::{PageList, Reply, Request};
+use crate::sequencer::{Decision, PreparedCommit, Verdict};
 use crate::shared::Shared;
 use crate::transaction::{CheckedTransaction, Operation};
 use crate::{Compute, Transaction};
@@ -23,11 +25,15 @@ impl Compute {
     /// [`Error::Unknown`] leaves the outcome open, and resending the same id settles it. After any
     /// other error, this attempt did not commit.
     pub async fn commit(&self, transaction: Transaction, deadline: Deadline) -> Result<Lsn> {
-        self.submit(transaction, deadline).await?.wait().await
+        let queued = Attempt::prepare(&self.shared, transaction, None, deadline).await?.queue()?;
+        queued.wait().await
     }
 
     /// The first half of [`Self::commit`]: resolves once the transaction's position in the serial
     /// order is fixed, without waiting for the log. With only writes and discards, it never waits.
+    ///
+    /// It evaluates on the caller's thread, under a lock. Many threads get more throughput from
+    /// [`Self::commit`].
     ///
     /// # Errors
     ///
@@ -37,29 +43,40 @@ impl Compute {
         transaction: Transaction,
         deadline: Deadline,
     ) -> Result<PendingCommit> {
-        let mut attempt = Attempt::new(&self.shared, transaction, None, deadline)?;
-        attempt.read_pages().await?;
-        attempt.sequence()
+        Attempt::prepare(&self.shared, transaction, None, deadline).await?.sequence()
     }
 }
 
-/// A commit on its way to the sequencer. Dropping it changes nothing.
-pub(crate) struct Attempt<'a> {
+/// Pages whose changes the overlay of `epoch` keeps until this is dropped.
+struct Readers<'a> {
     shared: &'a Arc<Shared>,
-    transaction: CheckedTransaction,
-    deadline: Deadline,
-    /// The epoch of the chain that the commit belongs to, which has waited for queue capacity.
-    chain_epoch: Option<Epoch>,
-    /// The epoch whose overlay has the pages of `slices` registered.
-    reader_epoch: Option<Epoch>,
-    slices: SmallVec<[Slice; 8]>,
-    base: BaseState,
-    /// The outcome of an earlier attempt with the same id, found before any page was read.
-    duplicate: Option<PendingCommit>,
+    /// `None` if the commit may run in any epoch.
+    epoch: Option<Epoch>,
+    pages: PageList,
+}
+
+impl Drop for Readers<'_> {
+    fn drop(&mut self) {
+        if !self.pages.is_empty() {
+            let request = Request::RemoveReaders(std::mem::take(&mut self.pages));
+            // Fails only if the epoch, and so its overlay, is ending.
+            let _ = self.shared.queue_request(self.epoch, request);
+        }
+    }
+}
+
+/// A commit that has read its pages. Dropping it changes nothing.
+pub(crate) struct Attempt<'a> {
+    readers: Readers<'a>,
+    commit: PreparedCommit,
+    /// The decision on an earlier attempt, which stands in for pages that could not be read.
+    earlier: Option<(Epoch, Decision)>,
 }
 
 impl<'a> Attempt<'a> {
-    pub fn new(
+    /// Validates `transaction` and copies the slices that it reads. No lock is held during a miss,
+    /// and no page has to stay cached afterwards. A commit of a chain names the chain's epoch.
+    pub async fn prepare(
         shared: &'a Arc<Shared>,
         transaction: Transaction,
         chain_epoch: Option<Epoch>,
@@ -67,101 +84,118 @@ impl<'a> Attempt<'a> {
     ) -> Result<Self> {
         let transaction = CheckedTransaction::new(transaction, shared.config.page_count)?;
         let spans = transaction.operations.iter().filter_map(Operation::get_read_span);
-        Ok(Self {
-            slices: spans.map(|(page, offset, length)| Slice { page, offset, length }).collect(),
-            shared,
+        let slices: SmallVec<[_; 8]> =
+            spans.map(|(page, offset, length)| Slice { page, offset, length }).collect();
+        let commit = PreparedCommit {
             transaction,
             deadline,
-            chain_epoch,
-            reader_epoch: None,
-            base: BaseState::default(),
-            duplicate: None,
-        })
+            has_capacity: chain_epoch.is_some(),
+            pages: PageList::new(),
+            bytes: smallvec![0; slices.iter().map(|slice| slice.length).sum()],
+            page_lsns: smallvec![Lsn(0); slices.len()],
+        };
+        let readers = Readers { shared, epoch: chain_epoch, pages: PageList::new() };
+        let mut attempt = Self { readers, commit, earlier: None };
+        if !slices.is_empty()
+            && let Err(error) = attempt.read_slices(&slices).await
+        {
+            // A resend settles its outcome even while the page service is down.
+            attempt.earlier = Some(shared.run_sequenced(chain_epoch, |sequencer| {
+                let decision = sequencer.find_earlier_attempt(&attempt.commit.transaction)?;
+                Ok((sequencer.epoch, decision.ok_or(error)?))
+            })?);
+        }
+        Ok(attempt)
     }
 
-    /// Copies the slices that the operations read. No lock is held during a miss, and no page has
-    /// to stay cached afterwards.
-    pub async fn read_pages(&mut self) -> Result<()> {
-        if self.slices.is_empty() {
-            return Ok(());
-        }
-        self.shared.run_sequenced(self.chain_epoch, |sequencer| {
-            self.duplicate = self.check_admission(sequencer)?;
-            if self.duplicate.is_none() {
-                sequencer.add_readers(&self.slices);
-                self.reader_epoch = Some(sequencer.epoch);
-            }
-            Ok(())
-        })?;
-        if self.duplicate.is_some() {
-            return Ok(());
-        }
-        let BaseState { bytes, page_lsns } = &mut self.base;
-        bytes.resize(self.slices.iter().map(|slice| slice.length).sum(), 0);
-        page_lsns.resize(self.slices.len(), Lsn(0));
-        let options = ReadOptions { deadline: self.deadline, priority: Priority::Commit };
+    async fn read_slices(&mut self, slices: &[Slice]) -> Result<()> {
+        let (readers, commit) = (&mut self.readers, &mut self.commit);
+        let (shared, pages) =
+            (readers.shared, PageList::from_iter(slices.iter().map(|slice| slice.page)));
+        readers.epoch =
+            Some(shared.queue_request(readers.epoch, Request::AddReaders(pages.clone()))?);
+        readers.pages = pages;
+        let options = ReadOptions { deadline: commit.deadline, priority: Priority::Commit };
         loop {
-            let snapshot = self.shared.cache.snapshot();
-            match snapshot.read_batch(&self.slices, bytes, page_lsns, options).await {
+            let snapshot = shared.cache.snapshot();
+            if snapshot.try_read_batch(slices, &mut commit.bytes, &mut commit.page_lsns) {
+                return Ok(());
+            }
+            match snapshot
+                .read_batch(slices, &mut commit.bytes, &mut commit.page_lsns, options)
+                .await
+            {
                 // The horizon passed the snapshot during the read. A newer one serves as well.
-                Err(Error::TooOld { .. }) if self.shared.cache.visible_lsn() > snapshot.lsn() => {}
+                Err(Error::TooOld { .. }) if shared.cache.visible_lsn() > snapshot.lsn() => {}
                 result => return result,
             }
         }
     }
 
-    /// Fixes the commit's position in the serial order. [`Self::read_pages`] must have succeeded.
-    pub fn sequence(mut self) -> Result<PendingCommit> {
-        if let Some(duplicate) = self.duplicate.take() {
-            return Ok(duplicate);
-        }
-        let is_expired = Deadline::now() >= self.deadline;
-        self.shared.run_sequenced(self.reader_epoch.or(self.chain_epoch), |sequencer| {
-            if let Some(duplicate) = self.check_admission(sequencer)? {
-                return Ok(duplicate);
-            }
-            if is_expired {
-                let (need_lsn, have_lsn) = (sequencer.queue.end_lsn, sequencer.queue.durable_lsn);
-                return Err(Error::Timeout { waiting_on: "sequencer".into(), need_lsn, have_lsn });
-            }
-            let decision = sequencer.sequence_commit(&self.transaction, &mut self.base)?;
-            if decision.rejection.is_some() {
-                self.shared.counters.conflicts.fetch_add(1, Ordering::Relaxed);
-            }
-            if self.reader_epoch.take().is_some() {
-                sequencer.remove_readers(&self.slices);
-            }
-            Ok(PendingCommit::new(self.shared, sequencer.epoch, decision, self.deadline))
-        })
+    /// Evaluates the commit now, on this thread.
+    pub fn sequence(self) -> Result<PendingCommit> {
+        let Self { mut readers, mut commit, earlier } = self;
+        let (shared, deadline) = (readers.shared, commit.deadline);
+        let (epoch, decision) = match earlier {
+            Some(earlier) => earlier,
+            None => shared.run_sequenced(readers.epoch, |sequencer| {
+                commit.pages = std::mem::take(&mut readers.pages);
+                Ok((sequencer.epoch, sequencer.sequence_commit(commit, &shared.counters)?))
+            })?,
+        };
+        Ok(PendingCommit::new(shared, epoch, decision, deadline))
     }
 
-    /// Returns the outcome of an earlier attempt, which is available even under overload.
-    fn check_admission(&self, sequencer: &Sequencer) -> Result<Option<PendingCommit>> {
-        let counters = &self.shared.counters;
-        if let Some(decision) = sequencer.find_earlier_attempt(&self.transaction)? {
-            counters.duplicates.fetch_add(1, Ordering::Relaxed);
-            let pending = PendingCommit::new(self.shared, sequencer.epoch, decision, self.deadline);
-            return Ok(Some(pending));
-        }
-        let mut capacity = sequencer.check_log_capacity();
-        if self.chain_epoch.is_none() {
-            capacity = capacity.and(sequencer.check_queue_capacity());
-        }
-        if capacity.is_err() {
-            counters.refusals.fetch_add(1, Ordering::Relaxed);
-        }
-        capacity.map(|()| None)
+    /// Fixes the commit's position in the serial order, and leaves its evaluation to the driver.
+    pub fn queue(self) -> Result<QueuedCommit<'a>> {
+        let Self { mut readers, mut commit, earlier } = self;
+        let (shared, deadline) = (readers.shared, commit.deadline);
+        let (sender, reply) = oneshot::channel();
+        let epoch = if let Some((epoch, decision)) = earlier {
+            let _ = sender.send(Reply::Decided(decision));
+            epoch
+        } else if Deadline::now() >= deadline {
+            // Once queued, it could only be answered with `Unknown`.
+            return Err(shared.create_timeout_error("sequencer", Lsn(0)));
+        } else {
+            commit.pages = std::mem::take(&mut readers.pages);
+            shared.queue_request(readers.epoch, Request::Commit(commit, sender))?
+        };
+        Ok(QueuedCommit { shared, epoch, deadline, reply })
     }
 }
 
-impl Drop for Attempt<'_> {
-    fn drop(&mut self) {
-        if let Some(epoch) = self.reader_epoch
-            && let Some(sequencer) = &mut *self.shared.sequencer.lock()
-            && sequencer.epoch == epoch
-        {
-            sequencer.remove_readers(&self.slices);
+/// A commit in the inbox, or past it.
+pub(crate) struct QueuedCommit<'a> {
+    shared: &'a Arc<Shared>,
+    epoch: Epoch,
+    deadline: Deadline,
+    reply: oneshot::Receiver<Reply>,
+}
+
+impl QueuedCommit<'_> {
+    pub async fn wait(self) -> Result<Lsn> {
+        let Self { shared, epoch, deadline, reply } = self;
+        match timeout_at(deadline, reply).await {
+            Ok(Ok(Reply::Durable(lsn))) => Ok(lsn),
+            Ok(Ok(Reply::Decided(decision))) => {
+                PendingCommit::new(shared, epoch, decision, deadline).wait().await
+            }
+            Ok(Ok(Reply::Refused(error))) => Err(error),
+            Ok(Ok(Reply::NotPrimary)) => Err(shared.create_read_only_error()),
+            Ok(Err(_)) => Err(Unconfirmed::WriterClosed.into()),
+            Err(_) => Err(Unconfirmed::Timeout.into()),
         }
+    }
+}
+
+impl From<Unconfirmed> for Error {
+    fn from(reason: Unconfirmed) -> Self {
+        let event = match reason {
+            Unconfirmed::Timeout => "the deadline passed",
+            Unconfirmed::WriterClosed => "the compute stopped being the primary",
+        };
+        Self::Unknown(format!("{event} before the log acknowledged the record"))
     }
 }
 
@@ -170,10 +204,10 @@ impl Drop for Attempt<'_> {
 /// Dropping it does not withdraw the commit.
 #[must_use = "the commit is not durable until `wait` returns"]
 pub struct PendingCommit {
-    decision: Decision,
+    durability: Durability,
     deadline: Deadline,
-    /// The compute and epoch that a rejection has to confirm.
-    rejected_by: Option<(Arc<Shared>, Epoch)>,
+    /// A rejection, with the compute and epoch that it has to confirm.
+    rejection: Option<(Error, Arc<Shared>, Epoch)>,
 }
 
 impl std::fmt::Debug for PendingCommit {
@@ -189,15 +223,18 @@ impl PendingCommit {
         decision: Decision,
         deadline: Deadline,
     ) -> Self {
-        let rejected_by = decision.rejection.is_some().then(|| (shared.clone(), epoch));
-        Self { decision, deadline, rejected_by }
+        let rejection = match decision.verdict {
+            Verdict::Appended | Verdict::Duplicate => None,
+            Verdict::Rejected(error) => Some((error, shared.clone(), epoch)),
+        };
+        Self { durability: decision.durability, deadline, rejection }
     }
 
     /// Returns the LSN that [`Self::wait`] returns if it succeeds, or `None` if it will fail.
     ///
     /// The LSN is not a token until then: after a failover, it may belong to another commit.
     pub fn get_lsn(&self) -> Option<Lsn> {
-        self.decision.rejection.is_none().then_some(self.decision.durability.lsn)
+        self.rejection.is_none().then_some(self.durability.lsn)
     }
 
     /// Waits until the commit is durable and visible, or until the deadline it was submitted with.
@@ -206,17 +243,10 @@ impl PendingCommit {
     ///
     /// As for [`Compute::commit`].
     pub async fn wait(self) -> Result<Lsn> {
-        let Decision { durability, rejection } = self.decision;
-        let lsn = durability.lsn;
-        let confirmation = durability.wait(self.deadline).await;
-        let Some((rejection, (shared, epoch))) = rejection.zip(self.rejected_by) else {
-            return confirmation.map(|()| lsn).map_err(|reason| {
-                let event = match reason {
-                    Unconfirmed::Timeout => "the deadline passed",
-                    Unconfirmed::WriterClosed => "the compute stopped being the primary",
-                };
-                Error::Unknown(format!("{event} before the log acknowledged lsn={lsn}"))
-            });
+        let lsn = self.durability.lsn;
+        let confirmation = self.durability.wait(self.deadline).await;
+        let Some((rejection, shared, epoch)) = self.rejection else {
+            return Ok(confirmation.map(|()| lsn)?);
         };
         match confirmation {
             Ok(()) => {}

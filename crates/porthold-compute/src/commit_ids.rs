@@ -74,6 +74,14 @@ impl CommitIdTable {
         }
     }
 
+    /// Loads the memory that [`Self::find_entry`] starts with. Consecutive calls overlap their
+    /// cache misses, since none branches on what it loads.
+    pub fn prefetch_entry(&self, id: CommitId) {
+        if !self.heads.is_empty() {
+            std::hint::black_box(self.heads[self.locate_bucket(id)]);
+        }
+    }
+
     /// Adds the next commit of the log, and forgets the oldest if the table is full.
     pub fn insert_entry(&mut self, entry: CommitIdEntry) {
         if self.heads.is_empty() {

@@ -76,7 +76,7 @@ impl CommitChain {
 
     /// Returns whether [`Self::submit`] can still succeed.
     pub fn is_open(&self) -> bool {
-        !self.is_broken && self.shared.run_sequenced(Some(self.epoch), |_| Ok(())).is_ok()
+        !self.is_broken && self.shared.inbox.lock().find_epoch(Some(self.epoch)).is_some()
     }
 
     /// Appends `transaction` to the chain. It waits only for the pages that the operations read,
@@ -97,10 +97,9 @@ impl CommitChain {
         if std::mem::replace(&mut self.is_broken, true) {
             return Err(Error::Invalid("an earlier commit of the chain failed".into()));
         }
-        let mut attempt = Attempt::new(&self.shared, transaction, Some(self.epoch), deadline)?;
         self.wait_for_capacity(deadline).await?;
-        attempt.read_pages().await?;
-        let pending = attempt.sequence()?;
+        let attempt = Attempt::prepare(&self.shared, transaction, Some(self.epoch), deadline);
+        let pending = attempt.await?.sequence()?;
         if pending.get_lsn().is_none() {
             return Err(pending.wait().await.expect_err("a rejected commit fails"));
         }
@@ -111,7 +110,7 @@ impl CommitChain {
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
             let queue = &sequencer.queue;
-            Ok(sequencer.is_queue_full().then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
+            Ok(sequencer.queue.is_full().then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {
             if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {
                 return Err(self.shared.create_timeout_error("log", oldest.lsn));
@@ -153,16 +152,15 @@ impl Compute {
         let mut turn = Turn { predecessor, successor: Some(sender) };
         let shared = self.shared.clone();
         async move {
-            let pending = {
-                let mut attempt = Attempt::new(&shared, transaction, None, deadline)?;
-                attempt.read_pages().await?;
+            let queued = {
+                let attempt = Attempt::prepare(&shared, transaction, None, deadline).await?;
                 if timeout_at(deadline, turn.wait_for_predecessors()).await.is_err() {
                     return Err(shared.create_timeout_error("earlier-commit", Lsn(0)));
                 }
-                attempt.sequence()?
+                attempt.queue()?
             };
             drop(turn);
-            pending.wait().await
+            queued.wait().await
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::ComputeConfig;
 use crate::driver::{StopGuard, run_driver};
-use crate::election::PromotionRequest;
+use crate::election::RoleRequest;
 use crate::log_monitor::run_log_monitor;
 use crate::shared::Shared;
 
@@ -28,7 +28,7 @@ pub struct Compute {
 pub(crate) struct Tasks {
     shared: Arc<Shared>,
     handles: [AbortHandle; 2],
-    pub promotions: mpsc::Sender<PromotionRequest>,
+    pub role_requests: mpsc::Sender<RoleRequest>,
 }
 
 impl Tasks {
@@ -85,16 +85,20 @@ impl Compute {
             is_promoting: Default::default(),
             is_replay_paused: Default::default(),
             sequencer: Default::default(),
+            inbox: Default::default(),
             driver_wakeup: Default::default(),
             counters: Default::default(),
         });
-        let (promotions, requests) = mpsc::channel(1);
+        let (role_requests, requests) = mpsc::channel(1);
         // The driver goes first, so that it usually joins the monitor's first round.
         let handles = [
             tokio::spawn(run_driver(StopGuard(shared.clone()), requests)).abort_handle(),
             tokio::spawn(run_log_monitor(shared.clone())).abort_handle(),
         ];
-        Ok(Self { tasks: Arc::new(Tasks { shared: shared.clone(), handles, promotions }), shared })
+        Ok(Self {
+            tasks: Arc::new(Tasks { shared: shared.clone(), handles, role_requests }),
+            shared,
+        })
     }
 
     /// Waits until the compute has reached the log's end and settled its start role.
@@ -108,16 +112,10 @@ impl Compute {
         self.shared.check_ready()
     }
 
-    /// Refuses new commits, waits until the deadline for those in flight, closes the writer and
-    /// stops every clone.
+    /// [Resigns](Self::resign), and then stops every clone.
     pub async fn shut_down(&self, deadline: Deadline) {
-        let last_record = self.shared.sequencer.lock().as_mut().map(|sequencer| {
-            sequencer.is_draining = true;
-            sequencer.queue.watch_lsn(sequencer.queue.end_lsn)
-        });
-        if let Some(last_record) = last_record {
-            // Commits that are still unconfirmed get `Unknown`.
-            let _ = last_record.wait(deadline).await;
+        if self.shared.is_primary.load(Ordering::Relaxed) {
+            self.resign(deadline).await;
         }
         self.tasks.stop();
         self.shared.driver_exit.wait().await;

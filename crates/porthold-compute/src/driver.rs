@@ -1,19 +1,27 @@
 //! The task that alternates between following the log and writing it.
 
+use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use porthold_core::{Error, LogWriter, Result};
+use smallvec::SmallVec;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::task::coop::consume_budget;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
-use crate::election::{Condition, Elector, Promotion, PromotionRequest};
+use crate::append_queue::Batch;
+use crate::election::{Condition, Elector, Promotion, RoleChange, RoleRequest};
 use crate::pins::advance_horizon;
 use crate::replay::Replayer;
 use crate::sequencer::Sequencer;
 use crate::shared::Shared;
+
+/// The commits that wake the driver while it cannot send. Fewer wait for the next acknowledgement,
+/// which costs them nothing. More would delay the append that follows it.
+const IDLE_WAKEUP_COMMITS: usize = 64;
 
 /// Stops the compute when the driver is aborted or panics.
 pub(crate) struct StopGuard(pub Arc<Shared>);
@@ -25,7 +33,7 @@ impl Drop for StopGuard {
     }
 }
 
-pub(crate) async fn run_driver(guard: StopGuard, requests: mpsc::Receiver<PromotionRequest>) {
+pub(crate) async fn run_driver(guard: StopGuard, requests: mpsc::Receiver<RoleRequest>) {
     let shared = guard.0.clone();
     let mut replayer = Replayer::new(shared.clone());
     let mut elector = Elector::new(shared.clone(), requests);
@@ -40,10 +48,7 @@ pub(crate) async fn run_driver(guard: StopGuard, requests: mpsc::Receiver<Promot
         let retention = replayer.get_retention_at(writer.start_lsn());
         let is_primary = retention.is_some();
         if let Some(retention) = retention {
-            let max_bytes = shared.config.max_bytes_in_flight;
-            *shared.sequencer.lock() =
-                Some(Sequencer::new(writer.clone(), ids, retention, max_bytes));
-            shared.is_primary.store(true, Ordering::Relaxed);
+            shared.open_sequencer(Sequencer::new(writer.clone(), ids, retention, &shared.config));
             shared.counters.promotions.fetch_add(1, Ordering::Relaxed);
         }
         shared.is_promoting.store(false, Ordering::Relaxed);
@@ -56,66 +61,92 @@ pub(crate) async fn run_driver(guard: StopGuard, requests: mpsc::Receiver<Promot
             continue;
         }
         tracing::info!(epoch = %writer.epoch(), lsn = %writer.start_lsn(), "became the primary");
-        let Err(error) = write_log(&shared, &*writer, &mut replayer, &mut elector.requests).await;
+        let mut resignation = None;
+        let requests = &mut elector.requests;
+        let result = write_log(&shared, &*writer, &mut replayer, requests, &mut resignation).await;
         shared.close_sequencer();
-        tracing::warn!(%error, epoch = %writer.epoch(), "stopped being the primary");
-        if !matches!(error, Error::Fenced { .. }) {
-            drop(writer);
-            tokio::time::sleep(shared.config.status_interval).await;
+        drop(writer);
+        if let Err(error) = &result {
+            tracing::warn!(%error, "stopped being the primary");
+        }
+        if let Some(request) = resignation {
+            request.answer(Ok(()));
+        } else if !matches!(result, Err(Error::Fenced { .. })) {
+            sleep(shared.config.status_interval).await;
             elector.retry_condition = Some(Condition::LastWriter);
         }
     }
 }
 
-fn answer_promotion(shared: &Shared, request: PromotionRequest, is_primary: bool) {
-    let result = if is_primary { Ok(()) } else { Err(shared.create_read_only_error()) };
-    // The caller may have timed out.
-    let _ = request.reply.send(result);
+fn answer_promotion(shared: &Shared, request: RoleRequest, is_primary: bool) {
+    request.answer(if is_primary { Ok(()) } else { Err(shared.create_read_only_error()) });
 }
 
-/// Sends the sequencer's batches. An acknowledged batch is applied, published, removed from the
-/// overlay and reported, in that order (invariants 3 and 7).
+/// Evaluates commits and sends their batches, until an error or the end of a `resignation`.
+///
+/// An acknowledged batch is applied, published, removed from the overlay and reported, in that
+/// order (invariants 3 and 7).
 async fn write_log(
     shared: &Shared,
     writer: &dyn LogWriter,
     replayer: &mut Replayer,
-    requests: &mut mpsc::Receiver<PromotionRequest>,
-) -> Result<std::convert::Infallible> {
-    let lock_sequencer = || {
-        parking_lot::MutexGuard::try_map(shared.sequencer.lock(), Option::as_mut)
-            .map_err(|_| Error::Unavailable("the compute has stopped".into()))
-    };
+    requests: &mut mpsc::Receiver<RoleRequest>,
+    resignation: &mut Option<RoleRequest>,
+) -> Result<()> {
+    let lock_sequencer = || shared.lock_sequencer().ok_or_else(|| shared.create_loading_error());
     let mut appends = FuturesOrdered::new();
     let mut retention_timer = interval(shared.config.retention_interval);
     retention_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut acknowledged = None;
+    let mut resign_at = None;
+    let mut retired_batch = None;
     loop {
-        // Sending comes before applying, so that the log does not wait for the cache.
-        while appends.len() < shared.config.max_appends_in_flight {
-            let Some(batch) = lock_sequencer()?.queue.take_unsent_batch() else { break };
+        let (batches, has_free_append) = {
+            let queue = &mut lock_sequencer()?.queue;
+            let batches: SmallVec<[_; 2]> = iter::from_fn(|| queue.take_unsent_batch()).collect();
+            (batches, queue.has_free_append())
+        };
+        for batch in batches {
             shared.counters.appends.fetch_add(1, Ordering::Relaxed);
             appends.push_back(writer.append(batch.clone()).map(|result| result.map(|()| batch)));
         }
-        if let Some(batch) = acknowledged.take() {
-            replayer.apply_batch(&batch).await?;
-            let retired = lock_sequencer()?.retire_batch();
-            retired.report_durable();
+        // Replies come after sending, so that the log does not wait for their wakeups.
+        if let Some(batch) = retired_batch.take() {
+            Batch::report_durable(batch);
         }
+
         let epoch = shared.monitor.get_last_epoch();
         if epoch > writer.epoch() {
             return Err(Error::Fenced { epoch });
         }
+        if resign_at.is_some() && appends.is_empty() {
+            return Ok(());
+        }
+        let wakeup_count = if has_free_append { 1 } else { IDLE_WAKEUP_COMMITS };
+        let has_commits = shared.inbox.lock().set_wakeup_count(wakeup_count);
         tokio::select! {
             biased;
-            _ = retention_timer.tick() => {
+            _ = retention_timer.tick(), if resign_at.is_none() => {
                 let expired_lsn = replayer.advance_retention_clock();
                 advance_horizon(&mut *lock_sequencer()?, expired_lsn, shared.get_unix_ms());
             }
-            () = shared.driver_wakeup.notified() => {}
-            Some(request) = requests.recv() => {
-                answer_promotion(shared, request, shared.monitor.get_last_epoch() <= writer.epoch());
+            Some(request) = requests.recv(), if resign_at.is_none() => match request.change {
+                RoleChange::Promote(_) => {
+                    let is_primary = shared.monitor.get_last_epoch() <= writer.epoch();
+                    answer_promotion(shared, request, is_primary);
+                }
+                RoleChange::Resign(deadline) => {
+                    shared.inbox.lock().close();
+                    (resign_at, *resignation) = (Some(deadline), Some(request));
+                }
+            },
+            () = async { sleep_until(resign_at.unwrap_or_else(Instant::now)).await },
+                if resign_at.is_some() => return Ok(()),
+            Some(result) = appends.next() => {
+                replayer.apply_batch(&result?).await?;
+                retired_batch = Some(lock_sequencer()?.retire_batch());
             }
-            Some(result) = appends.next() => acknowledged = Some(result?),
+            () = shared.driver_wakeup.notified() => {}
+            () = consume_budget(), if has_commits => {}
         }
     }
 }

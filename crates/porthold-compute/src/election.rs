@@ -30,9 +30,22 @@ pub(crate) enum Condition {
     VacantOrLastWriter,
 }
 
-pub(crate) struct PromotionRequest {
-    condition: Condition,
-    pub reply: oneshot::Sender<Result<()>>,
+pub(crate) enum RoleChange {
+    Promote(Condition),
+    /// Waits for the commits in flight until the deadline.
+    Resign(Deadline),
+}
+
+pub(crate) struct RoleRequest {
+    pub change: RoleChange,
+    reply: oneshot::Sender<Result<()>>,
+}
+
+impl RoleRequest {
+    pub fn answer(self, result: Result<()>) {
+        // The caller may have timed out.
+        let _ = self.reply.send(result);
+    }
 }
 
 impl Compute {
@@ -46,7 +59,7 @@ impl Compute {
         self.wait_until_ready(deadline).await?;
         // A primary that was deposed without noticing learns it here.
         self.shared.confirm_status(deadline, |_| ()).await?;
-        self.request_promotion(Condition::Always, deadline).await
+        self.change_role(RoleChange::Promote(Condition::Always), deadline).await
     }
 
     /// Like [`Self::promote`], but never fences an active writer. It waits up to 1.5 s for the
@@ -60,7 +73,7 @@ impl Compute {
         let retry_until = (Instant::now() + WRITER_EXPIRY).min(deadline - 5 * RETRY_DELAY);
         loop {
             self.shared.confirm_status(deadline, |_| ()).await?;
-            match self.request_promotion(Condition::Vacant, deadline).await {
+            match self.change_role(RoleChange::Promote(Condition::Vacant), deadline).await {
                 Err(Error::ReadOnly { .. }) if Instant::now() < retry_until => {
                     sleep(RETRY_DELAY).await;
                 }
@@ -69,10 +82,17 @@ impl Compute {
         }
     }
 
-    async fn request_promotion(&self, condition: Condition, deadline: Deadline) -> Result<()> {
+    /// Makes a primary a replica, with its cache warm: it refuses new commits, waits until the
+    /// deadline for those in flight, and closes the writer. A candidate may take over again.
+    pub async fn resign(&self, deadline: Deadline) {
+        // Commits that are still unconfirmed at the deadline report that themselves.
+        let _ = self.change_role(RoleChange::Resign(deadline), deadline).await;
+    }
+
+    async fn change_role(&self, change: RoleChange, deadline: Deadline) -> Result<()> {
         let (reply, result) = oneshot::channel();
         let request = async {
-            self.tasks.promotions.send(PromotionRequest { condition, reply }).await.ok()?;
+            self.tasks.role_requests.send(RoleRequest { change, reply }).await.ok()?;
             result.await.ok()
         };
         match timeout_at(deadline, request).await {
@@ -86,12 +106,12 @@ impl Compute {
 pub(crate) struct Promotion {
     pub writer: Arc<dyn LogWriter>,
     pub ids: CommitIdTable,
-    pub request: Option<PromotionRequest>,
+    pub request: Option<RoleRequest>,
 }
 
 pub(crate) struct Elector {
     shared: Arc<Shared>,
-    pub requests: mpsc::Receiver<PromotionRequest>,
+    pub requests: mpsc::Receiver<RoleRequest>,
     /// A promotion that is retried until it succeeds or its condition is false.
     pub retry_condition: Option<Condition>,
     /// Durable ids only. A candidate keeps it current, so that a takeover loads few.
@@ -102,7 +122,7 @@ pub(crate) struct Elector {
 }
 
 impl Elector {
-    pub fn new(shared: Arc<Shared>, requests: mpsc::Receiver<PromotionRequest>) -> Self {
+    pub fn new(shared: Arc<Shared>, requests: mpsc::Receiver<RoleRequest>) -> Self {
         Self {
             retry_condition: match shared.config.start_role {
                 StartRole::Replica => None,
@@ -144,8 +164,7 @@ impl Elector {
                 self.ids = CommitIdTable::new(shared.config.remembered_commit_ids);
             }
             if let Some(request) = request {
-                // The caller may have timed out.
-                let _ = request.reply.send(Err(error.clone()));
+                request.answer(Err(error.clone()));
             }
             if !matches!(error, Error::ReadOnly { .. }) {
                 tracing::warn!(%error, "cannot become the primary");
@@ -155,12 +174,18 @@ impl Elector {
         }
     }
 
-    async fn wait_for_trigger(&mut self) -> (Condition, Option<PromotionRequest>) {
+    async fn wait_for_trigger(&mut self) -> (Condition, Option<RoleRequest>) {
         loop {
             let config = &self.shared.config;
             tokio::select! {
                 biased;
-                Some(request) = self.requests.recv() => return (request.condition, Some(request)),
+                Some(request) = self.requests.recv() => match request.change {
+                    RoleChange::Promote(condition) => return (condition, Some(request)),
+                    RoleChange::Resign(_) => {
+                        request.answer(Ok(()));
+                        continue;
+                    }
+                },
                 () = sleep(config.status_interval), if config.is_candidate => {}
                 // The last handle was dropped, and this task is being aborted.
                 else => std::future::pending().await,
@@ -193,7 +218,7 @@ impl Elector {
     async fn open_writer(
         &mut self,
         condition: Condition,
-        request: Option<&PromotionRequest>,
+        request: Option<&RoleRequest>,
     ) -> Result<Arc<dyn LogWriter>> {
         let shared = self.shared.clone();
         let (log, identity) = (&*shared.log, &shared.config.identity);

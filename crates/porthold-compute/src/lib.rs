@@ -40,6 +40,7 @@ mod compute;
 mod config;
 mod driver;
 mod election;
+mod inbox;
 mod log_monitor;
 mod metrics;
 mod pins;

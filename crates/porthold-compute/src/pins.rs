@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use porthold_core::{Deadline, Error, Lsn, Pin, Result, Retention};
 
-use crate::sequencer::Sequencer;
+use crate::sequencer::{OVERLOADED, Sequencer};
 use crate::{Compute, PendingCommit};
 
 /// The largest number of live pins. Every retention record lists them all.
@@ -92,14 +92,16 @@ impl Compute {
     ) -> Result<T> {
         let (pending, result) = self.shared.run_sequenced(None, |sequencer| {
             // An overloaded log still takes these records: removing a pin is what frees space.
-            sequencer.check_queue_capacity()?;
+            if sequencer.queue.is_full() {
+                return Err(OVERLOADED);
+            }
             let mut retention = sequencer.retention.clone();
             remove_expired_pins(&mut retention, self.shared.get_unix_ms());
             let result = update(&mut retention, sequencer.queue.end_lsn);
             let decision = match &result {
                 Ok(_) => {
                     sequencer.retention = retention;
-                    sequencer.append_retention().into()
+                    sequencer.append_retention()
                 }
                 Err(error) => sequencer.reject_request(error.clone()),
             };
@@ -111,7 +113,7 @@ impl Compute {
 
 /// Appends a retention record if a pin has expired or the horizon can move towards `expired_lsn`.
 pub(crate) fn advance_horizon(sequencer: &mut Sequencer, expired_lsn: Lsn, now_unix_ms: u64) {
-    if sequencer.is_queue_full() {
+    if sequencer.queue.is_full() {
         return;
     }
     let retention = &mut sequencer.retention;

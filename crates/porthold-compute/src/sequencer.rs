@@ -4,39 +4,49 @@
 //! only this module reads and which is dropped with the sequencer (invariant 7).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use porthold_cache::Slice;
 use porthold_core::{
-    CommitIdEntry, Epoch, Error, LogWriter, Lsn, MAX_RECORD_BYTES, PageId, RECORD_HEADER_BYTES,
-    Result, Retention, encode_commit, encode_retention,
+    CommitIdEntry, Deadline, Epoch, Error, LogWriter, Lsn, MAX_RECORD_BYTES, PageId,
+    RECORD_HEADER_BYTES, Result, Retention, encode_commit, encode_retention,
 };
 use smallvec::SmallVec;
 
+use crate::ComputeConfig;
 use crate::append_queue::{AppendQueue, Batch, Durability};
 use crate::change_set::ChangeSet;
 use crate::commit_ids::CommitIdTable;
+use crate::inbox::{PageList, Reply, Request};
+use crate::metrics::Counters;
 use crate::transaction::{CheckedTransaction, Operation};
 
-const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
+pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 
 /// What the sequencer decided. It holds only once `durability` is confirmed.
 #[derive(Debug)]
 pub(crate) struct Decision {
     pub durability: Durability,
-    /// `None` if the request is the record that ends at `durability.lsn`.
-    pub rejection: Option<Error>,
+    pub verdict: Verdict,
 }
 
-impl From<Durability> for Decision {
-    fn from(durability: Durability) -> Self {
-        Self { durability, rejection: None }
-    }
+#[derive(Debug)]
+pub(crate) enum Verdict {
+    /// The request is the new record that ends at `durability.lsn`.
+    Appended,
+    /// An earlier attempt is the record that ends at `durability.lsn`.
+    Duplicate,
+    Rejected(Error),
 }
 
-/// The slices that a transaction reads, in operation order, as of one durable LSN.
-#[derive(Default)]
-pub(crate) struct BaseState {
-    pub bytes: SmallVec<[u8; 96]>,
+/// A transaction with the slices that it reads, in operation order, as of one durable LSN.
+pub(crate) struct PreparedCommit {
+    pub transaction: CheckedTransaction,
+    pub deadline: Deadline,
+    /// Whether the caller has waited for capacity in the queue, and so is not refused for it.
+    pub has_capacity: bool,
+    /// The page of each slice. They were added as readers before the LSN was chosen.
+    pub pages: PageList,
+    pub bytes: SmallVec<[u8; 64]>,
     pub page_lsns: SmallVec<[Lsn; 8]>,
 }
 
@@ -47,9 +57,8 @@ pub(crate) struct Sequencer {
     pub queue: AppendQueue,
     /// The retention state at `queue.end_lsn`.
     pub retention: Retention,
-    /// Set while the compute shuts down.
-    pub is_draining: bool,
-    max_bytes_in_flight: usize,
+    /// Storage for the inbox's requests. Empty between calls.
+    pub request_buffer: Vec<Request>,
     ids: CommitIdTable,
     overlay: ChangeSet,
     /// The changes of the commit being evaluated. Empty between calls.
@@ -62,32 +71,48 @@ impl Sequencer {
         writer: Arc<dyn LogWriter>,
         ids: CommitIdTable,
         retention: Retention,
-        max_bytes_in_flight: usize,
+        config: &ComputeConfig,
     ) -> Self {
         Self {
             epoch: writer.epoch(),
-            queue: AppendQueue::new(writer.start_lsn()),
+            queue: AppendQueue::new(writer.start_lsn(), config),
             writer,
             retention,
-            is_draining: false,
-            max_bytes_in_flight,
+            request_buffer: Vec::new(),
             ids,
             overlay: ChangeSet::default(),
             working_set: ChangeSet::default(),
         }
     }
 
-    /// A record of any size is admitted below the bound, so that a large commit cannot starve.
-    pub fn is_queue_full(&self) -> bool {
-        self.queue.get_bytes_in_flight() >= self.max_bytes_in_flight
-    }
-
-    pub fn check_queue_capacity(&self) -> Result<()> {
-        if self.is_queue_full() { Err(OVERLOADED) } else { Ok(()) }
-    }
-
-    pub fn check_log_capacity(&self) -> Result<()> {
-        if self.writer.is_overloaded() { Err(OVERLOADED) } else { Ok(()) }
+    /// Executes `requests` in order, and keeps their storage in `request_buffer`.
+    pub fn execute_requests(&mut self, mut requests: Vec<Request>, counters: &Counters) {
+        for request in &requests {
+            if let Request::Commit(commit, _) = request {
+                self.ids.prefetch_entry(commit.transaction.id);
+            }
+        }
+        for request in requests.drain(..) {
+            match request {
+                Request::AddReaders(pages) => {
+                    pages.iter().for_each(|&page| self.overlay.add_reader(page));
+                }
+                Request::RemoveReaders(pages) => self.remove_readers(&pages),
+                Request::Commit(commit, sender) => {
+                    let reply = match self.sequence_commit(commit, counters) {
+                        Ok(Decision { durability, verdict: Verdict::Appended }) => {
+                            self.queue.add_reply(durability.lsn, sender);
+                            continue;
+                        }
+                        Ok(decision) => Reply::Decided(decision),
+                        Err(error) => Reply::Refused(error),
+                    };
+                    // The caller may have timed out.
+                    let _ = sender.send(reply);
+                }
+            }
+        }
+        self.request_buffer = requests;
     }
 
     /// Returns the decision for a transaction whose id is, or may be, in the log already.
@@ -96,10 +121,13 @@ impl Sequencer {
         transaction: &CheckedTransaction,
     ) -> Result<Option<Decision>> {
         if let Some(CommitIdEntry { digest, lsn, .. }) = self.ids.find_entry(transaction.id) {
-            let rejection = (digest != transaction.digest).then(|| {
-                Error::Invalid(format!("the id was committed at lsn={lsn} with other operations"))
-            });
-            return Ok(Some(Decision { durability: self.queue.watch_lsn(lsn), rejection }));
+            let verdict = if digest == transaction.digest {
+                Verdict::Duplicate
+            } else {
+                let reason = format!("the id was committed at lsn={lsn} with other operations");
+                Verdict::Rejected(Error::Invalid(reason))
+            };
+            return Ok(Some(Decision { durability: self.queue.watch_lsn(lsn), verdict }));
         }
         let forgotten_lsn = self.ids.get_forgotten_lsn();
         match transaction.since {
@@ -110,47 +138,41 @@ impl Sequencer {
         }
     }
 
-    /// Makes the overlay keep every change to the pages of `slices`. An image at any LSN that is
-    /// visible from now on, plus the overlay, is then the newest state.
-    pub fn add_readers(&mut self, slices: &[Slice]) {
-        for slice in slices {
-            self.overlay.add_reader(slice.page);
-        }
-    }
-
-    pub fn remove_readers(&mut self, slices: &[Slice]) {
-        for slice in slices {
-            self.overlay.remove_reader(slice.page, self.queue.durable_lsn.0);
-        }
-    }
-
     /// Returns a rejection that depends on everything sequenced so far.
     pub fn reject_request(&self, error: Error) -> Decision {
-        Decision { durability: self.queue.watch_lsn(self.queue.end_lsn), rejection: Some(error) }
+        let durability = self.queue.watch_lsn(self.queue.end_lsn);
+        Decision { durability, verdict: Verdict::Rejected(error) }
     }
 
-    /// Evaluates a transaction with a new id. `base` was read after [`Self::add_readers`].
+    /// Decides `commit` and removes its readers. After an error, it has no effect.
     pub fn sequence_commit(
         &mut self,
-        transaction: &CheckedTransaction,
-        base: &mut BaseState,
+        mut commit: PreparedCommit,
+        counters: &Counters,
     ) -> Result<Decision> {
-        let decision = match self.evaluate_operations(&transaction.operations, base) {
-            Ok(()) => self.append_working_set(transaction).map(Decision::from),
-            Err(operation) => {
-                Ok(self.reject_request(Error::Conflict { operation, lsn: self.queue.end_lsn }))
-            }
-        };
+        let decision = self.decide_commit(&mut commit);
         self.working_set.clear();
+        self.remove_readers(&commit.pages);
+        let counter = match &decision {
+            Ok(Decision { verdict: Verdict::Duplicate, .. }) => &counters.duplicates,
+            Ok(Decision { verdict: Verdict::Rejected(Error::Conflict { .. }), .. }) => {
+                &counters.conflicts
+            }
+            Err(Error::Overloaded { .. }) => &counters.refusals,
+            _ => return decision,
+        };
+        counter.fetch_add(1, Ordering::Relaxed);
         decision
     }
 
     /// Appends a record with the current `retention`.
-    pub fn append_retention(&mut self) -> Durability {
-        self.queue.push_record(|batch| encode_retention(&mut batch.bytes, &self.retention))
+    pub fn append_retention(&mut self) -> Decision {
+        let encode = |batch: &mut Batch| encode_retention(&mut batch.bytes, &self.retention);
+        Decision { durability: self.queue.push_record(encode), verdict: Verdict::Appended }
     }
 
-    /// Removes the oldest batch, which must be durable and published, from the overlay.
+    /// Removes the oldest batch from the overlay. It must be durable and published, and the inbox
+    /// must have been drained since.
     pub fn retire_batch(&mut self) -> Batch {
         let batch = self.queue.pop_durable_batch();
         self.overlay.retire_pages(&batch.pages, self.queue.durable_lsn.0);
@@ -164,15 +186,36 @@ impl Sequencer {
         self.overlay.get_page_count()
     }
 
+    fn remove_readers(&mut self, pages: &[PageId]) {
+        for &page in pages {
+            self.overlay.remove_reader(page, self.queue.durable_lsn.0);
+        }
+    }
+
+    fn decide_commit(&mut self, commit: &mut PreparedCommit) -> Result<Decision> {
+        // A resend is answered even under overload, since it settles an unknown outcome.
+        if let Some(decision) = self.find_earlier_attempt(&commit.transaction)? {
+            return Ok(decision);
+        }
+        if self.writer.is_overloaded() || (self.queue.is_full() && !commit.has_capacity) {
+            return Err(OVERLOADED);
+        }
+        if Deadline::now() >= commit.deadline {
+            let (need_lsn, have_lsn) = (self.queue.end_lsn, self.queue.durable_lsn);
+            return Err(Error::Timeout { waiting_on: "sequencer".into(), need_lsn, have_lsn });
+        }
+        if let Err(operation) = self.evaluate_operations(commit) {
+            return Ok(self.reject_request(Error::Conflict { operation, lsn: self.queue.end_lsn }));
+        }
+        let durability = self.append_working_set(&commit.transaction)?;
+        Ok(Decision { durability, verdict: Verdict::Appended })
+    }
+
     /// Fills the working set, or returns the index of the operation that conflicts.
-    fn evaluate_operations(
-        &mut self,
-        operations: &[Operation],
-        base: &mut BaseState,
-    ) -> Result<(), usize> {
-        let mut base_bytes = &mut base.bytes[..];
-        let mut base_lsns = base.page_lsns.iter();
-        for (index, operation) in operations.iter().enumerate() {
+    fn evaluate_operations(&mut self, commit: &mut PreparedCommit) -> Result<(), usize> {
+        let mut base_bytes = &mut commit.bytes[..];
+        let mut base_lsns = commit.page_lsns.iter();
+        for (index, operation) in commit.transaction.operations.iter().enumerate() {
             let (mut current, mut page_lsn): (&mut [u8], _) = (&mut [], Lsn(0));
             if let Some((page, offset, length)) = operation.get_read_span() {
                 current = base_bytes.split_off_mut(..length).expect("the slice was read");

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
 use porthold_core::{Epoch, Error, LogService, Lsn, Result};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 use crate::ComputeConfig;
+use crate::inbox::{Inbox, Reply, Request};
 use crate::log_monitor::LogMonitor;
 use crate::metrics::Counters;
 use crate::sequencer::Sequencer;
@@ -38,7 +39,8 @@ pub(crate) struct Shared {
     pub is_replay_paused: AtomicBool,
     /// Present while this compute is the primary. Never held across an await or a cache call.
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
-    /// Wakes the driver for an unsent batch, a new log status or a change of `is_replay_paused`.
+    pub inbox: CachePadded<Mutex<Inbox>>,
+    /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
     pub driver_wakeup: CachePadded<Notify>,
     pub counters: CachePadded<Counters>,
 }
@@ -86,34 +88,74 @@ impl Shared {
         }
     }
 
-    /// Runs a client's `request` under the sequencer lock, if this compute is the primary (of
-    /// `epoch`, if given), and has any record that it appends sent.
+    /// Locks the sequencer, if there is one, and executes the requests in the inbox.
+    pub fn lock_sequencer(&self) -> Option<MappedMutexGuard<'_, Sequencer>> {
+        let mut sequencer = MutexGuard::try_map(self.sequencer.lock(), Option::as_mut).ok()?;
+        let buffer = std::mem::take(&mut sequencer.request_buffer);
+        let requests = self.inbox.lock().take_requests(buffer);
+        sequencer.execute_requests(requests, &self.counters);
+        Some(sequencer)
+    }
+
+    /// Runs `request` on the caller's thread, if this compute accepts commits (in `epoch`, if
+    /// given), and has any record that it appends sent.
     pub fn run_sequenced<T>(
         &self,
         epoch: Option<Epoch>,
         request: impl FnOnce(&mut Sequencer) -> Result<T>,
     ) -> Result<T> {
-        let mut guard = self.sequencer.lock();
-        let Some(sequencer) = guard.as_mut().filter(|sequencer| {
-            !sequencer.is_draining && epoch.is_none_or(|epoch| epoch == sequencer.epoch)
-        }) else {
-            drop(guard);
+        let Some(mut sequencer) = self.lock_sequencer() else {
             return Err(self.create_read_only_error());
         };
-        let had_unsent_batch = sequencer.queue.has_unsent_batch();
-        let result = request(sequencer);
-        let opened_batch = !had_unsent_batch && sequencer.queue.has_unsent_batch();
-        drop(guard);
-        if opened_batch {
+        let is_open = self.inbox.lock().find_epoch(epoch) == Some(sequencer.epoch);
+        let result = is_open.then(|| request(&mut sequencer));
+        let must_wake = sequencer.queue.can_send_batch();
+        drop(sequencer);
+        if must_wake {
             self.driver_wakeup.notify_one();
         }
-        result
+        result.unwrap_or_else(|| Err(self.create_read_only_error()))
+    }
+
+    /// Queues `request`, if this compute accepts commits (in `epoch`, if given), and returns the
+    /// epoch. Only a request that starts a commit is refused for lack of capacity.
+    pub fn queue_request(&self, epoch: Option<Epoch>, request: Request) -> Result<Epoch> {
+        let mut inbox = self.inbox.lock();
+        let Some(open_epoch) = inbox.find_epoch(epoch) else {
+            drop(inbox);
+            return Err(self.create_read_only_error());
+        };
+        if epoch.is_none() {
+            inbox.check_capacity()?;
+        }
+        let must_wake = inbox.push_request(request);
+        drop(inbox);
+        if must_wake {
+            self.driver_wakeup.notify_one();
+        }
+        Ok(open_epoch)
+    }
+
+    pub fn open_sequencer(&self, sequencer: Sequencer) {
+        let mut guard = self.sequencer.lock();
+        self.inbox.lock().open(sequencer.epoch);
+        *guard = Some(sequencer);
+        self.is_primary.store(true, Ordering::Relaxed);
     }
 
     /// Closes the writer, discards the overlay and fails the commits in flight (invariant 7).
     pub fn close_sequencer(&self) {
+        let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Relaxed);
-        let sequencer = self.sequencer.lock().take();
+        let mut inbox = std::mem::take(&mut *self.inbox.lock());
+        let sequencer = guard.take();
+        drop(guard);
+        for request in inbox.take_requests(Vec::new()) {
+            if let Request::Commit(_, sender) = request {
+                // The caller may have timed out.
+                let _ = sender.send(Reply::NotPrimary);
+            }
+        }
         drop(sequencer);
     }
 

@@ -1,5 +1,5 @@
 //! Throughput, CPU time and allocations of commits, replay, snapshots and promotion, without a
-//! network. Run it with `cargo bench -p porthold-compute`.
+//! network. Run it with `TOKIO_WORKER_THREADS=4 cargo bench -p porthold-compute`.
 
 mod services;
 
@@ -21,7 +21,6 @@ use crate::services::{BatchLog, ZeroPages};
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 
-const WORKER_COUNT: usize = 4;
 const CLIENT_COUNT: u64 = 512;
 const RESIDENT_PAGE_COUNT: u64 = 100_000;
 const HOT_PAGE: PageId = PageId(0);
@@ -216,6 +215,5 @@ async fn run_benchmarks() {
 }
 
 fn main() {
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(WORKER_COUNT).enable_time().build().unwrap().block_on(run_benchmarks());
+    tokio::runtime::Runtime::new().unwrap().block_on(run_benchmarks());
 }

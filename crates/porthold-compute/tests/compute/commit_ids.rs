@@ -98,3 +98,13 @@ async fn since_refuses_a_retry_older_than_the_remembered_ids() {
         retry_since(&primary, "new", lsns[2]).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resend_is_answered_while_the_page_service_is_down() {
+    let primary = Cluster::new().start_primary().await;
+    let lsn = primary.run_commit("a", &[create_add(1, 1)]).await.unwrap();
+    primary.cache().clear();
+    primary.pages.gates().requests.hold_all();
+    assert_eq!(primary.run_commit("a", &[create_add(1, 1)]).await, Ok(lsn));
+    assert_error!(primary.run_commit("b", &[create_add(1, 1)]).await, Error::Timeout { .. });
+}

@@ -204,3 +204,35 @@ async fn primary_reopens_its_writer_after_an_append_error() {
     primary.run_commit("a", &[create_add(1, 1)]).await.unwrap();
     assert_eq!(primary.read_latest(1).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn resigning_primary_finishes_its_commits_and_stays_a_warm_replica() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    primary.log.gates().append.requests.set_delay(Duration::from_secs(2));
+    let in_flight = primary.spawn_commit("a", &[create_add(1, 1)]).await;
+    tokio::join!(primary.resign(create_deadline()), async {
+        run_until_idle().await;
+        assert_error!(primary.run_commit("b", &[create_add(1, 1)]).await, Error::ReadOnly { .. });
+    });
+    assert_eq!(in_flight.await.unwrap(), Ok(cluster.log.end_lsn()));
+    sleep(Duration::from_secs(5)).await;
+    assert!(!cluster.log.get_status().is_writer_active && !primary.get_status().is_primary);
+
+    let successor = cluster.start_replica().await;
+    successor.promote_if_vacant(create_deadline()).await.unwrap();
+    successor.run_commit("b", &[create_add(1, 1)]).await.unwrap();
+    primary.pages.gates().requests.hold_all();
+    assert_eq!(primary.read_latest(1).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resignation_ends_at_its_deadline_when_the_log_is_silent() {
+    let primary = Cluster::new().start_primary().await;
+    primary.isolate();
+    let in_flight = primary.spawn_commit("a", &[create_write(1, 1)]).await;
+    primary.resign(Deadline::now() + Duration::from_secs(1)).await;
+    run_until_idle().await;
+    assert!(in_flight.is_finished() && !primary.get_status().is_primary);
+    assert_error!(in_flight.await.unwrap(), Error::Unknown(_));
+}

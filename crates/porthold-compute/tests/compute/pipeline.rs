@@ -104,7 +104,8 @@ async fn deadline_gives_timeout_before_sequencing_and_unknown_after() {
     assert_error!(expired.await, Error::Timeout { .. });
     primary.pages.gates().requests.hold_all();
     assert_error!(primary.run_commit("a", &[create_add(1, 1)]).await, Error::Timeout { .. });
-    assert_eq!((cluster.log.end_lsn(), primary.get_metric("overlay_pages")), (end_lsn, 0));
+    wait_until(|| primary.get_metric("overlay_pages") == 0).await;
+    assert_eq!(cluster.log.end_lsn(), end_lsn);
 
     primary.pages.gates().requests.open();
     primary.log.gates().append.requests.hold_all();
@@ -121,10 +122,9 @@ async fn dropped_commit_releases_its_pages_or_still_commits() {
     let primary = Cluster::new().start_primary().await;
     primary.pages.gates().requests.hold_all();
     let reading = primary.spawn_commit("a", &[create_add(1, 1)]).await;
-    assert_eq!(primary.get_metric("overlay_pages"), 1);
+    wait_until(|| primary.get_metric("overlay_pages") == 1).await;
     reading.abort();
-    run_until_idle().await;
-    assert_eq!(primary.get_metric("overlay_pages"), 0);
+    wait_until(|| primary.get_metric("overlay_pages") == 0).await;
     primary.pages.gates().requests.open();
 
     drop(primary.submit_commit("b", &[create_write(2, 9)]).await);
