@@ -6,9 +6,9 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use porthold_config::NodeConfig;
+use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseId;
-use porthold_rpc::NodeStatus;
+use porthold_rpc::{Credentials, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -47,13 +47,54 @@ impl Cluster {
         body: Option<&serde_json::Value>,
         timeout: Duration,
     ) -> Result<T> {
-        let prefix = format!("{} at {}", node.name, node.admin_address);
-        let (status, reply) = tokio::time::timeout(timeout, self.exchange_http(node, path, body))
+        let port = AdminPort {
+            name: &node.name,
+            address: &node.admin_address,
+            identity: Some(format_node_identity(self.config.database, &node.name)),
+            credentials: &self.credentials,
+        };
+        port.send_request(path, body, timeout).await
+    }
+}
+
+/// Returns the cluster description that the node with the admin port `address` was started with.
+///
+/// # Errors
+///
+/// [`Error::Unavailable`] if it does not answer, and [`Error::Invalid`] if it refuses `credentials`.
+pub async fn fetch_cluster_config(
+    address: &str,
+    credentials: &Credentials,
+    timeout: Duration,
+) -> Result<ClusterConfig> {
+    let port = AdminPort { name: "the admin port", address, identity: None, credentials };
+    let config: ClusterConfig = port.send_request("/cluster", None, timeout).await?;
+    config.validate()?;
+    Ok(config)
+}
+
+struct AdminPort<'a> {
+    name: &'a str,
+    address: &'a str,
+    /// The value of [`NODE_HEADER`], if the node is known.
+    identity: Option<String>,
+    credentials: &'a Credentials,
+}
+
+impl AdminPort<'_> {
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: Option<&serde_json::Value>,
+        timeout: Duration,
+    ) -> Result<T> {
+        let prefix = format!("{} at {}", self.name, self.address);
+        let (status, reply) = tokio::time::timeout(timeout, self.exchange_http(path, body))
             .await
             .map_err(|_| Error::Unavailable(format!("{prefix} did not answer in {timeout:?}")))?
             .map_err(|error| Error::Unavailable(format!("{prefix} is unreachable: {error}")))?;
         let describe_refusal =
-            || format!("{}: {}", node.name, String::from_utf8_lossy(&reply).trim());
+            || format!("{}: {}", self.name, String::from_utf8_lossy(&reply).trim());
         match status {
             StatusCode::OK => serde_json::from_slice(&reply).map_err(|error| {
                 Error::Failed(format!("{prefix} sent a malformed reply: {error}"))
@@ -66,20 +107,21 @@ impl Cluster {
 
     async fn exchange_http(
         &self,
-        node: &NodeConfig,
         path: &str,
         body: Option<&serde_json::Value>,
     ) -> Result<(StatusCode, Bytes), Box<dyn std::error::Error + Send + Sync>> {
         let mut request = if body.is_some() { Request::post(path) } else { Request::get(path) }
-            .header(header::HOST, &node.admin_address)
-            .header(header::CONTENT_TYPE, "application/json")
-            .header(NODE_HEADER, format_node_identity(self.config.database, &node.name));
+            .header(header::HOST, self.address)
+            .header(header::CONTENT_TYPE, "application/json");
+        if let Some(identity) = &self.identity {
+            request = request.header(NODE_HEADER, identity);
+        }
         if let Some(token) = self.credentials.get_token() {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
         let request =
             request.body(Full::<Bytes>::from(body.map_or(String::new(), ToString::to_string)))?;
-        let stream = self.credentials.connect(&node.admin_address).await?;
+        let stream = self.credentials.connect(self.address).await?;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         // The task ends when `sender` and the response are dropped.

@@ -75,11 +75,25 @@ impl Credentials {
         Self::load(cluster, cluster_file, true)
     }
 
+    /// Loads a client's credentials without a cluster file. TLS is used if `directory` has the
+    /// authority's certificate.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a file is missing or malformed.
+    pub fn load_from_directory(directory: &Path) -> Result<Self> {
+        Self::load_files(directory.into(), directory.join(Self::AUTHORITY_FILE).exists(), false)
+    }
+
     fn load(cluster: &ClusterConfig, cluster_file: &Path, is_node: bool) -> Result<Self> {
+        match cluster.locate_credentials(cluster_file) {
+            Some(directory) => Self::load_files(directory, cluster.tls, is_node),
+            None => Ok(Self::default()),
+        }
+    }
+
+    fn load_files(directory: std::path::PathBuf, uses_tls: bool, is_node: bool) -> Result<Self> {
         let mut credentials = Self::default();
-        let Some(directory) = cluster.locate_credentials(cluster_file) else {
-            return Ok(credentials);
-        };
         for (access, file_name) in [
             (Access::ReadWrite, Self::READ_WRITE_TOKEN_FILE),
             (Access::ReadOnly, Self::READ_ONLY_TOKEN_FILE),
@@ -93,7 +107,7 @@ impl Credentials {
         if matches!(&credentials.tokens[..], [(_, first), (_, second)] if first == second) {
             return Err(describe_file_error(&directory, "the two tokens are equal"));
         }
-        if cluster.tls {
+        if uses_tls {
             credentials.connector = Some(load_connector(&directory)?);
             credentials.acceptor = is_node.then(|| load_acceptor(&directory)).transpose()?;
         }

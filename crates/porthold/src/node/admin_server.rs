@@ -29,6 +29,7 @@ type Refusal = (StatusCode, String);
 type Server = State<Arc<AdminServer>>;
 
 pub struct AdminServer {
+    cluster: ClusterConfig,
     name: String,
     identity: String,
     role: Arc<dyn Node>,
@@ -47,6 +48,7 @@ impl AdminServer {
     ) -> Self {
         let identity = format_node_identity(cluster.database, &node.name);
         Self {
+            cluster: cluster.clone(),
             name: node.name.clone(),
             identity,
             role,
@@ -67,6 +69,7 @@ impl AdminServer {
             .route("/ready", get(check_ready))
             .route("/primary", get(check_primary))
             .route("/status", get(get_status))
+            .route("/cluster", get(get_cluster))
             .route("/metrics", get(get_metrics))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
@@ -164,6 +167,14 @@ async fn get_status(
 ) -> Result<Json<ProcessStatus>, Refusal> {
     server.authorize(&headers, Access::ReadOnly)?;
     Ok(Json(server.collect_status()))
+}
+
+async fn get_cluster(
+    State(server): Server,
+    headers: HeaderMap,
+) -> Result<Json<ClusterConfig>, Refusal> {
+    server.authorize(&headers, Access::ReadOnly)?;
+    Ok(Json(server.cluster.clone()))
 }
 
 async fn get_metrics(
