@@ -3,6 +3,7 @@
 use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -22,6 +23,8 @@ use crate::shared::Shared;
 /// The commits that wake the driver while it cannot send. Fewer wait for the next acknowledgement,
 /// which costs them nothing. More would delay the append that follows it.
 const IDLE_WAKEUP_COMMITS: usize = 64;
+/// How long commits wait for that acknowledgement. A stalled log must not delay refusals.
+const IDLE_WAKEUP_DELAY: Duration = Duration::from_millis(10);
 
 /// Stops the compute when the driver is aborted or panics.
 pub(crate) struct StopGuard(pub Arc<Shared>);
@@ -99,6 +102,7 @@ async fn write_log(
     retention_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut resign_at = None;
     let mut retired_batch = None;
+    let mut is_log_stalled = false;
     loop {
         let (batches, has_free_append) = {
             let queue = &mut lock_sequencer()?.queue;
@@ -121,7 +125,8 @@ async fn write_log(
         if resign_at.is_some() && appends.is_empty() {
             return Ok(());
         }
-        let wakeup_count = if has_free_append { 1 } else { IDLE_WAKEUP_COMMITS };
+        let defers_commits = !has_free_append && !is_log_stalled;
+        let wakeup_count = if defers_commits { IDLE_WAKEUP_COMMITS } else { 1 };
         let has_commits = shared.inbox.lock().set_wakeup_count(wakeup_count);
         tokio::select! {
             biased;
@@ -144,9 +149,11 @@ async fn write_log(
             Some(result) = appends.next() => {
                 replayer.apply_batch(&result?).await?;
                 retired_batch = Some(lock_sequencer()?.retire_batch());
+                is_log_stalled = false;
             }
             () = shared.driver_wakeup.notified() => {}
             () = consume_budget(), if has_commits => {}
+            () = sleep(IDLE_WAKEUP_DELAY), if defers_commits => is_log_stalled = true,
         }
     }
 }

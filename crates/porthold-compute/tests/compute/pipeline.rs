@@ -165,3 +165,15 @@ async fn shutdown_drains_commits_and_closes_the_writer() {
     assert_error!(primary.read_number(Position::Latest, 1).await, Error::Unavailable(_));
     assert!(!cluster.log.get_status().is_writer_active);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_log_does_not_delay_a_refusal() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary_with(|config| config.max_appends_in_flight = 1).await;
+    primary.isolate();
+    let _stalled = primary.spawn_commit("a", &[create_write(1, 1)]).await;
+    cluster.log.set_overloaded(true);
+    let started_at = Deadline::now();
+    assert_error!(primary.run_commit("b", &[create_write(1, 2)]).await, Error::Overloaded { .. });
+    assert!(started_at.elapsed().as_millis() <= 20);
+}
