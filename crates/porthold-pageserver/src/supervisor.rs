@@ -113,6 +113,10 @@ async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
                 Err(error) => errors.push(error),
             }
         }
+        // Reopening removes the files that a failed attempt has superseded, so they cannot pile up.
+        if shared.store.get().has_written() {
+            reopen_store(shared).await;
+        }
         // If no copy has the data, the node refuses service: it never starts a new history.
         let is_lost = errors.iter().all(|error| matches!(error, Error::TooOld { .. }));
         shared.set_state(if is_lost { NodeState::Failed } else { NodeState::Loading });

@@ -22,6 +22,7 @@ const MAX_LAZY_RUNS: usize = 24;
 pub(super) struct RunSummary {
     pub end_lsn: Lsn,
     pub horizon: Lsn,
+    pub size_bytes: u64,
     pub block_bytes: u64,
     pub folded_bytes: u64,
     pub is_merging: bool,
@@ -43,7 +44,7 @@ pub(super) fn choose_merge(runs: &[RunSummary], horizon: Lsn) -> Option<Range<us
     let ratio = if runs.len() > MAX_LAZY_RUNS { 1 } else { SIZE_RATIO };
     let (mut newer_bytes, mut choice) = (0, None);
     for (index, run) in runs.iter().enumerate().rev().take_while(|(_, run)| !run.is_merging) {
-        let size_bytes = run.block_bytes.max(MIN_RUN_BYTES);
+        let size_bytes = run.size_bytes.max(MIN_RUN_BYTES);
         if newer_bytes >= ratio * size_bytes {
             choice = Some(index..runs.len());
         }

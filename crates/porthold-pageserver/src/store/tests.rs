@@ -293,3 +293,42 @@ fn parsers_survive_every_truncation_and_changed_byte() {
         }
     }
 }
+
+#[test]
+fn reads_are_exact_while_other_threads_ingest_flush_and_collect() {
+    let fixture = Fixture::new();
+    let (store, log) = (&fixture.store, &fixture.log);
+    let record_bytes = log.commit_writes(&[(1, 0, &1_u64.to_le_bytes())]).0;
+    let maintain = |step: fn(&Store)| {
+        while store.get_progress().durable_lsn.0 < 30_000 * record_bytes {
+            step(store);
+            std::thread::yield_now();
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| maintain(|store| store.flush().unwrap()));
+        for _ in 0..2 {
+            scope.spawn(|| maintain(|store| while store.merge().unwrap() {}));
+        }
+        scope.spawn(|| {
+            for count in 2..=30_000_u64 {
+                let lsn = log.commit_writes(&[(1, 0, &count.to_le_bytes())]);
+                fixture.catch_up();
+                store.raise_horizon(Lsn(lsn.0.saturating_sub(3000 * record_bytes)));
+            }
+        });
+        while store.get_progress().durable_lsn.0 < 30_000 * record_bytes {
+            for lsn in [Lsn(store.horizon.load(Relaxed) + 100 * record_bytes), Lsn(u64::MAX)] {
+                match fixture.read(1, lsn) {
+                    Ok(image) if image.page_lsn.0 == 0 => assert_eq!(image.through_lsn.0, 0),
+                    Ok(image) => {
+                        let count = image.through_lsn.0 / record_bytes;
+                        assert_eq!(image.page_lsn.0, count * record_bytes);
+                        assert_eq!(image.bytes[..8], count.to_le_bytes());
+                    }
+                    Err(error) => assert!(matches!(error, Error::TooOld { .. }), "{error}"),
+                }
+            }
+        }
+    });
+}

@@ -15,7 +15,7 @@ use super::{Progress, ReadReply, ReadRequest};
 use crate::wire;
 
 /// An id is a sequence number followed by this many bits of slab index, so it is never reused.
-const INDEX_BITS: u32 = 15;
+const INDEX_BITS: u32 = 14;
 const MAX_REQUESTS: usize = 1 << INDEX_BITS;
 /// Unanswered requests on one stream. Cancelled ones count, so this bounds the outbox.
 const MAX_UNANSWERED: usize = 2 * MAX_REQUESTS;
@@ -236,13 +236,17 @@ impl Dispatcher {
         let entry = &mut self.entries[index];
         let is_repeated = entry.failed.contains(node);
         entry.failed = entry.failed.with(node);
+        // Moving to an untried node, or waiting for one that has stopped serving, needs no budget,
+        // so that losing a node is never an error.
+        let nodes = &self.router.nodes;
+        let has_untried_node = (0..nodes.len()).any(|other| !entry.failed.contains(other));
+        let is_free = !is_repeated && (has_untried_node || nodes[node].progress.is_none());
         if matches!(error, Error::Overloaded { .. }) {
             self.hedging_resumes_at = now + OVERLOAD_COOLDOWN;
         }
         match error {
             _ if !entry.holders.is_empty() => {}
-            // Each node may fail a request once for free, so that losing one is never an error.
-            Error::Unavailable(_) | Error::Corrupt(_) | Error::Timeout { .. } if !is_repeated => {
+            Error::Unavailable(_) | Error::Corrupt(_) | Error::Timeout { .. } if is_free => {
                 self.counters.retries += 1;
                 self.check_entry(index, now);
             }

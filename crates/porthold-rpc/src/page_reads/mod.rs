@@ -7,6 +7,8 @@
 mod client;
 mod connection;
 mod dispatcher;
+#[cfg(test)]
+mod dispatcher_tests;
 mod lsn_gate;
 mod routing;
 mod schedule;

@@ -1,0 +1,118 @@
+//! Flushes and merges: writing a new run, and installing it in place of the layers it covers.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use porthold_core::{Lsn, Result};
+
+use super::discards::Discards;
+use super::merge::{RunSummary, choose_merge, merge_entries};
+use super::run::Run;
+use super::run_index::RunIndex;
+use super::run_writer::{RunPlan, RunWriter};
+use super::{MAX_MEMTABLES, Store};
+
+impl Store {
+    /// Makes the oldest memtable durable, freezing it first if it is the only one.
+    pub fn flush(&self) -> Result<()> {
+        let _flush = self.flush_lock.lock();
+        let ingest = self.ingest_lock.lock();
+        if !self.has_frozen_memtable() && !self.freeze_active() {
+            return Ok(());
+        }
+        drop(ingest);
+        let memtable = self.layers.read().memtables[0].clone();
+        let plan = RunPlan {
+            start_lsn: memtable.start_lsn,
+            end_lsn: memtable.get_end_lsn(),
+            horizon: Lsn(self.horizon.load(Relaxed)),
+            max_page_count: memtable.count_pages(),
+            discards: &memtable.discards.read(),
+        };
+        let mut writer = RunWriter::create(&self.directory, plan)?;
+        memtable.write_entries(&mut writer)?;
+        self.install_run(writer)
+    }
+
+    /// Makes everything that is applied durable.
+    pub fn flush_all(&self) -> Result<()> {
+        (0..MAX_MEMTABLES).try_for_each(|_| self.flush())
+    }
+
+    /// Performs the next merge that is due, and returns false if there is none. Calls may overlap.
+    pub fn merge(&self) -> Result<bool> {
+        let horizon = Lsn(self.horizon.load(Relaxed));
+        let Some(inputs) = self.claim_merge(horizon) else {
+            return Ok(false);
+        };
+        let outcome = self.merge_runs(&inputs, horizon);
+        inputs.iter().for_each(|run| run.is_merging.store(false, Relaxed));
+        outcome.map(|()| true)
+    }
+
+    fn claim_merge(&self, horizon: Lsn) -> Option<Vec<Arc<Run>>> {
+        let _files = self.files_lock.lock();
+        let runs = self.list_runs();
+        let summaries = runs.iter().map(|run| RunSummary {
+            end_lsn: run.index.end_lsn,
+            horizon: run.index.horizon,
+            size_bytes: run.size_bytes,
+            block_bytes: run.index.get_blocks_end(),
+            folded_bytes: run.index.folded_bytes,
+            is_merging: run.is_merging.load(Relaxed),
+        });
+        let inputs = runs[choose_merge(&Vec::from_iter(summaries), horizon)?].to_vec();
+        inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
+        Some(inputs)
+    }
+
+    pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<()> {
+        let mut discards = Discards::default();
+        inputs.iter().for_each(|run| discards.append(&run.index.discards));
+        let plan = RunPlan {
+            start_lsn: inputs[0].index.start_lsn,
+            end_lsn: inputs[inputs.len() - 1].index.end_lsn,
+            // An input may have been installed, with a higher horizon, since `horizon` was read.
+            horizon: inputs.iter().map(|run| run.index.horizon).fold(horizon, Lsn::max),
+            max_page_count: inputs.iter().map(|run| run.index.page_count).sum(),
+            discards: &discards,
+        };
+        let mut writer = RunWriter::create(&self.directory, plan)?;
+        merge_entries(inputs, &mut writer)?;
+        self.install_run(writer)
+    }
+
+    /// Makes a written run durable, and replaces the layers of its interval with it.
+    fn install_run(&self, writer: RunWriter<'_>) -> Result<()> {
+        let (mut file, index) = writer.finish()?;
+        file.sync()?;
+        let RunIndex { start_lsn, end_lsn, .. } = index;
+        let files = self.files_lock.lock();
+        let run = Arc::new(file.commit(index)?);
+        let mut current = self.layers.write();
+        let layers = Arc::make_mut(&mut current);
+        let first = layers.runs.partition_point(|older| older.index.end_lsn <= start_lsn);
+        let end = layers.runs.partition_point(|older| older.index.end_lsn <= end_lsn);
+        let old_runs: Vec<_> = layers.runs.splice(first..end, [run]).collect();
+        let flushed_count = layers.memtables.partition_point(|frozen| frozen.start_lsn < end_lsn);
+        let old_memtables: Vec<_> = layers.memtables.drain(..flushed_count).collect();
+        drop(current);
+        self.directory.remove_superseded(&self.list_runs());
+        drop(files);
+        wait_for_readers(&old_runs);
+        wait_for_readers(&old_memtables);
+        Ok(())
+    }
+}
+
+/// Waits briefly until only this call and its caller refer to `retired`. Freeing a memtable or a
+/// removed file takes tens of milliseconds, which must not fall to a thread that serves reads.
+fn wait_for_readers<T>(retired: &[Arc<T>]) {
+    for _ in 0..100 {
+        if retired.iter().all(|layer| Arc::strong_count(layer) <= 2) {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
