@@ -3,6 +3,8 @@
 mod credentials;
 pub mod injection;
 mod isolation;
+mod log_client;
+pub mod log_codec;
 mod node;
 mod page_client;
 pub mod page_reads;
@@ -12,6 +14,7 @@ mod transport;
 pub mod wire;
 
 pub use credentials::{Access, Credentials};
+pub use log_client::LogClient;
 pub use node::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
 pub use page_client::PageClient;
 pub use stream::Stream;

@@ -1,0 +1,419 @@
+//! The task that drives the Raft library. It does no I/O and never touches a payload's bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use porthold_core::{Error, Lsn, Result};
+use porthold_rpc::log_codec::Packet;
+use porthold_rpc::wire::{LogSnapshot, RaftMessage};
+use raft::eraftpb::{Entry, Message, MessageType};
+use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+
+use super::messages::{MAX_MESSAGE_BYTES, decode_message, is_bulk};
+use super::peer_link::PeerLink;
+use super::raft_storage::RaftStorage;
+use super::sequencer::Sequencer;
+use super::{ConsensusHandle, Event, Leadership, View};
+use crate::shared::Shared;
+use crate::storage::{DiskWriter, Storage, WriteRequest};
+
+const TICK: Duration = Duration::from_millis(20);
+const HEARTBEAT_TICKS: usize = 2;
+/// An election starts after 400 to 600 ms without a leader.
+const ELECTION_TICKS: std::ops::Range<usize> = 20..30;
+const MAX_MESSAGES_IN_FLIGHT: usize = 64;
+/// Entries are refused while this many bytes wait for the disk, or for a majority.
+const MAX_BACKLOG_BYTES: u64 = 128 << 20;
+/// A node whose disk takes this long over one write stops leading and stands for no election.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a peer's report of low disk space counts.
+const DISK_REPORT_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_QUEUED_CONTROL_EVENTS: usize = 1024;
+const MAX_QUEUED_BULK_EVENTS: usize = 16;
+
+/// What follows once write `write_number` is durable.
+struct PendingWrite {
+    write_number: u64,
+    ready_number: u64,
+    messages: Vec<Message>,
+    payload_bytes: u64,
+    submitted_at: Instant,
+}
+
+struct Peer {
+    link: PeerLink,
+    snapshot_sent_at: Instant,
+    disk_low_at: Option<Instant>,
+}
+
+/// The state that exists only during a [`Leadership`].
+struct Leader {
+    leadership: Leadership,
+    sequencer: Sequencer,
+    /// The readers of the ReadIndex round in flight, and those that arrived after it began.
+    readers: Vec<oneshot::Sender<View>>,
+    next_readers: Vec<oneshot::Sender<View>>,
+}
+
+struct Driver<'a> {
+    shared: &'a Shared,
+    storage: &'a Storage,
+    raft: RawNode<RaftStorage<'a>>,
+    disk: DiskWriter,
+    peers: BTreeMap<u64, Peer>,
+    pending_writes: VecDeque<PendingWrite>,
+    unwritten_bytes: u64,
+    /// The term and the vote that were last submitted to the disk.
+    saved_vote: (u64, u64),
+    /// The contents of the snapshot that the library has accepted and not yet handed back.
+    snapshot: Option<Packet<LogSnapshot>>,
+    leader: Option<Leader>,
+    /// Never reused, so that a late heartbeat response cannot confirm a later round.
+    read_round: u64,
+    /// A commit index of the leader that this node has not reached, and when it learned of it.
+    leader_commit: Option<(u64, Instant)>,
+    tick_count: usize,
+    view: watch::Sender<View>,
+}
+
+/// Takes part in Raft until the disk fails. Call it only after [`recover`](super::recover).
+pub(crate) async fn run_driver(shared: &Arc<Shared>, disk: DiskWriter) -> Result<()> {
+    let storage = shared.get_storage()?;
+    let config = raft::Config {
+        id: shared.id,
+        applied: storage.table.read().get_committed().index,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: ELECTION_TICKS.start,
+        max_election_tick: ELECTION_TICKS.end,
+        max_size_per_msg: MAX_MESSAGE_BYTES,
+        max_inflight_msgs: MAX_MESSAGES_IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        ..raft::Config::default()
+    };
+    let raft_storage = RaftStorage { storage, node_count: shared.peers.len() as u64 + 1 };
+    let raft = RawNode::new(&config, raft_storage, &slog::Logger::root(slog::Discard, slog::o!()))
+        .map_err(|error| Error::Invalid(format!("Raft configuration: {error}")))?;
+    let peers = shared.peers.iter().map(|(id, peer)| {
+        let link = PeerLink::start(shared, &peer.address);
+        (*id, Peer { link, snapshot_sent_at: Instant::now(), disk_low_at: None })
+    });
+    let driver = Driver {
+        shared,
+        storage,
+        saved_vote: (raft.raft.term, raft.raft.vote),
+        raft,
+        disk,
+        peers: peers.collect(),
+        pending_writes: VecDeque::new(),
+        unwritten_bytes: 0,
+        snapshot: None,
+        leader: None,
+        read_round: 0,
+        leader_commit: None,
+        tick_count: 0,
+        view: watch::Sender::default(),
+    };
+    driver.run().await
+}
+
+impl Driver<'_> {
+    async fn run(mut self) -> Result<()> {
+        let (control, mut control_events) = mpsc::channel(MAX_QUEUED_CONTROL_EVENTS);
+        let (bulk, mut bulk_events) = mpsc::channel(MAX_QUEUED_BULK_EVENTS);
+        self.publish_view();
+        self.shared.consensus.get_or_init(|| ConsensusHandle {
+            control,
+            bulk,
+            view: self.view.subscribe(),
+        });
+        // Time during which this process did not run is no evidence against the leader.
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let next_write = self.pending_writes.front().map(|write| write.write_number);
+            let has_capacity = self.has_capacity();
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.handle_tick(),
+                number = self.disk.wait_until_durable(next_write.unwrap_or(u64::MAX)) => {
+                    self.finish_writes(number?);
+                }
+                Some(event) = control_events.recv() => self.handle_event(event)?,
+                Some(event) = bulk_events.recv(), if has_capacity => self.handle_event(event)?,
+            }
+            for _ in 0..MAX_QUEUED_CONTROL_EVENTS {
+                let Ok(event) = control_events.try_recv() else { break };
+                self.handle_event(event)?;
+            }
+            for _ in 0..if has_capacity { MAX_QUEUED_BULK_EVENTS } else { 0 } {
+                let Ok(event) = bulk_events.try_recv() else { break };
+                self.handle_event(event)?;
+            }
+            self.start_read_round();
+            while self.raft.has_ready() {
+                self.handle_ready();
+                self.start_read_round();
+            }
+        }
+    }
+
+    fn has_capacity(&self) -> bool {
+        let table = self.storage.table.read();
+        let uncommitted_bytes =
+            table.get_end_lsn(table.get_last_index()) - table.get_committed().end_lsn;
+        self.unwritten_bytes < MAX_BACKLOG_BYTES
+            && (self.leader.is_none() || uncommitted_bytes < MAX_BACKLOG_BYTES)
+    }
+
+    fn can_lead(&self) -> bool {
+        let oldest_write = self.pending_writes.front();
+        !self.shared.is_ingest_stopped.load(Ordering::Relaxed)
+            && oldest_write.is_none_or(|write| write.submitted_at.elapsed() < DISK_STALL_TIMEOUT)
+    }
+
+    fn handle_tick(&mut self) {
+        self.tick_count += 1;
+        self.raft.tick();
+        self.shared.applied_index.store(self.raft.raft.raft_log.applied, Ordering::Relaxed);
+        let (term, state) = (self.raft.raft.term, self.raft.raft.state);
+        if state != StateRole::Follower && !self.can_lead() {
+            self.raft.raft.become_follower(term, INVALID_ID);
+        } else if self.shared.id == 1
+            && self.tick_count < ELECTION_TICKS.start
+            && self.tick_count % 3 == 1
+            && self.raft.raft.leader_id == INVALID_ID
+            && state != StateRole::Candidate
+        {
+            // Saves a starting cluster one election timeout. Pre-vote protects a running leader.
+            self.raft.campaign().ok();
+        }
+        for (&id, peer) in &self.peers {
+            let has_lost_entries = peer.link.take_loss();
+            let progress = self.raft.raft.prs().get(id).map(|progress| progress.state);
+            if progress == Some(ProgressState::Snapshot)
+                && (has_lost_entries || peer.snapshot_sent_at.elapsed() > SNAPSHOT_TIMEOUT)
+            {
+                self.raft.report_snapshot(id, SnapshotStatus::Failure);
+            } else if has_lost_entries {
+                self.raft.report_unreachable(id);
+            }
+        }
+        if self.peers.is_empty() {
+            *self.shared.current_at.lock() = Some(Instant::now());
+        }
+        self.publish_view();
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<()> {
+        let term = self.raft.raft.term;
+        let is_leader = self.raft.raft.state == StateRole::Leader;
+        let leader =
+            self.leader.as_mut().filter(|leader| is_leader && leader.leadership.term == term);
+        let proposal = match (event, leader) {
+            (Event::Message(packet), _) => return self.handle_message(packet),
+            (Event::PeerClosed(id), _) if id == self.raft.raft.leader_id => {
+                // The leader has probably exited, so only the random part of the timeout remains.
+                self.raft.raft.election_elapsed = ELECTION_TICKS.start;
+                None
+            }
+            (Event::ReadIndex(reader), Some(leader)) => {
+                leader.next_readers.push(reader);
+                None
+            }
+            (Event::OpenEpoch(claim), Some(leader)) => leader.sequencer.open_epoch(claim),
+            (Event::Append { term: writer_term, epoch, batch, retention_record }, Some(leader))
+                if writer_term == term =>
+            {
+                leader.sequencer.append(epoch, batch, retention_record)
+            }
+            _ => None,
+        };
+        proposal.into_iter().for_each(|entry| self.propose(entry));
+        Ok(())
+    }
+
+    fn propose(&mut self, entry: Entry) {
+        // `RawNode::propose` takes a `Vec`, which would copy the payload.
+        let (msg_type, from, entries) =
+            (MessageType::MsgPropose, self.shared.id, vec![entry].into());
+        let message = Message { msg_type, from, entries, ..Message::default() };
+        self.raft.raft.step(message).expect("a leader with no transfer accepts every proposal");
+    }
+
+    fn handle_message(&mut self, packet: Packet<RaftMessage>) -> Result<()> {
+        let decoded = decode_message(self.shared, &packet);
+        let Ok(message) = decoded.inspect_err(|error| tracing::warn!(%error, "dropped a message"))
+        else {
+            return Ok(());
+        };
+        let (header, payload) = packet;
+        let now = Instant::now();
+        if let Some(peer) = self.peers.get_mut(&header.from) {
+            peer.disk_low_at = header.is_disk_low.then_some(now);
+        }
+        if is_bulk(header.kind) && self.shared.is_ingest_stopped.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let last_index = self.raft.raft.raft_log.last_index();
+        if message.msg_type == MessageType::MsgHeartbeat && message.commit > last_index {
+            return Err(Error::Corrupt(format!(
+                "the leader counts entry {} as stored here, but last_index={last_index}",
+                message.commit
+            )));
+        }
+        self.raft.step(message).ok();
+        if let Some(snapshot) = header.snapshot {
+            let accepted_index = self.raft.snap().map(|accepted| accepted.get_metadata().index);
+            if accepted_index == snapshot.checkpoint.as_ref().map(|checkpoint| checkpoint.index) {
+                self.snapshot = Some((snapshot, payload));
+            }
+        }
+        let raft = &self.raft.raft;
+        if header.term == raft.term && self.leader.is_some() {
+            *self.shared.current_at.lock() = Some(now);
+        } else if header.term == raft.term && header.from == raft.leader_id {
+            self.leader_commit.get_or_insert((header.sender_commit, now));
+        }
+        Ok(())
+    }
+
+    fn start_read_round(&mut self) {
+        if let Some(leader) = &mut self.leader
+            && self.raft.raft.state == StateRole::Leader
+            && leader.readers.is_empty()
+            && !leader.next_readers.is_empty()
+        {
+            std::mem::swap(&mut leader.readers, &mut leader.next_readers);
+            self.read_round += 1;
+            self.raft.read_index(self.read_round.to_le_bytes().into());
+        }
+    }
+
+    fn handle_ready(&mut self) {
+        let mut ready = self.raft.ready();
+        let mut request = WriteRequest::default();
+        let (term, vote) = (self.raft.raft.term, self.raft.raft.vote);
+        self.shared.term.store(term, Ordering::SeqCst);
+        if self.saved_vote != (term, vote) {
+            self.saved_vote = (term, vote);
+            request.vote = Some(self.saved_vote);
+        }
+        {
+            let mut table = self.storage.table.write();
+            if !ready.snapshot().is_empty() {
+                let (snapshot, entries) = self.snapshot.take().expect("the snapshot was kept");
+                let start =
+                    table.install_checkpoint(snapshot.checkpoint.clone().unwrap_or_default());
+                request.snapshot = Some((snapshot, entries, start));
+            }
+            let segment_bytes = self.shared.options.segment_bytes;
+            let entries = ready.take_entries().into_iter();
+            request.frames = entries.map(|entry| table.append(entry, segment_bytes)).collect();
+            // A committed entry is durable on a majority, so it need not wait for this disk.
+            table.commit_through(self.raft.raft.raft_log.committed);
+        }
+        // A heartbeat response promises nothing about the disk, and must not wait for a long write.
+        let (heartbeats, messages) = (ready.take_persisted_messages().into_iter())
+            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        self.send_messages(ready.take_messages());
+        self.send_messages(heartbeats);
+        let (ready_number, read_states) = (ready.number(), ready.take_read_states());
+        let applied_index = ready.committed_entries().last().map(|entry| entry.index);
+        self.raft.advance_append_async(ready);
+        applied_index.into_iter().for_each(|index| self.raft.advance_apply_to(index));
+        self.submit_write(request, ready_number, messages);
+        self.publish_view();
+        if let Some(leader) = &mut self.leader
+            && read_states.iter().any(|state| state.request_ctx == self.read_round.to_le_bytes())
+        {
+            let view = self.view.borrow();
+            leader.readers.drain(..).for_each(|reader| drop(reader.send(view.clone())));
+        }
+    }
+
+    /// Sends `messages` once `request` and every earlier one is durable.
+    fn submit_write(&mut self, request: WriteRequest, ready_number: u64, messages: Vec<Message>) {
+        if request.vote.is_some() || request.snapshot.is_some() || !request.frames.is_empty() {
+            let payload_bytes =
+                request.frames.iter().map(|frame| frame.entry.data.len() as u64).sum();
+            self.unwritten_bytes += payload_bytes;
+            let (write_number, submitted_at) = (self.disk.submit(request), Instant::now());
+            let write =
+                PendingWrite { write_number, ready_number, messages, payload_bytes, submitted_at };
+            self.pending_writes.push_back(write);
+        } else if let Some(write) = self.pending_writes.back_mut() {
+            write.ready_number = ready_number;
+            write.messages.extend(messages);
+        } else {
+            self.raft.on_persist_ready(ready_number);
+            self.send_messages(messages);
+        }
+    }
+
+    fn finish_writes(&mut self, durable_number: u64) {
+        while let Some(write) =
+            self.pending_writes.pop_front_if(|write| write.write_number <= durable_number)
+        {
+            self.unwritten_bytes -= write.payload_bytes;
+            self.raft.on_persist_ready(write.ready_number);
+            self.send_messages(write.messages);
+        }
+    }
+
+    fn send_messages(&mut self, messages: Vec<Message>) {
+        for message in messages {
+            if message.msg_type == MessageType::MsgRequestPreVote && !self.can_lead() {
+                continue;
+            }
+            let payload_bytes = self.storage.table.read().measure_payloads(&message.entries);
+            let peer = self.peers.get_mut(&message.to).expect("messages go to configured nodes");
+            if message.msg_type == MessageType::MsgSnapshot {
+                peer.snapshot_sent_at = Instant::now();
+            }
+            peer.link.send(message, payload_bytes, self.raft.raft.raft_log.committed);
+        }
+    }
+
+    /// Publishes the committed state and the role, and starts or ends the leadership.
+    fn publish_view(&mut self) {
+        let committed = self.storage.table.read().get_committed().clone();
+        if let Some((_, instant)) =
+            self.leader_commit.take_if(|(index, _)| *index <= committed.index)
+        {
+            *self.shared.current_at.lock() = Some(instant);
+        }
+        let end_lsn = Lsn(committed.end_lsn);
+        self.shared.stream_lsn.send_if_modified(|lsn| std::mem::replace(lsn, end_lsn) != end_lsn);
+        let is_overloaded = self.shared.is_disk_low.load(Ordering::Relaxed)
+            || self
+                .peers
+                .values()
+                .filter_map(|peer| peer.disk_low_at)
+                .any(|instant| instant.elapsed() < DISK_REPORT_LIFETIME);
+        let mut view = View { leadership: None, committed, is_overloaded };
+        let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
+        self.leader.take_if(|leader| !is_leader || leader.leadership.term != term);
+        // Invariant 9: until it commits in its own term, a leader may not know the log's end.
+        if is_leader && view.committed.term == term {
+            let leader = self.leader.get_or_insert_with(|| {
+                tracing::info!(term, %end_lsn, "the log node is now the leader");
+                let leadership = Leadership { term, changed_at: Instant::now() };
+                let sequencer = Sequencer::new(&view);
+                Leader { leadership, sequencer, readers: Vec::new(), next_readers: Vec::new() }
+            });
+            if view.get_epoch() != self.view.borrow().get_epoch() {
+                leader.leadership.changed_at = Instant::now();
+            }
+            view.leadership = Some(leader.leadership);
+        }
+        if view != *self.view.borrow() {
+            self.view.send_replace(view);
+        }
+    }
+}

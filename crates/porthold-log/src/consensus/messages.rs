@@ -1,0 +1,168 @@
+//! Conversions between the Raft library's messages and packets.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use porthold_core::{Error, Result};
+use porthold_rpc::log_codec::Packet;
+use porthold_rpc::wire::{LogEntries, LogSnapshot, LogState, RaftMessage, log_entries};
+use prost::Message as _;
+use raft::eraftpb::{Entry, Message, MessageType};
+
+use super::raft_storage::{describe_entries, describe_snapshot};
+use crate::shared::Shared;
+use crate::storage::{join_payloads, read_commit_id_file};
+
+/// The most payload in one message, unless it has a single entry.
+pub(super) const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+];
+
+/// Returns whether messages of `kind` can be large. Heartbeats and votes never queue behind them.
+pub(super) fn is_bulk(kind: i32) -> bool {
+    kind == MessageType::MsgAppend as i32 || kind == MessageType::MsgSnapshot as i32
+}
+
+fn report_replaced() -> Error {
+    Error::Unavailable("the entries were truncated or replaced".into())
+}
+
+/// Encodes `message` with the payloads of its entries, or with its snapshot's commit ids.
+pub(super) async fn encode_message(
+    shared: &Arc<Shared>,
+    message: Message,
+    sender_commit: u64,
+) -> Result<Packet<RaftMessage>> {
+    let (mut entries, mut snapshot, mut payload) = (None, None, Bytes::new());
+    if message.msg_type == MessageType::MsgSnapshot {
+        let packet = read_snapshot(shared).await?;
+        (snapshot, payload) = (Some(packet.0), packet.1);
+    } else if !message.entries.is_empty() {
+        let packet = attach_payloads(shared, &message.entries).await?;
+        (entries, payload) = (Some(packet.0), packet.1);
+    }
+    let Message { from, term, log_term, index, commit, commit_term, reject, reject_hint, .. } =
+        message;
+    let header = RaftMessage {
+        kind: message.msg_type as i32,
+        from,
+        term,
+        log_term,
+        index,
+        commit,
+        commit_term,
+        reject,
+        reject_hint,
+        context: message.context,
+        entries,
+        snapshot,
+        sender_commit,
+        is_disk_low: shared.is_disk_low.load(std::sync::atomic::Ordering::Relaxed),
+    };
+    Ok((header, payload))
+}
+
+/// Decodes a message. A snapshot's contents stay in the packet.
+pub(super) fn decode_message(shared: &Shared, packet: &Packet<RaftMessage>) -> Result<Message> {
+    let (header, payload) = packet;
+    let RaftMessage {
+        from, term, log_term, index, commit, commit_term, reject, reject_hint, ..
+    } = *header;
+    let msg_type = KINDS.into_iter().find(|kind| *kind as i32 == header.kind);
+    let msg_type = msg_type.filter(|_| shared.peers.contains_key(&from)).ok_or_else(|| {
+        Error::Invalid(format!("unexpected Raft message of kind={} from={from}", header.kind))
+    })?;
+    let mut message = Message {
+        msg_type,
+        to: shared.id,
+        from,
+        term,
+        log_term,
+        index,
+        commit,
+        commit_term,
+        reject,
+        reject_hint,
+        context: header.context.clone(),
+        ..Message::default()
+    };
+    if let Some(entries) = &header.entries {
+        message.entries = decode_entries(entries, payload.clone())?.into();
+    }
+    if let Some(checkpoint) =
+        header.snapshot.as_ref().and_then(|snapshot| snapshot.checkpoint.as_ref())
+    {
+        let node_count = shared.peers.len() as u64 + 1;
+        message.set_snapshot(describe_snapshot(checkpoint.index, checkpoint.term, node_count));
+    }
+    Ok(message)
+}
+
+pub(super) fn decode_entries(header: &LogEntries, mut payload: Bytes) -> Result<Vec<Entry>> {
+    let entries = header.entries.iter().zip(header.previous_index + 1..).map(|(entry, index)| {
+        let length = entry.payload_bytes as usize;
+        if length > payload.len() || LogState::decode(&entry.effects[..]).is_err() {
+            return Err(Error::Invalid(format!("entry {index} is malformed")));
+        }
+        let (data, context) = (payload.split_to(length), entry.effects.clone());
+        Ok(Entry { index, term: entry.term, data, context, ..Entry::default() })
+    });
+    entries.collect()
+}
+
+async fn attach_payloads(shared: &Arc<Shared>, entries: &[Entry]) -> Result<Packet<LogEntries>> {
+    let plan = shared.get_storage()?.plan_entry_read(entries).ok_or_else(report_replaced)?;
+    let payloads = if plan.is_in_memory() {
+        plan.read_payloads()?
+    } else {
+        shared.run_blocking(|_, _| plan.read_payloads()).await?
+    };
+    let describe_entry = |(entry, payload): (&Entry, &Bytes)| log_entries::Entry {
+        term: entry.term,
+        payload_bytes: payload.len() as u32,
+        effects: entry.context.clone(),
+    };
+    let previous_index = entries[0].index - 1;
+    let entries = entries.iter().zip(&payloads).map(describe_entry).collect();
+    Ok((LogEntries { previous_index, entries }, join_payloads(payloads)))
+}
+
+/// Reads a non-empty prefix of `indexes`, if the entry before it has `previous_term`.
+pub(crate) async fn read_entries(
+    shared: &Arc<Shared>,
+    indexes: Range<u64>,
+    previous_term: u64,
+) -> Result<Packet<LogEntries>> {
+    let storage = shared.get_storage()?;
+    let entries = describe_entries(storage, indexes.clone(), Some(MAX_MESSAGE_BYTES));
+    // `attach_payloads` then confirms that the entries still follow the one checked here.
+    if storage.table.read().find_term(indexes.start - 1) != Some(previous_term) {
+        return Err(report_replaced());
+    }
+    attach_payloads(shared, &entries.ok_or_else(report_replaced)?).await
+}
+
+/// Reads everything that outlives truncation: the checkpoint and the commit ids.
+pub(crate) async fn read_snapshot(shared: &Arc<Shared>) -> Result<Packet<LogSnapshot>> {
+    shared
+        .run_blocking(|_, storage| {
+            let snapshot = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
+            let mut entries = Vec::new();
+            for file in &snapshot.commit_id_files {
+                entries.extend_from_slice(&read_commit_id_file(&storage.directory, file)?);
+            }
+            Ok((snapshot, entries.into()))
+        })
+        .await
+}

@@ -1,0 +1,113 @@
+//! Raft: recovery after a restart, the task that drives the library, and the links between nodes.
+
+mod driver;
+mod messages;
+mod peer_link;
+mod raft_storage;
+mod recovery;
+mod sequencer;
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use porthold_core::{Error, LogBatch, Result};
+use porthold_rpc::log_codec::Packet;
+use porthold_rpc::wire::log_state::Writer;
+use porthold_rpc::wire::{LogCheckpoint, LogWriterClaim, RaftMessage};
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub(crate) use self::driver::run_driver;
+pub(crate) use self::messages::{read_entries, read_snapshot};
+pub(crate) use self::recovery::{recover, summarize_log};
+
+/// An input of the Raft task.
+#[expect(clippy::large_enum_variant, reason = "the largest variant is the most frequent")]
+pub(crate) enum Event {
+    Message(Packet<RaftMessage>),
+    /// The stream from this node has closed.
+    PeerClosed(u64),
+    /// Asks for a ReadIndex round. Dropped unless this node is the leader throughout it.
+    ReadIndex(oneshot::Sender<View>),
+    /// Asks for an epoch record. Ignored unless the claim is for the next epoch.
+    OpenEpoch(LogWriterClaim),
+    /// Validated records. Ignored unless `term` and `epoch` are current.
+    Append {
+        term: u64,
+        epoch: u64,
+        batch: LogBatch,
+        retention_record: Bytes,
+    },
+}
+
+/// A term in which this node is the leader and has committed an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Leadership {
+    pub term: u64,
+    /// The later of the start of the leadership and the commit of the current epoch.
+    pub changed_at: Instant,
+}
+
+/// The committed state, and this node's role at that moment.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct View {
+    pub leadership: Option<Leadership>,
+    pub committed: LogCheckpoint,
+    pub is_overloaded: bool,
+}
+
+impl View {
+    pub fn get_writer(&self) -> Option<&Writer> {
+        self.committed.state.as_ref()?.writer.as_ref()
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.get_writer().and_then(|writer| writer.claim.as_ref()).map_or(0, |claim| claim.epoch)
+    }
+
+    pub fn get_leadership(&self) -> Result<Leadership> {
+        self.leadership.ok_or_else(report_not_leader)
+    }
+}
+
+pub(crate) fn report_not_leader() -> Error {
+    Error::Unavailable("the log node is not the leader".into())
+}
+
+/// How request handlers reach the Raft task.
+pub(crate) struct ConsensusHandle {
+    /// Events that carry no records. They never wait for the disk.
+    control: mpsc::Sender<Event>,
+    /// Events that carry records. The task stops taking them while its disk is behind.
+    bulk: mpsc::Sender<Event>,
+    pub view: watch::Receiver<View>,
+}
+
+impl ConsensusHandle {
+    pub async fn send_event(&self, event: Event) -> Result<()> {
+        let is_bulk = match &event {
+            Event::Message((message, _)) => messages::is_bulk(message.kind),
+            event => matches!(event, Event::Append { .. }),
+        };
+        let queue = if is_bulk { &self.bulk } else { &self.control };
+        queue.send(event).await.map_err(|_| Error::Unavailable("the log node has stopped".into()))
+    }
+
+    /// Hints that node `id` has exited. It never waits.
+    pub fn report_closed_peer(&self, id: u64) {
+        self.control.try_send(Event::PeerClosed(id)).ok();
+    }
+
+    /// Returns a view that includes every commit made before the call (invariant 9).
+    pub async fn read_index(&self) -> Result<View> {
+        let (sender, view) = oneshot::channel();
+        self.send_event(Event::ReadIndex(sender)).await?;
+        view.await.map_err(|_| report_not_leader())
+    }
+
+    /// Waits until this node is the leader. The client bounds the wait.
+    pub async fn wait_for_leadership(&self) -> Result<()> {
+        let mut view = self.view.clone();
+        view.wait_for(|view| view.leadership.is_some()).await.map_err(|_| report_not_leader())?;
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! The outgoing streams to one other node: one for entries and one for everything else.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::stream::{self, StreamExt};
+use porthold_core::{Error, Result};
+use porthold_rpc::log_codec::{PacketReader, encode_database, split_packet};
+use porthold_rpc::wire::log_peer_client::LogPeerClient;
+use porthold_rpc::wire::{LogEmpty, decode_status};
+use raft::eraftpb::{Message, MessageType};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::messages::{encode_message, is_bulk};
+use crate::shared::Shared;
+
+/// Queued messages hold no payloads. Raft tolerates the loss of those that do not fit.
+const MAX_QUEUED_MESSAGES: usize = 1024;
+/// The other node answers with a heartbeat every 100 ms.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_DELAY: Duration = Duration::from_millis(25);
+/// A repeat of the last append or acknowledgement is dropped for this long.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(15);
+/// The same for entries, which take time to send and to sync: this long for each MiB, and once more.
+const ENTRY_REPEAT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A message, and the sender's commit index.
+type Queued = (Message, u64);
+
+/// What distinguishes one append or acknowledgement from the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Signature {
+    kind: MessageType,
+    term: u64,
+    index: u64,
+    /// The commit index of an append with no entries.
+    commit: Option<u64>,
+}
+
+pub(super) struct PeerLink {
+    control: mpsc::Sender<Queued>,
+    bulk: mpsc::Sender<Queued>,
+    has_lost_entries: Arc<AtomicBool>,
+    last_sent: Option<(Signature, Instant)>,
+    _tasks: [AbortOnDropHandle<()>; 2],
+}
+
+impl PeerLink {
+    pub fn start(shared: &Arc<Shared>, address: &str) -> Self {
+        let start_stream = |has_failed: Arc<AtomicBool>| {
+            let (sender, queue) = mpsc::channel(MAX_QUEUED_MESSAGES);
+            let task = tokio::spawn(run_stream(shared.clone(), address.into(), queue, has_failed));
+            (sender, AbortOnDropHandle::new(task))
+        };
+        let has_lost_entries = Arc::new(AtomicBool::new(false));
+        let (control, control_task) = start_stream(Arc::default());
+        let (bulk, bulk_task) = start_stream(has_lost_entries.clone());
+        Self { control, bulk, has_lost_entries, last_sent: None, _tasks: [control_task, bulk_task] }
+    }
+
+    /// Returns whether an append or a snapshot may have been lost since the last call.
+    pub fn take_loss(&self) -> bool {
+        self.has_lost_entries.swap(false, Ordering::Relaxed)
+    }
+
+    /// Queues `message`, whose entries have `payload_bytes`, without waiting.
+    pub fn send(&mut self, mut message: Message, payload_bytes: u64, sender_commit: u64) {
+        if self.is_repeat(&message, payload_bytes) {
+            return;
+        }
+        // The stream reads payloads from the table, so a stalled stream keeps none allocated.
+        message.entries.iter_mut().for_each(|entry| drop(entry.take_data()));
+        if !is_bulk(message.msg_type as i32) {
+            self.control.try_send((message, sender_commit)).ok();
+        } else if self.bulk.try_send((message, sender_commit)).is_err() {
+            self.has_lost_entries.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// The library repeats its last append after every heartbeat response, and each ReadIndex
+    /// round is a heartbeat. Unfiltered, that would resend a probe thousands of times a second.
+    fn is_repeat(&mut self, message: &Message, payload_bytes: u64) -> bool {
+        let Message { msg_type: kind, term, index, .. } = *message;
+        let (commit, interval) = match kind {
+            MessageType::MsgAppend if message.entries.is_empty() => {
+                (Some(message.commit), REPEAT_INTERVAL)
+            }
+            MessageType::MsgAppend => {
+                (None, ENTRY_REPEAT_INTERVAL * (1 + (payload_bytes >> 20) as u32))
+            }
+            MessageType::MsgAppendResponse if !message.reject => (None, REPEAT_INTERVAL),
+            _ => return false,
+        };
+        let (signature, now) = (Signature { kind, term, index, commit }, Instant::now());
+        let is_repeat =
+            self.last_sent.is_some_and(|(last, at)| last == signature && now < at + interval);
+        if !is_repeat {
+            self.last_sent = Some((signature, now));
+        }
+        is_repeat
+    }
+}
+
+async fn run_stream(
+    shared: Arc<Shared>,
+    address: String,
+    mut queue: mpsc::Receiver<Queued>,
+    has_failed: Arc<AtomicBool>,
+) {
+    while let Err(error) = send_messages(&shared, &address, &mut queue).await {
+        tracing::debug!(%error, address, "the stream to a log node failed");
+        sleep(RECONNECT_DELAY).await;
+        while queue.try_recv().is_ok() {}
+        has_failed.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Connects, and sends until the stream fails or `queue` closes.
+async fn send_messages(
+    shared: &Arc<Shared>,
+    address: &str,
+    queue: &mut mpsc::Receiver<Queued>,
+) -> Result<()> {
+    let (packets, receiver) = mpsc::channel(2);
+    let database = encode_database(shared.cluster.database);
+    let fragments = ReceiverStream::new(receiver)
+        .flat_map(move |packet| stream::iter(split_packet(database.clone(), packet)));
+    let mut stub = LogPeerClient::new(shared.transport.connect(address)?);
+    let response = timeout(SILENCE_TIMEOUT, stub.replicate(fragments)).await;
+    let response = response.map_err(|_| Error::Unavailable("no response".into()))?;
+    let heartbeats = response.map_err(decode_status)?.into_inner();
+    let mut heartbeats = PacketReader::<LogEmpty>::new(shared.cluster.database, heartbeats);
+    let watch_heartbeats = async {
+        loop {
+            heartbeats.read_packet(SILENCE_TIMEOUT).await?;
+        }
+    };
+    let forward_messages = async {
+        while let Some((message, sender_commit)) = queue.recv().await {
+            let packet = encode_message(shared, message, sender_commit).await?;
+            packets.send(packet).await.map_err(|_| Error::Unavailable("stream closed".into()))?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = forward_messages => outcome,
+        outcome = watch_heartbeats => outcome,
+    }
+}

@@ -1,0 +1,210 @@
+//! The recovery rule.
+//!
+//! A node cannot know that its disk is old, so it may have forgotten votes and acknowledged
+//! entries. After every start it therefore takes no part in Raft until it has heard from every
+//! other node and holds the highest term and the most up-to-date log among them.
+//!
+//! - Any vote that it has forgotten was for a candidate that had saved that term. So it adopts the
+//!   highest term and casts no vote in it.
+//! - Any committed entry that it has forgotten is on another node, and so in the most up-to-date
+//!   log. So is any entry that a leader still counts as acknowledged by this node.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use porthold_core::{Error, Result};
+use porthold_rpc::Channel;
+use porthold_rpc::log_codec::{PacketReader, encode_database};
+use porthold_rpc::wire::log_peer_client::LogPeerClient;
+use porthold_rpc::wire::log_summary::TermEnd;
+use porthold_rpc::wire::{
+    LogDiskCondition, LogEntries, LogEntriesRequest, LogRequest, LogSnapshot, LogSummary,
+    decode_status,
+};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Response, Status};
+
+use super::messages::decode_entries;
+use crate::shared::Shared;
+use crate::storage::{DiskWriter, WriteRequest};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the fetched messages that wait for the disk.
+const MAX_QUEUED_WRITES: u64 = 64;
+
+/// Describes this node's disk to a recovering node.
+pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
+    let storage = shared.get_storage()?;
+    let condition = storage.manifest.get_contents().condition;
+    let table = storage.table.read();
+    Ok(LogSummary {
+        condition,
+        // Read under the table's lock, so that it is at least the term of every entry.
+        term: shared.term.load(Ordering::SeqCst),
+        checkpoint_index: table.get_checkpoint().index,
+        commit_index: table.get_committed().index,
+        term_ends: table.list_term_ends(),
+    })
+}
+
+/// Retries until this node may vote and acknowledge, and returns its disk's writer.
+pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<DiskWriter> {
+    let mut disk = None;
+    let mut warn_at = Instant::now() + WARNING_INTERVAL;
+    loop {
+        let Err(error) = try_recover(shared, &mut disk).await else {
+            return Ok(disk.expect("recovery has written the manifest"));
+        };
+        if Instant::now() >= warn_at {
+            tracing::warn!(%error, "the log node cannot finish recovery yet");
+            warn_at = Instant::now() + WARNING_INTERVAL;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn call<T>(request: impl Future<Output = Result<Response<T>, Status>>) -> Result<T> {
+    let response = timeout(REQUEST_TIMEOUT, request).await;
+    let response = response.map_err(|_| Error::Unavailable("no response".into()))?;
+    Ok(response.map_err(decode_status)?.into_inner())
+}
+
+fn create_request(shared: &Shared) -> LogRequest {
+    LogRequest { database: encode_database(shared.cluster.database), ..LogRequest::default() }
+}
+
+fn get_last_entry(summary: &LogSummary) -> (u64, u64) {
+    summary.term_ends.last().map_or((0, 0), |end| (end.term, end.last_index))
+}
+
+async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Result<()> {
+    let own = summarize_log(shared)?;
+    let answers = try_join_all(shared.peers.values().map(|peer| async {
+        let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?);
+        let summary = call(stub.get_summary(create_request(shared))).await;
+        let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
+        Ok::<_, Error>((stub, summary.map_err(describe)?))
+    }))
+    .await?;
+    let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
+    check_failure_budget(&summaries)?;
+
+    let term = summaries.iter().map(|summary| summary.term).max().unwrap_or(0);
+    shared.term.store(term, Ordering::SeqCst);
+    let disk = disk.get_or_insert_with(|| DiskWriter::start(shared));
+    // A vote for itself, in a term in which it is not a candidate, withholds the vote.
+    disk.submit(WriteRequest { vote: Some((term, shared.id)), ..WriteRequest::default() });
+
+    let best = answers.into_iter().max_by_key(|(_, summary)| get_last_entry(summary));
+    if let Some((stub, source)) = best
+        && get_last_entry(&source) >= get_last_entry(&own)
+    {
+        copy_log(shared, disk, stub, &source).await?;
+    }
+    let condition = Some(LogDiskCondition::Intact);
+    let number = disk.submit(WriteRequest { condition, ..WriteRequest::default() });
+    disk.wait_until_durable(number).await?;
+    tracing::info!(term, "the log node has recovered");
+    Ok(())
+}
+
+/// Fails if so many disks are lost that a committed entry may be on none of the others.
+fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
+    // A disk that was created empty replaces a lost one, unless there has never been an election.
+    let has_history = summaries.iter().any(|summary| summary.term > 0);
+    let is_lost = |summary: &LogSummary| match summary.condition() {
+        LogDiskCondition::Intact => false,
+        LogDiskCondition::Created => has_history,
+        LogDiskCondition::Rebuilding => true,
+    };
+    let lost_count = summaries.iter().filter(|summary| is_lost(summary)).count();
+    if lost_count > (summaries.len() - 1) / 2 {
+        return Err(Error::Unavailable(format!(
+            "{lost_count} of {} log disks are empty or damaged, which exceeds the failure budget",
+            summaries.len()
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the index and term of the last entry that both logs retain.
+fn find_last_common_entry(own: &LogSummary, source: &LogSummary) -> Option<(u64, u64)> {
+    source.term_ends.iter().rev().find_map(|&TermEnd { term, last_index }| {
+        // One leader wrote all the entries of a term, so both logs start it at the same index.
+        let index = own.term_ends.iter().find(|end| end.term == term)?.last_index.min(last_index);
+        (index >= own.checkpoint_index.max(source.checkpoint_index)).then_some((index, term))
+    })
+}
+
+/// Makes this node's log a copy of the one that `source` describes.
+async fn copy_log(
+    shared: &Arc<Shared>,
+    disk: &mut DiskWriter,
+    mut stub: LogPeerClient<Channel>,
+    source: &LogSummary,
+) -> Result<()> {
+    let (database, storage) = (shared.cluster.database, shared.get_storage()?);
+    let own = summarize_log(shared)?;
+    let common = find_last_common_entry(&own, source);
+    if common.map_or(source.checkpoint_index, |(index, _)| index) < own.commit_index {
+        return Err(Error::Unavailable(format!(
+            "the most up-to-date log lacks committed entry {}: more than one disk is old",
+            own.commit_index
+        )));
+    }
+    let (mut previous_index, previous_term) = match common {
+        Some(common) => common,
+        None => {
+            let fragments = call(stub.fetch_snapshot(create_request(shared))).await?;
+            let mut reader = PacketReader::<LogSnapshot>::new(database, fragments);
+            let (snapshot, entries) = reader.read_packet(FRAGMENT_TIMEOUT).await?;
+            let checkpoint = snapshot.checkpoint.clone().unwrap_or_default();
+            let (index, term) = (checkpoint.index, checkpoint.term);
+            if !(source.checkpoint_index..=get_last_entry(source).1).contains(&index) {
+                return Err(Error::Unavailable("the source's checkpoint has moved".into()));
+            }
+            let start = storage.table.write().install_checkpoint(checkpoint);
+            let snapshot = Some((snapshot, entries, start));
+            disk.submit(WriteRequest { snapshot, ..WriteRequest::default() });
+            (index, term)
+        }
+    };
+    let (last_term, through_index) = get_last_entry(source);
+    let request = LogEntriesRequest {
+        database: encode_database(database),
+        previous_index,
+        previous_term,
+        through_index,
+    };
+    let mut reader =
+        PacketReader::<LogEntries>::new(database, call(stub.fetch_entries(request)).await?);
+    while previous_index < through_index {
+        let (header, payload) = reader.read_packet(FRAGMENT_TIMEOUT).await?;
+        let entries = decode_entries(&header, payload)?;
+        if header.previous_index != previous_index
+            || entries.iter().any(|entry| entry.term > last_term)
+        {
+            return Err(Error::Unavailable("the source's log has changed".into()));
+        }
+        previous_index += entries.len() as u64;
+        let number = {
+            let (mut table, segment_bytes) = (storage.table.write(), shared.options.segment_bytes);
+            let frames =
+                entries.into_iter().map(|entry| table.append(entry, segment_bytes)).collect();
+            disk.submit(WriteRequest { frames, ..WriteRequest::default() })
+        };
+        disk.wait_until_durable(number.saturating_sub(MAX_QUEUED_WRITES)).await?;
+    }
+    let mut table = storage.table.write();
+    if table.find_term(through_index) != Some(last_term) {
+        return Err(Error::Unavailable("the source's log has changed".into()));
+    }
+    // Knowing the commit index lets this node tell the leader to skip what it has just copied.
+    table.commit_through(source.commit_index);
+    Ok(())
+}

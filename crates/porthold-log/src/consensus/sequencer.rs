@@ -1,0 +1,94 @@
+//! Decides what the leader appends (invariant 8).
+
+use bytes::Bytes;
+use porthold_core::{Epoch, LogBatch, encode_epoch};
+use porthold_rpc::wire::log_state::Writer;
+use porthold_rpc::wire::{LogState, LogWriterClaim};
+use prost::Message;
+use raft::eraftpb::Entry;
+
+use super::View;
+
+/// The epoch and the end of the leader's log, uncommitted entries included.
+#[derive(Debug)]
+pub(super) struct Sequencer {
+    epoch: u64,
+    end_lsn: u64,
+}
+
+fn create_entry(data: Bytes, effects: &LogState) -> Entry {
+    Entry { data, context: effects.encode_to_vec().into(), ..Entry::default() }
+}
+
+impl Sequencer {
+    /// Starts from `view`, which must include the leader's whole log.
+    pub fn new(view: &View) -> Self {
+        Self { epoch: view.get_epoch(), end_lsn: view.committed.end_lsn }
+    }
+
+    /// Returns the entry that opens the epoch of `claim`, unless that is not the next one.
+    pub fn open_epoch(&mut self, claim: LogWriterClaim) -> Option<Entry> {
+        if claim.epoch != self.epoch + 1 {
+            return None;
+        }
+        let mut record = Vec::new();
+        let previous_end_lsn = self.end_lsn;
+        self.epoch = claim.epoch;
+        self.end_lsn += encode_epoch(&mut record, Epoch(claim.epoch)) as u64;
+        let writer = Writer { claim: Some(claim), previous_end_lsn, epoch_lsn: self.end_lsn };
+        Some(create_entry(record.into(), &LogState { writer: Some(writer), ..LogState::default() }))
+    }
+
+    /// Returns the entry for the part of `batch` that extends the log, if `epoch` is current.
+    ///
+    /// An epoch has one writer, so any part below the end repeats what the log already has.
+    pub fn append(
+        &mut self,
+        epoch: u64,
+        batch: LogBatch,
+        retention_record: Bytes,
+    ) -> Option<Entry> {
+        if epoch != self.epoch || !(batch.start_lsn.0..batch.end_lsn().0).contains(&self.end_lsn) {
+            return None;
+        }
+        let data = batch.bytes.slice((self.end_lsn - batch.start_lsn.0) as usize..);
+        self.end_lsn = batch.end_lsn().0;
+        Some(create_entry(data, &LogState { writer: None, retention_record }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_core::Lsn;
+
+    use super::*;
+
+    fn claim(epoch: u64) -> LogWriterClaim {
+        LogWriterClaim { epoch, ..LogWriterClaim::default() }
+    }
+
+    fn append(
+        sequencer: &mut Sequencer,
+        epoch: u64,
+        start: u64,
+        text: &'static str,
+    ) -> Option<Bytes> {
+        let batch = LogBatch { start_lsn: Lsn(start), bytes: text.into() };
+        sequencer.append(epoch, batch, Bytes::new()).map(|entry| entry.data)
+    }
+
+    #[test]
+    fn accepts_only_new_bytes_at_the_end_in_the_current_epoch() {
+        let mut sequencer = Sequencer::new(&View::default());
+        assert!(sequencer.open_epoch(claim(2)).is_none());
+        assert_eq!(sequencer.open_epoch(claim(1)).unwrap().data.len(), 17);
+        assert!(sequencer.open_epoch(claim(1)).is_none());
+        assert_eq!(append(&mut sequencer, 1, 18, "gap"), None);
+        assert_eq!(append(&mut sequencer, 1, 17, "abc").unwrap(), "abc");
+        assert_eq!(append(&mut sequencer, 1, 17, "abc"), None);
+        assert_eq!(append(&mut sequencer, 1, 17, "abcde").unwrap(), "de");
+        assert!(sequencer.open_epoch(claim(2)).is_some());
+        assert_eq!(append(&mut sequencer, 1, 39, "fenced"), None);
+        assert_eq!(append(&mut sequencer, 2, 39, "new").unwrap(), "new");
+    }
+}

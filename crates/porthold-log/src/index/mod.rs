@@ -1,0 +1,260 @@
+//! The per-page index: immutable runs that cover the log without gaps, newest last.
+//!
+//! New records become small runs, every 20 ms or when a read needs them. Another thread replaces
+//! adjacent runs by a larger one, up to `index_run_bytes`. Nothing is stored: a restarted node
+//! builds the index again, and refuses the intervals that it has not reached.
+
+mod discards;
+mod page_table;
+mod run;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use porthold_core::{Error, Lsn, PageId, Patch, Result};
+use porthold_rpc::log_codec::Packet;
+use porthold_rpc::wire::LogPageSet;
+
+use self::run::{Run, RunBuilder, Step};
+use crate::shared::Shared;
+use crate::storage::Storage;
+
+const EXTEND_INTERVAL: Duration = Duration::from_millis(20);
+const MERGE_INTERVAL: Duration = Duration::from_millis(50);
+/// A read may index this much log itself. Further behind, the node is left to catch up.
+const MAX_READ_INDEX_BYTES: u64 = 16 << 20;
+/// A run is merged with those after it once they cover this many times as much log.
+const MERGE_RATIO: u64 = 4;
+/// The most folded patches that a read applies on the connection's task.
+const MAX_INLINE_STEPS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct PageIndex {
+    runs: RwLock<Runs>,
+    /// Held while the run at the end is built.
+    extend_lock: Mutex<()>,
+}
+
+/// Runs that cover `(start_lsn, end_lsn]`.
+#[derive(Default)]
+struct Runs {
+    start_lsn: Lsn,
+    end_lsn: Lsn,
+    list: VecDeque<Arc<Run>>,
+}
+
+/// The changes to one page, newest first.
+pub(crate) struct ChangePlan(Vec<Step>);
+
+pub(crate) fn start_indexing(shared: &Arc<Shared>) {
+    shared.spawn_periodic("log-index", EXTEND_INTERVAL, |shared, storage| {
+        let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
+        shared.index.extend_through(shared, storage, committed_lsn)
+    });
+    shared.spawn_periodic("log-index-merge", MERGE_INTERVAL, |shared, storage| {
+        while shared.index.merge_runs(storage, shared.options.index_run_bytes)?
+            && !shared.stop.is_cancelled()
+        {}
+        Ok(())
+    });
+}
+
+fn build_run(storage: &Storage, after_lsn: Lsn, through_lsn: Lsn) -> Result<Arc<Run>> {
+    let mut builder = RunBuilder::new(after_lsn);
+    storage.scan_log(after_lsn, through_lsn, |batch| builder.add_batch(batch))?;
+    Ok(Arc::new(builder.finish()?))
+}
+
+impl Runs {
+    fn check_start(&self, lsn: Lsn) -> Result<()> {
+        if lsn < self.start_lsn {
+            return Err(Error::TooOld { lsn, horizon: self.start_lsn });
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the run that holds `lsn`, or of the first run if `lsn` is below it.
+    fn find_run(&self, lsn: Lsn) -> Result<usize> {
+        if lsn > self.end_lsn {
+            return Err(Error::Unavailable(format!(
+                "the index ends at {}, below {lsn}",
+                self.end_lsn
+            )));
+        }
+        Ok(self.list.partition_point(|run| run.through_lsn < lsn))
+    }
+
+    fn push_run(&mut self, run: Arc<Run>) {
+        self.end_lsn = run.through_lsn;
+        self.list.push_back(run);
+    }
+
+    /// Returns the runs to merge next, and whether the result is complete.
+    fn choose_merge(&self, run_bytes: u64) -> Option<(Range<usize>, bool)> {
+        let count_bytes = |run: &Run| run.through_lsn.0 - run.after_lsn.0;
+        // An incomplete run can precede a complete one that was built directly from a backlog.
+        let first = self.list.iter().position(|run| count_bytes(run) < run_bytes)?;
+        let complete_lsn = Lsn(self.list[first].after_lsn.0 + run_bytes);
+        if complete_lsn <= self.end_lsn {
+            return Some((first..self.find_run(complete_lsn).ok()? + 1, true));
+        }
+        let is_outgrown =
+            |run: &Run| self.end_lsn.0 - run.through_lsn.0 >= MERGE_RATIO * count_bytes(run);
+        let offset = self.list.range(first..).position(|run| is_outgrown(run))?;
+        Some((first + offset..self.list.len(), false))
+    }
+}
+
+impl PageIndex {
+    pub fn get_end_lsn(&self) -> Lsn {
+        self.runs.read().end_lsn
+    }
+
+    /// Returns the highest LSN that [`Self::extend_for_read`] accepts, if it is committed.
+    pub fn get_reachable_lsn(&self) -> Lsn {
+        Lsn(self.get_end_lsn().0 + MAX_READ_INDEX_BYTES)
+    }
+
+    pub fn count_memory_bytes(&self) -> usize {
+        self.runs.read().list.iter().map(|run| run.count_memory_bytes()).sum()
+    }
+
+    /// Indexes the log through the committed `lsn`, unless that is much work. It may block.
+    pub fn extend_for_read(&self, shared: &Shared, storage: &Storage, lsn: Lsn) -> Result<()> {
+        let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
+        if lsn > self.get_reachable_lsn().min(committed_lsn) {
+            return Err(Error::Unavailable(format!("{} has not indexed {lsn}", shared.name)));
+        }
+        self.extend_through(shared, storage, lsn)
+    }
+
+    /// Indexes the rest of the log if that needs no lock wait, no I/O and at most `max_bytes`.
+    pub fn try_extend(&self, storage: &Storage, max_bytes: u64) -> Option<()> {
+        let _extending = self.extend_lock.try_lock()?;
+        let after_lsn = self.get_end_lsn();
+        let through_lsn = Lsn(storage.table.read().get_committed().end_lsn);
+        let plan = storage.plan_log_read(after_lsn, 0).ok()??;
+        if plan.is_in_memory() && through_lsn.0.checked_sub(after_lsn.0)? <= max_bytes {
+            let run = build_run(storage, after_lsn, through_lsn).ok()?;
+            self.runs.write().push_run(run);
+        }
+        Some(())
+    }
+
+    fn extend_through(&self, shared: &Shared, storage: &Storage, lsn: Lsn) -> Result<()> {
+        while self.get_end_lsn() < lsn && !shared.stop.is_cancelled() {
+            let _extending = self.extend_lock.lock();
+            let (log_start_lsn, committed_lsn) = {
+                let table = storage.table.read();
+                (Lsn(table.get_checkpoint().end_lsn), Lsn(table.get_committed().end_lsn))
+            };
+            self.drop_oldest_runs(log_start_lsn, shared.options.max_index_bytes);
+            let after_lsn = self.get_end_lsn();
+            if after_lsn < lsn {
+                let through_lsn =
+                    committed_lsn.min(Lsn(after_lsn.0 + shared.options.index_run_bytes));
+                let run = build_run(storage, after_lsn, through_lsn)?;
+                self.runs.write().push_run(run);
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops what the log has truncated or `max_bytes` cannot hold. The caller holds `extend_lock`.
+    fn drop_oldest_runs(&self, log_start_lsn: Lsn, max_bytes: usize) {
+        let mut memory_bytes = self.count_memory_bytes();
+        let mut dropped = Vec::new();
+        let mut runs = self.runs.write();
+        runs.start_lsn = runs.start_lsn.max(log_start_lsn);
+        runs.end_lsn = runs.end_lsn.max(log_start_lsn);
+        while let Some(run) = runs
+            .list
+            .pop_front_if(|run| run.through_lsn <= log_start_lsn || memory_bytes > max_bytes)
+        {
+            memory_bytes = memory_bytes.saturating_sub(run.count_memory_bytes());
+            runs.start_lsn = runs.start_lsn.max(run.through_lsn);
+            dropped.push(run);
+        }
+    }
+
+    /// Replaces some adjacent runs by one, and returns whether more may be due at once.
+    fn merge_runs(&self, storage: &Storage, run_bytes: u64) -> Result<bool> {
+        let log_start_lsn = Lsn(storage.table.read().get_checkpoint().end_lsn);
+        let (after_lsn, through_lsn, is_complete) = {
+            let runs = self.runs.read();
+            let Some((range, is_complete)) = runs.choose_merge(run_bytes) else { return Ok(false) };
+            (runs.list[range.start].after_lsn, runs.list[range.end - 1].through_lsn, is_complete)
+        };
+        if through_lsn <= log_start_lsn {
+            return Ok(false);
+        }
+        let merged = build_run(storage, after_lsn.max(log_start_lsn), through_lsn)?;
+        assert_eq!(merged.through_lsn, through_lsn, "a run ends at the end of an entry");
+        let mut runs = self.runs.write();
+        let start = runs.list.partition_point(|run| run.through_lsn <= after_lsn);
+        let end = runs.list.partition_point(|run| run.through_lsn <= through_lsn);
+        runs.start_lsn = runs.start_lsn.max(log_start_lsn);
+        let replaced: Vec<_> = runs.list.drain(start..end).collect();
+        if !replaced.is_empty() {
+            runs.list.insert(start, merged);
+        }
+        drop(runs);
+        Ok(is_complete)
+    }
+
+    /// Returns the page set of the run that holds `through_lsn`.
+    pub fn find_page_set(&self, through_lsn: Lsn) -> Result<Packet<LogPageSet>> {
+        let run = {
+            let runs = self.runs.read();
+            runs.check_start(Lsn(through_lsn.0 - 1))?;
+            runs.list[runs.find_run(through_lsn)?].clone()
+        };
+        Ok(run.encode_page_set(through_lsn))
+    }
+
+    /// Finds the changes to `page` in `(after_lsn, through_lsn]`, without I/O.
+    pub fn plan_changes(
+        &self,
+        page: PageId,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+    ) -> Result<ChangePlan> {
+        let mut steps = Vec::new();
+        if after_lsn == through_lsn {
+            return Ok(ChangePlan(steps));
+        }
+        let runs = self.runs.read();
+        runs.check_start(after_lsn)?;
+        let last = runs.find_run(through_lsn)?;
+        let first = runs.find_run(Lsn(after_lsn.0 + 1))?;
+        // Probing every filter first lets the processor overlap their cache misses.
+        let candidates: Vec<_> =
+            runs.list.range(first..=last).filter(|run| run.may_change(page)).cloned().collect();
+        drop(runs);
+        for run in candidates.iter().rev() {
+            if run.plan_changes(page, after_lsn, through_lsn, &mut steps).is_break() {
+                break;
+            }
+        }
+        Ok(ChangePlan(steps))
+    }
+}
+
+impl ChangePlan {
+    /// Returns whether [`Self::fold`] is quick and needs no I/O.
+    pub fn is_in_memory(&self) -> bool {
+        self.0.len() <= MAX_INLINE_STEPS && self.0.iter().all(Step::is_in_memory)
+    }
+
+    /// Returns the LSN of the last change and the fold of all of them, or `None` if there is none.
+    pub fn fold(self, storage: &Storage) -> Result<Option<(Lsn, Patch)>> {
+        let mut patch = Patch::default();
+        for step in self.0.iter().rev() {
+            step.apply(storage, &mut patch)?;
+        }
+        Ok(self.0.first().map(|newest| (newest.lsn, patch)))
+    }
+}

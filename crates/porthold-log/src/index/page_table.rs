@@ -1,0 +1,100 @@
+//! A compact, immutable map from each page of a run to the range of its changes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use porthold_core::PageId;
+use prost::encoding::{decode_varint, encode_varint};
+
+const PAGES_PER_BLOCK: usize = 32;
+/// With 4 bits set for each page, about 1 lookup in 150 of an absent page passes the filter.
+const FILTER_BITS_PER_PAGE: usize = 16;
+
+/// Where decoding can start.
+#[derive(Debug)]
+struct Block {
+    /// The page before the block's first, or 0.
+    previous_page: u64,
+    difference_offset: u32,
+    count_offset: u32,
+    first_change: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct PageTable {
+    pub page_count: usize,
+    /// The varint differences of the ascending pages. It is also the page set on the wire.
+    pub differences: Bytes,
+    /// The varint number of changes to each page.
+    counts: Box<[u8]>,
+    blocks: Box<[Block]>,
+    /// A Bloom filter in which all the bits of a page share one word, and so one cache miss.
+    filter: Box<[u64]>,
+}
+
+/// Returns the filter word and bits of `page`.
+fn locate_in_filter(page: u64, word_count: usize) -> (usize, u64) {
+    let product = u128::from(page ^ 0x243F_6A88_85A3_08D3) * 0x9E37_79B9_7F4A_7C15;
+    let hash = ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let bits = (0..4).fold(0, |bits, part| bits | 1 << (hash >> (8 + 6 * part) & 63));
+    ((((hash >> 32) * word_count as u64) >> 32) as usize, bits)
+}
+
+impl PageTable {
+    /// Builds the table from each page, ascending, with its number of changes.
+    pub fn new(pages: impl Iterator<Item = (u64, usize)> + Clone) -> Self {
+        let page_count = pages.clone().count();
+        let mut filter = vec![0; page_count * FILTER_BITS_PER_PAGE / 64 + 1];
+        let (mut differences, mut counts, mut blocks) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut previous_page, mut first_change) = (0, 0);
+        for (index, (page, change_count)) in pages.enumerate() {
+            if index % PAGES_PER_BLOCK == 0 {
+                let (difference_offset, count_offset) =
+                    (differences.len() as u32, counts.len() as u32);
+                blocks.push(Block { previous_page, difference_offset, count_offset, first_change });
+            }
+            encode_varint(page - previous_page, &mut differences);
+            encode_varint(change_count as u64, &mut counts);
+            let (word, bits) = locate_in_filter(page, filter.len());
+            filter[word] |= bits;
+            (previous_page, first_change) = (page, first_change + change_count as u32);
+        }
+        Self {
+            page_count,
+            differences: differences.into_boxed_slice().into(),
+            counts: counts.into(),
+            blocks: blocks.into(),
+            filter: filter.into(),
+        }
+    }
+
+    pub fn may_contain(&self, PageId(page): PageId) -> bool {
+        let (word, bits) = locate_in_filter(page, self.filter.len());
+        self.filter[word] & bits == bits
+    }
+
+    /// Returns the indexes of the changes to `page`.
+    pub fn find_changes(&self, PageId(page): PageId) -> Option<Range<usize>> {
+        let block_count = self.blocks.partition_point(|block| block.previous_page < page);
+        let block = self.blocks.get(block_count.saturating_sub(1))?;
+        let mut differences = &self.differences[block.difference_offset as usize..];
+        let mut counts = &self.counts[block.count_offset as usize..];
+        let (mut current, mut end) = (block.previous_page, block.first_change as usize);
+        while !differences.is_empty() {
+            current += decode_varint(&mut differences).expect("the table encoded it");
+            let change_count = decode_varint(&mut counts).expect("the table encoded it") as usize;
+            end += change_count;
+            if current >= page {
+                return (current == page).then_some(end - change_count..end);
+            }
+        }
+        None
+    }
+
+    pub fn count_memory_bytes(&self) -> usize {
+        self.differences.len()
+            + self.counts.len()
+            + size_of_val(&*self.blocks)
+            + size_of_val(&*self.filter)
+    }
+}

@@ -1,0 +1,17 @@
+//! The durable log service: Raft replication, writer epochs, subscriptions and a per-page index.
+//!
+//! [`start_node`] runs one node. Computes and page nodes reach the service through
+//! [`porthold_rpc::LogClient`]. `docs/log-service.md` describes the design and the file formats.
+
+mod consensus;
+mod index;
+mod maintenance;
+mod node;
+mod options;
+mod service;
+mod shared;
+mod storage;
+
+pub use node::{start_node, start_node_with_options};
+pub use options::LogOptions;
+pub use storage::parse_file;

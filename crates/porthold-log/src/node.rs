@@ -1,0 +1,191 @@
+//! Starts a log node, and reports its status.
+
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use porthold_config::Role;
+use porthold_core::{Error, Lsn, Result};
+use porthold_rpc::page_reads::ReadServer;
+use porthold_rpc::wire::{LogDiskCondition, LogManifest};
+use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
+use tokio::net::TcpListener;
+
+use crate::maintenance::Maintenance;
+use crate::shared::Shared;
+use crate::storage::{Directory, ManifestFile, load_storage, prepare_spare_segment, read_manifest};
+use crate::{LogOptions, consensus, index, service};
+
+struct LogNode {
+    shared: Arc<Shared>,
+    page_reads: ReadServer,
+}
+
+/// Starts a log node, which is `Loading` until it has heard from every other log node.
+///
+/// # Errors
+///
+/// If the node is not a log node of the cluster, or its directory belongs to another database.
+pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
+    start_node_with_options(context, LogOptions::default()).await
+}
+
+/// As [`start_node`], with other sizes and intervals.
+///
+/// # Errors
+///
+/// As [`start_node`].
+pub async fn start_node_with_options(
+    context: NodeContext,
+    options: LogOptions,
+) -> Result<Arc<dyn Node>> {
+    let NodeContext { cluster, node, data_directory, create, transport, listener, .. } = context;
+    let mut peers: BTreeMap<_, _> = (1..).zip(cluster.list_nodes(Role::Log).cloned()).collect();
+    let id = peers.iter().find_map(|(id, peer)| (peer.name == node.name).then_some(*id));
+    let id = id.ok_or_else(|| Error::Invalid(format!("{} is not a log node", node.name)))?;
+    peers.remove(&id);
+    let listener = TcpListener::from_std(listener).map_err(|error| {
+        Error::Unavailable(format!("cannot listen on {}: {error}", node.address))
+    })?;
+    let directory = Directory { path: data_directory, database: cluster.database };
+    let manifest = open_manifest(&directory, create)?;
+    let shared = Arc::new(Shared {
+        cluster,
+        transport,
+        options,
+        name: node.name,
+        id,
+        peers,
+        storage: Default::default(),
+        consensus: Default::default(),
+        index: Default::default(),
+        stream_lsn: Default::default(),
+        term: manifest.term.into(),
+        applied_index: Default::default(),
+        current_at: Default::default(),
+        durable_reports: Default::default(),
+        is_disk_low: Default::default(),
+        is_ingest_stopped: Default::default(),
+        failure: Default::default(),
+        stop: Default::default(),
+        threads: Default::default(),
+    });
+    let page_reads = service::create_page_read_server(&shared);
+    let routes = service::create_routes(&shared, &page_reads);
+    let (task_shared, task_page_reads) = (shared.clone(), page_reads.clone());
+    tokio::spawn(async move {
+        let (shared, page_reads) = (task_shared, task_page_reads);
+        let work = futures::future::try_join(
+            shared.transport.serve(listener, routes),
+            run_node(&shared, directory, manifest, &page_reads),
+        );
+        match shared.stop.run_until_cancelled(AssertUnwindSafe(work).catch_unwind()).await {
+            Some(Ok(Err(error))) => shared.fail(error),
+            Some(Err(_)) => shared.fail(Error::Unavailable("the Raft task panicked".into())),
+            Some(Ok(Ok(_))) | None => {}
+        }
+        page_reads.set_progress(None);
+    });
+    Ok(Arc::new(LogNode { shared, page_reads }))
+}
+
+/// An empty directory is a lost disk, unless the operator asked to `create` the database.
+fn open_manifest(directory: &Directory, create: bool) -> Result<LogManifest> {
+    if let Some(manifest) = read_manifest(directory)? {
+        return Ok(manifest);
+    }
+    let mut manifest = LogManifest::default();
+    if create && directory.list_segments()?.is_empty() {
+        manifest.set_condition(LogDiskCondition::Created);
+        ManifestFile::new(directory.clone(), manifest.clone()).update(|_| Ok(()))?;
+    }
+    Ok(manifest)
+}
+
+async fn run_node(
+    shared: &Arc<Shared>,
+    directory: Directory,
+    manifest: LogManifest,
+    page_reads: &ReadServer,
+) -> Result<()> {
+    let storage = tokio::task::spawn_blocking(|| load_storage(directory, manifest)).await;
+    let storage = storage.map_err(|error| Error::Unavailable(error.to_string()))??;
+    shared.storage.get_or_init(|| storage);
+    let disk = consensus::recover(shared).await?;
+    let interval = shared.options.maintenance_interval;
+    let mut maintenance = Maintenance::default();
+    shared.spawn_periodic("log-maintenance", interval, move |shared, storage| {
+        maintenance.run_step(shared, storage)
+    });
+    shared.spawn_periodic("log-spare", interval, prepare_spare_segment);
+    index::start_indexing(shared);
+    let progress = service::publish_page_read_progress(shared, page_reads);
+    tokio::try_join!(consensus::run_driver(shared, disk), progress).map(drop)
+}
+
+impl Node for LogNode {
+    fn get_status(&self) -> NodeStatus {
+        let shared = &self.shared;
+        let state = match (shared.failure.get(), shared.get_consensus()) {
+            (Some(_), _) => NodeState::Failed,
+            (None, Ok(_)) => NodeState::Running,
+            (None, Err(_)) => NodeState::Loading,
+        };
+        let view = shared.get_consensus().ok().map(|consensus| consensus.view.borrow().clone());
+        let mut values = vec![
+            ("log_term", shared.term.load(Ordering::Relaxed)),
+            ("log_is_leader", view.is_some_and(|view| view.leadership.is_some()).into()),
+            ("log_is_current", shared.is_current().into()),
+            ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
+            ("log_subscribers", shared.stream_lsn.receiver_count().saturating_sub(1) as u64),
+            ("log_index_bytes", shared.index.count_memory_bytes() as u64),
+            ("log_indexed_lsn", shared.index.get_end_lsn().0),
+        ];
+        let mut lsn = Lsn(0);
+        if let Some(storage) = shared.storage.get() {
+            let table = storage.table.read();
+            lsn = Lsn(table.get_committed().end_lsn);
+            values.push(("log_start_lsn", table.get_checkpoint().end_lsn));
+            values.push(("log_entries_total", table.get_committed().index));
+            values.push(("log_segments", table.count_segments() as u64));
+        }
+        let mut metrics = values.iter().map(|&(name, value)| (name.into(), value as f64)).collect();
+        self.page_reads.collect_metrics("log_page_reads", &mut metrics);
+        NodeStatus { role: Role::Log, state, lsn, metrics }
+    }
+
+    fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let is_stopped = match command {
+                AdminCommand::StopIngest => true,
+                AdminCommand::HoldLag { bytes: 0 } => false,
+                _ => {
+                    return Err(Error::Invalid(format!(
+                        "{command:?} does not apply to a log node"
+                    )));
+                }
+            };
+            self.shared.is_ingest_stopped.store(is_stopped, Ordering::Relaxed);
+            Ok(())
+        })
+    }
+
+    fn shut_down(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            self.shared.stop.cancel();
+            let threads = std::mem::take(&mut *self.shared.threads.lock());
+            threads.iter().for_each(|thread| thread.thread().unpark());
+            let join_threads = || threads.into_iter().for_each(|thread| drop(thread.join()));
+            tokio::task::spawn_blocking(join_threads).await.ok();
+        })
+    }
+}
+
+impl Drop for LogNode {
+    fn drop(&mut self) {
+        self.shared.stop.cancel();
+    }
+}

@@ -1,0 +1,39 @@
+//! The sizes and intervals of a log node.
+
+use std::time::Duration;
+
+use porthold_core::REMEMBERED_COMMIT_IDS;
+
+/// The sizes and intervals of a log node. The defaults suit production, and tests shrink them.
+#[derive(Clone, Debug)]
+pub struct LogOptions {
+    /// The length of a segment file, unless it holds one larger entry.
+    pub segment_bytes: u32,
+    /// How much of the newest log is also kept in memory.
+    pub tail_bytes: u64,
+    /// How much log one complete run of the per-page index covers.
+    pub index_run_bytes: u64,
+    /// The memory bound of the per-page index, which takes about 17 bytes for each page change.
+    /// Beyond it, the oldest intervals are answered with `TOOOLD`.
+    pub max_index_bytes: usize,
+    /// The minimum number of commit ids that outlive truncation.
+    pub remembered_commit_ids: usize,
+    /// With less free disk space than this, the writer is asked to refuse commits.
+    pub min_free_disk_bytes: u64,
+    /// How often commit ids are saved, the log is truncated and the free space is checked.
+    pub maintenance_interval: Duration,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 64 << 20,
+            tail_bytes: 32 << 20,
+            index_run_bytes: 64 << 20,
+            max_index_bytes: 2 << 30,
+            remembered_commit_ids: REMEMBERED_COMMIT_IDS,
+            min_free_disk_bytes: 1 << 30,
+            maintenance_interval: Duration::from_millis(250),
+        }
+    }
+}

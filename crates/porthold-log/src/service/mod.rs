@@ -1,0 +1,135 @@
+//! The gRPC services of a log node.
+
+mod commit_ids;
+mod page_reads;
+mod peer;
+mod replies;
+mod subscribe;
+mod write;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use porthold_config::Role;
+use porthold_core::{Error, Lsn};
+use porthold_rpc::log_codec::check_database;
+use porthold_rpc::page_reads::ReadServer;
+use porthold_rpc::require_write_access;
+use porthold_rpc::wire::log_peer_server::LogPeerServer;
+use porthold_rpc::wire::log_server::{Log, LogServer};
+use porthold_rpc::wire::{
+    LogDurableReport, LogEmpty, LogFragment, LogRequest, LogStatusReply, decode_status,
+    encode_status,
+};
+use tonic::service::Routes;
+use tonic::{Request, Response, Status, Streaming};
+
+pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
+use self::replies::{FragmentStream, StreamResult, spawn_handler};
+use self::write::WriterPresence;
+use crate::shared::Shared;
+
+struct LogService {
+    shared: Arc<Shared>,
+    presence: Arc<WriterPresence>,
+}
+
+pub(crate) fn create_routes(shared: &Arc<Shared>, page_reads: &ReadServer) -> Routes {
+    let service = LogService { shared: shared.clone(), presence: Arc::default() };
+    Routes::new(LogServer::new(service))
+        .add_service(LogPeerServer::new(peer::PeerService(shared.clone())))
+        .add_service(page_reads.create_service())
+}
+
+impl LogService {
+    /// Returns the bounds of `request`, if it is for this database and the node has recovered.
+    fn accept_request(&self, request: Request<LogRequest>) -> Result<(Lsn, Lsn), Status> {
+        let request = request.into_inner();
+        check_database(&request.database, self.shared.cluster.database).map_err(encode_status)?;
+        self.shared.get_consensus().map_err(encode_status)?;
+        Ok((Lsn(request.after_lsn), Lsn(request.through_lsn)))
+    }
+}
+
+#[tonic::async_trait]
+impl Log for LogService {
+    type ReadStatusStream = FragmentStream;
+    type WriteStream = FragmentStream;
+    type SubscribeStream = FragmentStream;
+    type ReadCommitIdsStream = FragmentStream;
+    type ReadChangedPagesStream = FragmentStream;
+
+    async fn read_status(&self, request: Request<Streaming<LogRequest>>) -> StreamResult {
+        let (mut requests, presence) = (request.into_inner(), self.presence.clone());
+        spawn_handler(&self.shared, |shared, replies| async move {
+            let mut is_first = true;
+            while let Some(request) = requests.message().await.map_err(decode_status)? {
+                check_database(&request.database, shared.cluster.database)?;
+                let consensus = shared.get_consensus()?;
+                if std::mem::take(&mut is_first) {
+                    consensus.wait_for_leadership().await?;
+                }
+                let view = consensus.read_index().await?;
+                let is_writer_active = presence.is_writer_active(&view)?;
+                let (end_lsn, state) = (view.committed.end_lsn, view.committed.state);
+                replies
+                    .send(LogStatusReply { end_lsn, state, is_writer_active }, Bytes::new())
+                    .await?;
+            }
+            Ok(())
+        })
+    }
+
+    async fn write(&self, request: Request<Streaming<LogFragment>>) -> StreamResult {
+        require_write_access(&request)?;
+        let presence = self.presence.clone();
+        spawn_handler(&self.shared, |shared, replies| {
+            write::serve_writer(shared, presence, request.into_inner(), replies)
+        })
+    }
+
+    async fn subscribe(&self, request: Request<LogRequest>) -> StreamResult {
+        let (start_lsn, _) = self.accept_request(request)?;
+        spawn_handler(&self.shared, |shared, replies| {
+            subscribe::serve_subscription(shared, start_lsn, replies)
+        })
+    }
+
+    async fn read_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
+        let (after_lsn, through_lsn) = self.accept_request(request)?;
+        spawn_handler(&self.shared, |shared, replies| {
+            commit_ids::serve_commit_ids(shared, after_lsn, through_lsn, replies)
+        })
+    }
+
+    async fn read_changed_pages(&self, request: Request<LogRequest>) -> StreamResult {
+        let (after_lsn, through_lsn) = self.accept_request(request)?;
+        spawn_handler(&self.shared, |shared, replies| async move {
+            if after_lsn >= through_lsn {
+                return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
+            }
+            subscribe::wait_for_lsn(&shared, through_lsn).await?;
+            let (header, payload) = shared
+                .run_blocking(move |shared, storage| {
+                    shared.index.extend_for_read(shared, storage, through_lsn)?;
+                    shared.index.find_page_set(through_lsn)
+                })
+                .await?;
+            replies.send(header, payload).await
+        })
+    }
+
+    async fn report_durable_lsn(
+        &self,
+        request: Request<LogDurableReport>,
+    ) -> Result<Response<LogEmpty>, Status> {
+        require_write_access(&request)?;
+        let LogDurableReport { database, node, durable_lsn } = request.into_inner();
+        check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
+        if !self.shared.cluster.list_nodes(Role::Page).any(|page_node| page_node.name == node) {
+            return Err(encode_status(Error::Invalid(format!("{node:?} is not a page node"))));
+        }
+        self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
+        Ok(Response::new(LogEmpty {}))
+    }
+}

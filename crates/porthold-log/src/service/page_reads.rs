@@ -1,0 +1,92 @@
+//! Serves per-page reads from the index, through the read server that page nodes use too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use porthold_core::{Error, Result};
+use porthold_rpc::page_reads::{Progress, ReadHandler, ReadReply, ReadRequest, ReadServer};
+
+use crate::index::ChangePlan;
+use crate::shared::Shared;
+
+/// A read on the connection's task may index this much log first, which takes about 50 us.
+const MAX_INLINE_INDEX_BYTES: u64 = 64 << 10;
+/// How often progress is published while the log is idle and the index is catching up.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Handler(Arc<Shared>);
+
+pub(crate) fn create_page_read_server(shared: &Arc<Shared>) -> ReadServer {
+    let injection = &shared.cluster.injection;
+    let node_count = shared.peers.len() as f64 + 1.0;
+    ReadServer::new(
+        &shared.name,
+        shared.cluster.database,
+        Arc::new(Handler(shared.clone())),
+        injection.log_read_delay.unwrap_or(injection.fetch_delay),
+        injection.log_read_rate_limit.map(|limit| limit as f64 / node_count),
+    )
+}
+
+/// Tells `server` which LSNs this node can answer for, until the node stops.
+pub(crate) async fn publish_page_read_progress(shared: &Shared, server: &ReadServer) -> Result<()> {
+    let mut stream_lsn = shared.stream_lsn.subscribe();
+    loop {
+        let committed_lsn = *stream_lsn.borrow_and_update();
+        let applied_lsn = committed_lsn.min(shared.index.get_reachable_lsn());
+        server.set_progress(Some(Progress { applied_lsn, durable_lsn: applied_lsn }));
+        tokio::time::timeout(PROGRESS_INTERVAL, stream_lsn.changed()).await.ok();
+    }
+}
+
+impl Handler {
+    fn check_request(&self, request: &ReadRequest) -> Result<()> {
+        if !self.0.cluster.settings.log_page_reads {
+            return Err(Error::Unsupported("per-page log reads"));
+        } else if request.low_lsn > request.high_lsn {
+            let ReadRequest { low_lsn, high_lsn, .. } = request;
+            return Err(Error::Invalid(format!(
+                "after_lsn={low_lsn} is above through_lsn={high_lsn}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn plan_changes(&self, request: &ReadRequest) -> Result<ChangePlan> {
+        self.0.index.plan_changes(request.page, request.low_lsn, request.high_lsn)
+    }
+
+    /// Replies with nothing, or with the LSN of the last change and the fold of every change.
+    fn fold_changes(&self, request: &ReadRequest, plan: ChangePlan) -> Result<ReadReply> {
+        let folded = self.0.check_integrity(plan.fold(self.0.get_storage()?))?;
+        let bytes = folded.map_or_else(Bytes::new, |(lsn, patch)| {
+            [&lsn.0.to_le_bytes(), patch.view().as_bytes()].concat().into()
+        });
+        Ok(ReadReply { low_lsn: request.low_lsn, high_lsn: request.high_lsn, bytes })
+    }
+}
+
+impl ReadHandler for Handler {
+    fn read(&self, request: &ReadRequest) -> Result<ReadReply> {
+        self.check_request(request)?;
+        let shared = &self.0;
+        shared.check_integrity(shared.index.extend_for_read(
+            shared,
+            shared.get_storage()?,
+            request.high_lsn,
+        ))?;
+        self.fold_changes(request, self.plan_changes(request)?)
+    }
+
+    fn try_read(&self, request: &ReadRequest) -> Option<Result<ReadReply>> {
+        let (shared, storage) = (&self.0, self.0.get_storage().ok()?);
+        self.check_request(request).ok()?;
+        if request.high_lsn > shared.index.get_end_lsn() {
+            shared.index.try_extend(storage, MAX_INLINE_INDEX_BYTES);
+        }
+        // Every error is left to `read`.
+        let plan = self.plan_changes(request).ok().filter(ChangePlan::is_in_memory)?;
+        Some(self.fold_changes(request, plan))
+    }
+}

@@ -1,0 +1,94 @@
+//! Streams committed records from any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use porthold_core::{Error, LogBatch, Lsn, Result};
+use porthold_rpc::wire::LogInterval;
+use tokio::time::timeout;
+
+use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use crate::shared::Shared;
+
+const MAX_BATCH_BYTES: u64 = 512 << 10;
+/// The first heartbeat after records comes early, so that a busy subscriber can tell an idle log
+/// from a lost node within milliseconds.
+const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
+
+fn report_behind(shared: &Shared) -> Error {
+    Error::Unavailable(format!("{} is behind the leader or has none", shared.name))
+}
+
+/// Waits briefly for the commit of an LSN that the caller knows to be durable.
+pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
+    let mut stream_lsn = shared.stream_lsn.subscribe();
+    match timeout(HEARTBEAT_INTERVAL, stream_lsn.wait_for(|end_lsn| *end_lsn >= lsn)).await {
+        Ok(Ok(_)) => Ok(()),
+        _ => Err(report_behind(shared)),
+    }
+}
+
+pub(super) async fn serve_subscription(
+    shared: Arc<Shared>,
+    mut position: Lsn,
+    replies: Replies,
+) -> Result<()> {
+    let storage = shared.get_storage()?;
+    let mut stream_lsn = shared.stream_lsn.subscribe();
+    let send_batch = |Lsn(after_lsn), bytes: Bytes| {
+        replies.send(LogInterval { after_lsn, through_lsn: after_lsn + bytes.len() as u64 }, bytes)
+    };
+    let mut heartbeat_delay = None;
+    loop {
+        stream_lsn.mark_unchanged();
+        let plan = storage.plan_log_read(position, MAX_BATCH_BYTES)?;
+        // Only a node that is level with the leader may say that there is nothing new.
+        if plan.is_none() && !shared.is_current() {
+            return Err(report_behind(&shared));
+        }
+        // The first heartbeat confirms that this node can serve the position.
+        if heartbeat_delay.is_none() {
+            send_batch(position, Bytes::new()).await?;
+        }
+        let delay = *heartbeat_delay.get_or_insert(HEARTBEAT_INTERVAL);
+        let Some(plan) = plan else {
+            if timeout(delay, stream_lsn.changed()).await.is_err() {
+                send_batch(position, Bytes::new()).await?;
+                heartbeat_delay = Some(HEARTBEAT_INTERVAL);
+            }
+            continue;
+        };
+        let batch = if plan.is_in_memory() {
+            plan.read_batch()?
+        } else {
+            let mut read = std::pin::pin!(shared.run_blocking(|_, _| plan.read_batch()));
+            loop {
+                match timeout(delay, &mut read).await {
+                    Ok(batch) => break batch?,
+                    Err(_) => send_batch(position, Bytes::new()).await?,
+                }
+            }
+        };
+        let end_lsn = batch.end_lsn();
+        send_batch(position, skip_records(batch, position)?).await?;
+        (position, heartbeat_delay) = (end_lsn, Some(FIRST_HEARTBEAT_DELAY));
+    }
+}
+
+/// Returns the records of `batch` from `start_lsn`, which must be the start of one.
+fn skip_records(
+    LogBatch { start_lsn: mut position, mut bytes }: LogBatch,
+    start_lsn: Lsn,
+) -> Result<Bytes> {
+    while position < start_lsn {
+        // A record starts with its length.
+        let length = (&bytes[..]).get_u32_le();
+        bytes.advance(length as usize);
+        position.0 += u64::from(length);
+    }
+    if position != start_lsn {
+        return Err(Error::Invalid(format!("start_lsn={start_lsn} is inside a record")));
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,225 @@
+//! The leader's side of a writer's stream.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use porthold_core::{Epoch, Error, LogBatch, Lsn, Record, Result};
+use porthold_rpc::log_codec::PacketReader;
+use porthold_rpc::wire::{LogAcknowledgement, LogFragment, LogWrite, LogWriterClaim};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tonic::Streaming;
+
+use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use crate::consensus::{Event, View, report_not_leader};
+use crate::shared::Shared;
+
+/// A writer is inactive after this much silence. It also has this long to find a new leader.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(1);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
+/// A larger batch is validated off the runtime's worker threads.
+const MAX_INLINE_BYTES: usize = 2 << 20;
+
+/// The streams of the newest writer that has connected to this node.
+#[derive(Debug, Default)]
+pub(super) struct WriterPresence(Mutex<Streams>);
+
+#[derive(Debug, Default)]
+struct Streams {
+    /// The Raft term and the epoch.
+    key: (u64, u64),
+    open_count: usize,
+    /// How many streams are handling a packet, and so are not reading heartbeats.
+    busy_count: usize,
+    heard_at: Option<Instant>,
+}
+
+/// Counts one open stream.
+struct StreamGuard<'a> {
+    presence: &'a WriterPresence,
+    key: (u64, u64),
+    is_busy: bool,
+}
+
+impl WriterPresence {
+    pub fn is_writer_active(&self, view: &View) -> Result<bool> {
+        let (leadership, streams) = (view.get_leadership()?, self.0.lock());
+        if streams.key != (leadership.term, view.get_epoch()) {
+            return Ok(view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT);
+        }
+        let is_recent = streams.heard_at.is_some_and(|instant| instant.elapsed() < WRITER_TIMEOUT);
+        Ok(streams.open_count > 0 && (is_recent || streams.busy_count > 0))
+    }
+
+    fn add_stream(&self, term: u64, epoch: u64) -> StreamGuard<'_> {
+        let (key, mut streams) = ((term, epoch), self.0.lock());
+        if key > streams.key {
+            *streams = Streams { key, ..Streams::default() };
+        }
+        if key == streams.key {
+            streams.open_count += 1;
+            streams.heard_at = Some(Instant::now());
+        }
+        StreamGuard { presence: self, key, is_busy: false }
+    }
+}
+
+impl StreamGuard<'_> {
+    fn record_activity(&mut self, is_busy: bool) {
+        let mut streams = self.presence.0.lock();
+        if streams.key == self.key {
+            streams.busy_count =
+                streams.busy_count + usize::from(is_busy) - usize::from(self.is_busy);
+            streams.heard_at = Some(Instant::now());
+        }
+        self.is_busy = is_busy;
+    }
+}
+
+impl Drop for StreamGuard<'_> {
+    fn drop(&mut self) {
+        let mut streams = self.presence.0.lock();
+        if streams.key == self.key {
+            streams.open_count -= 1;
+            streams.busy_count -= usize::from(self.is_busy);
+        }
+    }
+}
+
+/// A writer whose epoch record is committed, on a leader in `term`.
+#[derive(Clone, Copy)]
+struct Session {
+    term: u64,
+    epoch: u64,
+    epoch_lsn: u64,
+    /// The log's end when the stream opened.
+    initial_end_lsn: u64,
+}
+
+pub(super) async fn serve_writer(
+    shared: Arc<Shared>,
+    presence: Arc<WriterPresence>,
+    fragments: Streaming<LogFragment>,
+    replies: Replies,
+) -> Result<()> {
+    let mut packets = PacketReader::<LogWrite>::new(shared.cluster.database, fragments);
+    let claim = packets.read_packet(CLAIM_TIMEOUT).await?.0.claim;
+    let claim = claim.ok_or_else(|| Error::Invalid("the first packet has no claim".into()))?;
+    let mut views = shared.get_consensus()?.view.clone();
+    let session = open_session(&shared, &mut views, claim).await?;
+    let guard = presence.add_stream(session.term, session.epoch);
+    tokio::select! {
+        outcome = receive_appends(&shared, session, packets, guard) => outcome,
+        outcome = send_acknowledgements(session, views, &replies) => outcome,
+    }
+}
+
+async fn open_session(
+    shared: &Shared,
+    views: &mut watch::Receiver<View>,
+    claim: LogWriterClaim,
+) -> Result<Session> {
+    let consensus = shared.get_consensus()?;
+    consensus.wait_for_leadership().await?;
+    // A deposed leader could know an older epoch, and would fence the rightful writer.
+    let mut view = consensus.read_index().await?;
+    let term = view.get_leadership()?.term;
+    let is_in_term =
+        |view: &View| view.leadership.is_some_and(|leadership| leadership.term == term);
+    if view.get_epoch() + 1 == claim.epoch {
+        consensus.send_event(Event::OpenEpoch(claim.clone())).await?;
+        let changed = views.wait_for(|view| view.get_epoch() >= claim.epoch || !is_in_term(view));
+        view = changed.await.map_err(|_| report_not_leader())?.clone();
+    }
+    match view.get_writer() {
+        _ if !is_in_term(&view) => Err(report_not_leader()),
+        Some(writer) if writer.claim.as_ref() == Some(&claim) => Ok(Session {
+            term,
+            epoch: claim.epoch,
+            epoch_lsn: writer.epoch_lsn,
+            initial_end_lsn: view.committed.end_lsn,
+        }),
+        _ => Err(Error::Fenced { epoch: Epoch(view.get_epoch()) }),
+    }
+}
+
+async fn receive_appends(
+    shared: &Arc<Shared>,
+    Session { term, epoch, epoch_lsn, initial_end_lsn }: Session,
+    mut packets: PacketReader<LogWrite>,
+    mut guard: StreamGuard<'_>,
+) -> Result<()> {
+    let mut end_lsn = initial_end_lsn;
+    loop {
+        guard.record_activity(false);
+        let packet = packets.read_fragment().await?;
+        let Some((header, bytes)) = packet.filter(|(_, bytes)| !bytes.is_empty()) else { continue };
+        guard.record_activity(true);
+        if !(epoch_lsn..=end_lsn).contains(&header.start_lsn) {
+            return Err(Error::Invalid(format!(
+                "append has start_lsn={}, but the log ends at {end_lsn}",
+                header.start_lsn
+            )));
+        }
+        let batch = LogBatch { start_lsn: Lsn(header.start_lsn), bytes };
+        end_lsn = end_lsn.max(batch.end_lsn().0);
+        let retention_record = if batch.bytes.len() <= MAX_INLINE_BYTES {
+            validate_batch(&batch)?
+        } else {
+            let batch = batch.clone();
+            shared.run_blocking(move |_, _| validate_batch(&batch)).await?
+        };
+        shared
+            .get_consensus()?
+            .send_event(Event::Append { term, epoch, batch, retention_record })
+            .await?;
+    }
+}
+
+/// Checks every record, and returns the last retention record or nothing.
+fn validate_batch(batch: &LogBatch) -> Result<Bytes> {
+    let (mut start, mut retention_record) = (0, Bytes::new());
+    for record in batch.records() {
+        let (lsn, record) =
+            record.map_err(|error| Error::Invalid(format!("append refused: {error}")))?;
+        let end = (lsn.0 - batch.start_lsn.0) as usize;
+        match record {
+            Record::Commit(_) => {}
+            Record::Retention(_) => retention_record = batch.bytes.slice(start..end),
+            Record::Epoch(_) => return Err(Error::Invalid(format!("epoch record at lsn={lsn}"))),
+        }
+        start = end;
+    }
+    Ok(retention_record)
+}
+
+async fn send_acknowledgements(
+    session: Session,
+    mut views: watch::Receiver<View>,
+    replies: &Replies,
+) -> Result<()> {
+    loop {
+        let view = views.borrow_and_update().clone();
+        let epoch = view.get_epoch();
+        // Invariant 8: the log past the next epoch record is another writer's, at the same LSNs.
+        let durable_lsn = match view.get_writer() {
+            _ if epoch == session.epoch => view.committed.end_lsn,
+            Some(next) if epoch == session.epoch + 1 => next.previous_end_lsn,
+            _ => session.epoch_lsn,
+        };
+        let (epoch_lsn, is_overloaded) = (session.epoch_lsn, view.is_overloaded);
+        replies
+            .send(LogAcknowledgement { epoch_lsn, durable_lsn, is_overloaded }, Bytes::new())
+            .await?;
+        if epoch != session.epoch {
+            return Err(Error::Fenced { epoch: Epoch(epoch) });
+        } else if view.get_leadership()?.term != session.term {
+            return Err(report_not_leader());
+        }
+        if let Ok(changed) = timeout(HEARTBEAT_INTERVAL, views.changed()).await {
+            changed.map_err(|_| report_not_leader())?;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The state that a node's tasks and threads share.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use porthold_config::{ClusterConfig, NodeConfig};
+use porthold_core::{Error, Lsn, Result};
+use porthold_rpc::Transport;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::LogOptions;
+use crate::consensus::ConsensusHandle;
+use crate::index::PageIndex;
+use crate::storage::Storage;
+
+/// A node that has not been level with a leader for this long sends its subscribers elsewhere.
+const CURRENT_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub(crate) struct Shared {
+    pub cluster: Arc<ClusterConfig>,
+    pub transport: Transport,
+    pub options: LogOptions,
+    pub name: String,
+    /// The Raft id: one more than the node's index among the log nodes of the cluster file.
+    pub id: u64,
+    /// The other log nodes, by Raft id.
+    pub peers: BTreeMap<u64, NodeConfig>,
+    /// Set once the disk has been read.
+    pub storage: OnceLock<Storage>,
+    /// Set once recovery has finished.
+    pub consensus: OnceLock<ConsensusHandle>,
+    pub index: PageIndex,
+    /// The committed LSN, as announced to subscribers.
+    pub stream_lsn: watch::Sender<Lsn>,
+    /// The Raft term in memory, which may be ahead of the manifest's.
+    pub term: AtomicU64,
+    /// The Raft library may still ask for any entry above this one.
+    pub applied_index: AtomicU64,
+    /// When the leader's commit index was last at most this node's.
+    pub current_at: Mutex<Option<Instant>>,
+    /// What each page node has reported since this node started.
+    pub durable_reports: Mutex<BTreeMap<String, Lsn>>,
+    pub is_disk_low: AtomicBool,
+    pub is_ingest_stopped: AtomicBool,
+    pub failure: OnceLock<Error>,
+    /// Cancelled by shutdown and by failure.
+    pub stop: CancellationToken,
+    pub threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Shared {
+    pub fn get_storage(&self) -> Result<&Storage> {
+        self.storage.get().filter(|_| !self.stop.is_cancelled()).ok_or_else(|| self.refuse())
+    }
+
+    pub fn get_consensus(&self) -> Result<&ConsensusHandle> {
+        self.consensus.get().filter(|_| !self.stop.is_cancelled()).ok_or_else(|| self.refuse())
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.current_at.lock().is_some_and(|instant| instant.elapsed() < CURRENT_TIMEOUT)
+    }
+
+    /// Stops the node for good. After a failed fsync the kernel may have dropped the dirty pages,
+    /// so a retry that succeeds would prove nothing.
+    pub fn fail(&self, error: Error) {
+        if !self.stop.is_cancelled() {
+            tracing::error!(%error, "the log node has failed and refuses service until restarted");
+            self.failure.set(error).ok();
+            self.stop.cancel();
+        }
+    }
+
+    /// Fails the node if `outcome` says that its own data is corrupt. A restart then repairs it.
+    pub fn check_integrity<T>(&self, outcome: Result<T>) -> Result<T> {
+        if let Err(error @ Error::Corrupt(_)) = &outcome {
+            self.fail(error.clone());
+        }
+        outcome
+    }
+
+    /// Runs `body` on a thread that shutdown joins. An error or a panic fails the node.
+    pub fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        body: impl FnOnce(&Self, &Storage) -> Result<()> + Send + 'static,
+    ) {
+        let shared = self.clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            let run = std::panic::AssertUnwindSafe(|| body(&shared, shared.get_storage()?));
+            let panicked = |_| Err(Error::Unavailable("a thread panicked".into()));
+            std::panic::catch_unwind(run).unwrap_or_else(panicked).map_err(|e| shared.fail(e)).ok();
+        });
+        match thread {
+            Ok(thread) => self.threads.lock().push(thread),
+            Err(error) => self.fail(Error::Unavailable(format!("cannot start {name}: {error}"))),
+        }
+    }
+
+    /// Repeats `step` on a thread, `interval` apart, until the node stops.
+    pub fn spawn_periodic(
+        self: &Arc<Self>,
+        name: &str,
+        interval: Duration,
+        mut step: impl FnMut(&Self, &Storage) -> Result<()> + Send + 'static,
+    ) {
+        self.spawn_thread(name, move |shared, storage| {
+            while !shared.stop.is_cancelled() {
+                match step(shared, storage) {
+                    // The step raced with truncation or with the installation of a snapshot.
+                    Ok(()) | Err(Error::TooOld { .. }) => std::thread::park_timeout(interval),
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        });
+    }
+
+    /// Runs `operation`, which may read the disk, off the runtime's worker threads.
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Self, &Storage) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let shared = self.clone();
+        let task = tokio::task::spawn_blocking(move || operation(&shared, shared.get_storage()?));
+        self.check_integrity(task.await.map_err(|error| Error::Unavailable(error.to_string()))?)
+    }
+
+    fn refuse(&self) -> Error {
+        Error::Unavailable(match self.failure.get() {
+            Some(error) => format!("{} has failed: {error}", self.name),
+            None if self.stop.is_cancelled() => format!("{} is shutting down", self.name),
+            None => format!("{} is recovering", self.name),
+        })
+    }
+}

@@ -1,0 +1,294 @@
+//! The Raft log in memory: the term, LSN and file position of every entry, and the newest payloads.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use porthold_core::{Error, Lsn, Result};
+use porthold_rpc::wire::log_summary::TermEnd;
+use porthold_rpc::wire::{LogCheckpoint, LogState};
+use prost::Message;
+use raft::eraftpb::Entry;
+
+use super::frame::{Frame, FrameView, Position, measure_frame};
+
+/// Charged for each payload in memory, which keeps part of a network buffer allocated.
+const PAYLOAD_OVERHEAD_BYTES: u64 = 512;
+
+#[derive(Clone, Copy, Debug)]
+struct Row {
+    term: u64,
+    end_lsn: u64,
+    /// The end of the entry's frame, which is also the end of its payload.
+    frame_end: Position,
+}
+
+/// Where an entry's payload can be read.
+pub(super) enum Source {
+    Memory(Bytes),
+    Disk { file: Arc<File>, frame: Range<Position> },
+}
+
+pub(crate) struct EntryTable {
+    /// The state after the last truncated entry.
+    checkpoint: LogCheckpoint,
+    /// The state after the last entry known to be committed.
+    committed: LogCheckpoint,
+    /// The entries after `checkpoint`.
+    rows: VecDeque<Row>,
+    /// The effects of the few entries that have any.
+    effects: BTreeMap<u64, Bytes>,
+    /// The payloads of the last entries: at least those not yet written.
+    payloads: VecDeque<Bytes>,
+    payload_bytes: u64,
+    segments: BTreeMap<u32, Arc<File>>,
+    /// Where the next frame goes, unless it starts a segment.
+    cursor: Position,
+    /// Every frame that ends at or before this position is durable.
+    synced: Position,
+}
+
+impl EntryTable {
+    pub fn new(checkpoint: LogCheckpoint, cursor: Position) -> Self {
+        Self {
+            committed: checkpoint.clone(),
+            checkpoint,
+            rows: VecDeque::new(),
+            effects: BTreeMap::new(),
+            payloads: VecDeque::new(),
+            payload_bytes: 0,
+            segments: BTreeMap::new(),
+            cursor,
+            synced: cursor,
+        }
+    }
+
+    pub fn get_checkpoint(&self) -> &LogCheckpoint {
+        &self.checkpoint
+    }
+
+    pub fn get_committed(&self) -> &LogCheckpoint {
+        &self.committed
+    }
+
+    pub fn get_cursor(&self) -> Position {
+        self.cursor
+    }
+
+    pub fn get_synced(&self) -> Position {
+        self.synced
+    }
+
+    pub fn count_segments(&self) -> usize {
+        self.segments.len()
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.checkpoint.index + self.rows.len() as u64
+    }
+
+    /// Returns the term of entry `index`, which may be the checkpoint's.
+    pub fn find_term(&self, index: u64) -> Option<u64> {
+        if index == self.checkpoint.index {
+            return Some(self.checkpoint.term);
+        }
+        Some(self.rows.get(index.checked_sub(self.checkpoint.index + 1)? as usize)?.term)
+    }
+
+    /// Returns the LSN after entry `index`, which is the checkpoint's or a later one.
+    pub fn get_end_lsn(&self, index: u64) -> u64 {
+        if index == self.checkpoint.index {
+            self.checkpoint.end_lsn
+        } else {
+            self.get_row(index).end_lsn
+        }
+    }
+
+    /// Returns the last entry of each term, ascending, starting with the checkpoint's term.
+    pub fn list_term_ends(&self) -> Vec<TermEnd> {
+        let mut ends = Vec::new();
+        let mut next_term = Some(self.checkpoint.term);
+        while let Some(term) = next_term {
+            let row_count = self.rows.partition_point(|row| row.term <= term);
+            ends.push(TermEnd { term, last_index: self.checkpoint.index + row_count as u64 });
+            next_term = self.rows.get(row_count).map(|row| row.term);
+        }
+        ends
+    }
+
+    /// Returns the committed entry that holds the byte at `offset`, or `None` if there is none yet.
+    pub fn find_committed_index(&self, offset: Lsn) -> Result<Option<u64>> {
+        if offset.0 < self.checkpoint.end_lsn {
+            return Err(Error::TooOld { lsn: offset, horizon: Lsn(self.checkpoint.end_lsn) });
+        }
+        Ok((offset.0 < self.committed.end_lsn).then(|| self.find_last_index_through(offset.0) + 1))
+    }
+
+    /// Returns the end of the longest prefix of `indexes` within `max_bytes`, or of its first entry.
+    pub fn limit_range(&self, indexes: Range<u64>, max_bytes: u64) -> u64 {
+        let limit = self.get_end_lsn(indexes.start - 1).saturating_add(max_bytes);
+        if self.get_end_lsn(indexes.end - 1) <= limit {
+            return indexes.end;
+        }
+        self.find_last_index_through(limit).max(indexes.start) + 1
+    }
+
+    /// Returns the payload bytes of consecutive `entries`, or 0 unless they are all retained.
+    pub fn measure_payloads(&self, entries: &[Entry]) -> u64 {
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return 0 };
+        if first.index <= self.checkpoint.index || last.index > self.get_last_index() {
+            return 0;
+        }
+        self.get_end_lsn(last.index) - self.get_end_lsn(first.index - 1)
+    }
+
+    /// Returns entry `index` without its payload.
+    pub fn describe_entry(&self, index: u64) -> Entry {
+        let context = self.effects.get(&index).cloned().unwrap_or_default();
+        Entry { index, term: self.get_row(index).term, context, ..Entry::default() }
+    }
+
+    pub(super) fn locate_payload(&self, index: u64) -> Source {
+        let distance = (self.get_last_index() - index) as usize;
+        if let Some(payload) = self.payloads.iter().nth_back(distance) {
+            return Source::Memory(payload.clone());
+        }
+        let row = self.get_row(index);
+        let prefix_bytes = measure_frame(self.effects.get(&index).map_or(&[], |bytes| bytes), &[]);
+        let start = row.frame_end.0 - (row.end_lsn - self.get_end_lsn(index - 1)) - prefix_bytes;
+        let file = self.segments[&row.frame_end.get_segment()].clone();
+        Source::Disk { file, frame: Position(start)..row.frame_end }
+    }
+
+    /// Adds `entry`, replacing the entries from its index on, and returns the frame to write.
+    pub fn append(&mut self, entry: Entry, segment_bytes: u32) -> Frame {
+        let frame_bytes = measure_frame(&entry.context, &entry.data);
+        let segment = self.cursor.get_segment();
+        if self.cursor.get_offset() + frame_bytes > segment_bytes.into()
+            && self.cursor > Position::first_in(segment)
+        {
+            self.cursor = Position::first_in(segment + 1);
+        }
+        let (position, index, term) = (self.cursor, entry.index, entry.term);
+        let previous_term = self.find_term(index - 1).expect("the entry follows a retained one");
+        let (effects, payload) = (&entry.context[..], &entry.data[..]);
+        self.push_row(&FrameView { index, term, previous_term, effects, payload }, position);
+        self.payload_bytes += payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
+        self.payloads.push_back(entry.data.clone());
+        Frame { position, previous_term, entry }
+    }
+
+    /// Adds the entry of `frame` without its payload, replacing the entries from its index on.
+    pub(super) fn push_row(&mut self, frame: &FrameView<'_>, position: Position) {
+        assert!(frame.index > self.committed.index, "entry {} is committed", frame.index);
+        while self.get_last_index() >= frame.index {
+            self.effects.remove(&self.get_last_index());
+            self.rows.pop_back();
+            if let Some(payload) = self.payloads.pop_back() {
+                self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
+            }
+        }
+        if !frame.effects.is_empty() {
+            self.effects.insert(frame.index, Bytes::copy_from_slice(frame.effects));
+        }
+        let end_lsn = self.get_end_lsn(frame.index - 1) + frame.payload.len() as u64;
+        self.cursor = Position(position.0 + measure_frame(frame.effects, frame.payload));
+        self.rows.push_back(Row { term: frame.term, end_lsn, frame_end: self.cursor });
+    }
+
+    pub(super) fn add_segment(&mut self, segment: u32, file: Arc<File>) {
+        self.segments.insert(segment, file);
+    }
+
+    /// Records that the frames before `position` are durable. Returns the payloads that no longer
+    /// fit in `tail_bytes`, to be freed outside the lock.
+    pub(super) fn mark_synced(&mut self, position: Position, tail_bytes: u64) -> Vec<Bytes> {
+        self.synced = position;
+        let mut evicted = Vec::new();
+        while let Some(payload) = self.payloads.front()
+            && let remaining = self.payload_bytes - payload.len() as u64 - PAYLOAD_OVERHEAD_BYTES
+            && remaining >= tail_bytes
+            && self.rows[self.rows.len() - self.payloads.len()].frame_end <= position
+        {
+            self.payload_bytes = remaining;
+            evicted.extend(self.payloads.pop_front());
+        }
+        evicted
+    }
+
+    /// Records that the entries through `index` are committed.
+    pub fn commit_through(&mut self, index: u64) {
+        if index > self.committed.index {
+            let committed = std::mem::take(&mut self.committed);
+            self.committed = self.advance_checkpoint(committed, index);
+        }
+    }
+
+    /// Returns the newest checkpoint at or below `lsn` and `applied_index`, and the position of the
+    /// frames after it. Returns `None` if that frees no segment. Applied entries are committed, and
+    /// durable on this node.
+    pub fn plan_truncation(
+        &self,
+        lsn: u64,
+        applied_index: u64,
+    ) -> Option<(LogCheckpoint, Position)> {
+        let index = self.find_last_index_through(lsn).min(applied_index);
+        let start = (index > self.checkpoint.index).then(|| self.get_row(index).frame_end)?;
+        (start.get_segment() > *self.segments.first_key_value()?.0)
+            .then(|| (self.advance_checkpoint(self.checkpoint.clone(), index), start))
+    }
+
+    /// Applies a result of [`Self::plan_truncation`], unless a snapshot has overtaken it. Returns
+    /// the files that are no longer needed, to be closed outside the lock.
+    pub fn truncate(&mut self, checkpoint: LogCheckpoint, start: Position) -> impl Sized + use<> {
+        if checkpoint.index > self.checkpoint.index {
+            self.rows.drain(..(checkpoint.index - self.checkpoint.index) as usize);
+            let excess_count = self.payloads.len().saturating_sub(self.rows.len());
+            for payload in self.payloads.drain(..excess_count) {
+                self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
+            }
+            self.effects = self.effects.split_off(&(checkpoint.index + 1));
+            self.checkpoint = checkpoint;
+        }
+        let retained = self.segments.split_off(&start.get_segment());
+        std::mem::replace(&mut self.segments, retained)
+    }
+
+    /// Replaces every entry with `checkpoint`, and returns the position of the frames after it.
+    pub fn install_checkpoint(&mut self, checkpoint: LogCheckpoint) -> Position {
+        assert!(checkpoint.index >= self.committed.index, "a snapshot may not lose commits");
+        let segments = std::mem::take(&mut self.segments);
+        *self = Self { segments, synced: self.synced, ..Self::new(checkpoint, self.cursor) };
+        self.cursor
+    }
+
+    fn get_row(&self, index: u64) -> Row {
+        self.rows[(index - self.checkpoint.index - 1) as usize]
+    }
+
+    /// Returns the last entry that ends at or below `lsn`, or else the checkpoint's index.
+    fn find_last_index_through(&self, lsn: u64) -> u64 {
+        // Most lookups are for the newest entries, which are in the processor's cache.
+        let newer_count = self.rows.iter().rev().take(8).position(|row| row.end_lsn <= lsn);
+        let row_count = newer_count.map_or_else(
+            || self.rows.partition_point(|row| row.end_lsn <= lsn),
+            |newer_count| self.rows.len() - newer_count,
+        );
+        self.checkpoint.index + row_count as u64
+    }
+
+    fn advance_checkpoint(&self, mut checkpoint: LogCheckpoint, index: u64) -> LogCheckpoint {
+        for (_, effects) in self.effects.range(checkpoint.index + 1..=index) {
+            let effects = LogState::decode(&effects[..]).expect("effects are checked on entry");
+            let state = checkpoint.state.get_or_insert_default();
+            state.writer = effects.writer.or(state.writer.take());
+            if !effects.retention_record.is_empty() {
+                state.retention_record = effects.retention_record;
+            }
+        }
+        let Row { term, end_lsn, .. } = self.get_row(index);
+        LogCheckpoint { index, term, end_lsn, state: checkpoint.state }
+    }
+}

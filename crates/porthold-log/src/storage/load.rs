@@ -1,0 +1,90 @@
+//! Reads and verifies the whole disk at start. It changes no file: recovery does, once it has
+//! established that the other nodes hold what this one has lost.
+
+use std::fs::File;
+use std::io::Read;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use porthold_core::Result;
+use porthold_rpc::wire::{LogDiskCondition, LogManifest, LogState};
+use prost::Message;
+
+use super::directory::describe_io;
+use super::frame::{SEGMENT_FORMAT, parse_frame};
+use super::{Directory, EntryTable, ManifestFile, Position, Storage, read_commit_id_file};
+
+/// Loads the longest valid prefix of the log that `manifest` describes.
+pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> Result<Storage> {
+    let snapshot = manifest.snapshot.clone().unwrap_or_default();
+    let mut files = snapshot.commit_id_files.iter();
+    if let Some(error) = files.find_map(|file| read_commit_id_file(&directory, file).err()) {
+        tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
+        return load_storage(directory, LogManifest { term: manifest.term, ..Default::default() });
+    }
+    let checkpoint = snapshot.checkpoint.unwrap_or_default();
+    let start = Position(manifest.start_position);
+    let mut table = EntryTable::new(checkpoint.clone(), start);
+    if start != Position::default() {
+        load_segments(&directory, &mut table, start)?;
+    }
+    // A log that ends after `synced_position` has at worst a torn tail or an old disk's. One that
+    // ends before it has lost data, which counts against the failure budget.
+    if table.get_cursor() < Position(manifest.synced_position) {
+        let (segment, offset) = (table.get_cursor().get_segment(), table.get_cursor().get_offset());
+        tracing::warn!(segment, offset, "the log is damaged, so the disk counts as lost");
+        manifest.set_condition(LogDiskCondition::Rebuilding);
+    }
+    if table.get_cursor() == start {
+        let last_segment = directory.list_segments()?.into_iter().max().unwrap_or(0);
+        let start = Position::first_in(last_segment.max(start.get_segment()) + 1);
+        table = EntryTable::new(checkpoint, start);
+        manifest.start_position = start.0;
+    }
+    // Recovery makes the loaded frames durable before it writes this manifest.
+    manifest.synced_position = table.get_cursor().0;
+    table.mark_synced(table.get_cursor(), 0);
+    let manifest = ManifestFile::new(directory.clone(), manifest);
+    Ok(Storage { directory, manifest, table: RwLock::new(table) })
+}
+
+fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Position) -> Result<()> {
+    let mut bytes = Vec::new();
+    loop {
+        let path = directory.locate_segment(start.get_segment());
+        let mut file = match File::open(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            outcome => outcome.map_err(describe_io("open", &path))?,
+        };
+        bytes.clear();
+        // After a read error, the bytes so far are a prefix like any other.
+        if let Err(error) = file.read_to_end(&mut bytes) {
+            tracing::warn!(%error, path = %path.display(), "cannot read a segment");
+        }
+        if SEGMENT_FORMAT.check_header(&bytes, directory.database).is_err() {
+            return Ok(());
+        }
+        let previous_cursor = table.get_cursor();
+        load_frames(table, start, &bytes);
+        // Only the first segment may contribute nothing: the checkpoint can be at its end.
+        if table.get_cursor() == previous_cursor && start != previous_cursor {
+            return Ok(());
+        }
+        table.add_segment(start.get_segment(), Arc::new(file));
+        start = Position::first_in(start.get_segment() + 1);
+    }
+}
+
+/// Adds the frames of one segment file from `position`, up to the first that is invalid or does not
+/// continue the log. Matching the previous term detects frames that an earlier segment has lost.
+pub(super) fn load_frames(table: &mut EntryTable, mut position: Position, bytes: &[u8]) {
+    while let Some(rest) = bytes.get(position.get_offset() as usize..)
+        && let Some(frame) = parse_frame(rest, position)
+        && let Some(previous_index) = frame.index.checked_sub(1)
+        && table.find_term(previous_index) == Some(frame.previous_term)
+        && LogState::decode(frame.effects).is_ok()
+    {
+        table.push_row(&frame, position);
+        position = table.get_cursor();
+    }
+}

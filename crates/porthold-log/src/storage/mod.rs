@@ -1,0 +1,46 @@
+//! A node's disk: segment files of Raft entries, commit id files, and the manifest that names them.
+
+mod commit_ids;
+mod directory;
+mod entry_table;
+mod frame;
+mod load;
+mod manifest;
+mod read;
+mod writer;
+
+use parking_lot::RwLock;
+use porthold_core::{DatabaseId, Result};
+
+pub(crate) use self::commit_ids::{collect_commit_ids, read_commit_id_file, write_commit_id_file};
+pub(crate) use self::directory::Directory;
+pub(crate) use self::entry_table::EntryTable;
+pub(crate) use self::frame::Position;
+pub(crate) use self::load::load_storage;
+pub(crate) use self::manifest::{ManifestFile, read_manifest};
+pub(crate) use self::read::join_payloads;
+pub(crate) use self::writer::{DiskWriter, WriteRequest, prepare_spare_segment};
+
+/// Lock order: `manifest`, then `table`. No I/O is done under `table`.
+pub(crate) struct Storage {
+    pub directory: Directory,
+    pub manifest: ManifestFile,
+    pub table: RwLock<EntryTable>,
+}
+
+/// Parses `bytes` as a log node's manifest or first segment, and returns the number of valid
+/// entries. It is the entry point for fuzzing: no input may make it panic.
+///
+/// # Errors
+///
+/// If `bytes` is neither kind of file of `database`.
+pub fn parse_file(bytes: &[u8], database: DatabaseId) -> Result<usize> {
+    if manifest::parse_manifest(bytes, database).is_ok() {
+        return Ok(0);
+    }
+    frame::SEGMENT_FORMAT.check_header(bytes, database)?;
+    let start = Position::first_in(1);
+    let mut table = EntryTable::new(Default::default(), start);
+    load::load_frames(&mut table, start, bytes);
+    Ok(table.get_last_index() as usize)
+}

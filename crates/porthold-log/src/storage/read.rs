@@ -1,0 +1,153 @@
+//! Reads of entries and log bytes, from memory or from verified frames on disk.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use porthold_core::{Error, LogBatch, Lsn, Result};
+use raft::eraftpb::Entry;
+
+use super::entry_table::Source;
+use super::frame::parse_frame;
+use super::{EntryTable, Position, Storage};
+
+/// How much a scan reads at a time. It stays in the processor's cache.
+const SCAN_BYTES: u64 = 1 << 20;
+
+/// Entries that were located under the table's lock, and are read without it.
+pub(crate) struct ReadPlan {
+    start_lsn: Lsn,
+    sources: Vec<Source>,
+}
+
+impl ReadPlan {
+    fn new(table: &EntryTable, indexes: Range<u64>) -> Self {
+        let start_lsn = Lsn(table.get_end_lsn(indexes.start - 1));
+        Self { start_lsn, sources: indexes.map(|index| table.locate_payload(index)).collect() }
+    }
+
+    /// Returns whether reading needs no I/O.
+    pub fn is_in_memory(&self) -> bool {
+        !matches!(self.sources.first(), Some(Source::Disk { .. }))
+    }
+
+    /// Returns the records of the entries as one batch.
+    pub fn read_batch(self) -> Result<LogBatch> {
+        Ok(LogBatch { start_lsn: self.start_lsn, bytes: join_payloads(self.read_payloads()?) })
+    }
+
+    /// Returns the payload of each entry. Adjacent frames take one read.
+    pub fn read_payloads(self) -> Result<Vec<Bytes>> {
+        let are_adjacent = |left: &Source, right: &Source| match (left, right) {
+            (Source::Disk { frame, .. }, Source::Disk { frame: next, .. }) => {
+                frame.end == next.start
+            }
+            _ => false,
+        };
+        let mut payloads = Vec::with_capacity(self.sources.len());
+        for group in self.sources.chunk_by(are_adjacent) {
+            match (&group[0], &group[group.len() - 1]) {
+                (Source::Disk { file, frame }, Source::Disk { frame: last, .. }) => {
+                    read_frames(file, frame.start..last.end, &mut payloads)?;
+                }
+                (Source::Memory(payload), _) | (_, Source::Memory(payload)) => {
+                    payloads.push(payload.clone());
+                }
+            }
+        }
+        Ok(payloads)
+    }
+}
+
+/// Concatenates `payloads`. A single one is not copied.
+pub(crate) fn join_payloads(mut payloads: Vec<Bytes>) -> Bytes {
+    payloads.retain(|payload| !payload.is_empty());
+    if payloads.len() == 1 { payloads.swap_remove(0) } else { payloads.concat().into() }
+}
+
+fn read_range(file: &File, range: Range<Position>) -> Result<Bytes> {
+    let mut buffer = vec![0; (range.end.0 - range.start.0) as usize];
+    file.read_exact_at(&mut buffer, range.start.get_offset()).map_err(|error| {
+        Error::Corrupt(format!("cannot read segment {}: {error}", range.start.get_segment()))
+    })?;
+    Ok(buffer.into())
+}
+
+fn read_frames(file: &File, range: Range<Position>, payloads: &mut Vec<Bytes>) -> Result<()> {
+    let buffer = read_range(file, range.clone())?;
+    let mut offset = 0;
+    while offset < buffer.len() {
+        let position = Position(range.start.0 + offset as u64);
+        let frame = parse_frame(&buffer[offset..], position).ok_or_else(|| {
+            let (segment, offset) = (position.get_segment(), position.get_offset());
+            Error::Corrupt(format!("invalid frame in segment {segment} at offset {offset}"))
+        })?;
+        offset += super::frame::measure_frame(frame.effects, frame.payload) as usize;
+        payloads.push(buffer.slice(offset - frame.payload.len()..offset));
+    }
+    Ok(())
+}
+
+impl Storage {
+    /// Plans a read of committed entries, from the one that holds the byte at `offset`, within
+    /// `max_bytes` unless that one is larger. Returns `None` at the end of the log.
+    pub fn plan_log_read(&self, offset: Lsn, max_bytes: u64) -> Result<Option<ReadPlan>> {
+        let table = self.table.read();
+        Ok(table.find_committed_index(offset)?.map(|first| {
+            let end = table.limit_range(first..table.get_committed().index + 1, max_bytes);
+            ReadPlan::new(&table, first..end)
+        }))
+    }
+
+    /// Plans a read of `entries`, as [`EntryTable::describe_entry`] returned them. Returns `None`
+    /// if they were truncated or replaced since.
+    pub fn plan_entry_read(&self, entries: &[Entry]) -> Option<ReadPlan> {
+        let (first, last) = (entries.first()?, entries.last()?);
+        let table = self.table.read();
+        // Raft's log matching: if the last entry is unchanged, so is every earlier one.
+        (first.index > table.get_checkpoint().index && table.find_term(last.index)? == last.term)
+            .then(|| ReadPlan::new(&table, first.index..last.index + 1))
+    }
+
+    /// Visits the committed entries from the one that holds the byte at `offset` to the one that
+    /// reaches `through_lsn`, and perhaps some more. It may block.
+    pub fn scan_log(
+        &self,
+        mut offset: Lsn,
+        through_lsn: Lsn,
+        mut visit: impl FnMut(LogBatch) -> Result<()>,
+    ) -> Result<()> {
+        while offset < through_lsn {
+            let plan = self.plan_log_read(offset, SCAN_BYTES.min(through_lsn.0 - offset.0))?;
+            let plan =
+                plan.ok_or_else(|| Error::Unavailable(format!("lsn={offset} is the end")))?;
+            offset = plan.start_lsn;
+            for bytes in plan.read_payloads()? {
+                let batch = LogBatch { start_lsn: offset, bytes };
+                offset = batch.end_lsn();
+                visit(batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads `length` committed bytes of one record. The caller verifies them. It may block.
+    pub fn read_slice(&self, offset: Lsn, length: usize) -> Result<Bytes> {
+        let (source, distance_to_end) = {
+            let table = self.table.read();
+            let index = table.find_committed_index(offset)?.expect("the bytes are committed");
+            (table.locate_payload(index), table.get_end_lsn(index) - offset.0)
+        };
+        match source {
+            Source::Memory(payload) => {
+                let start = payload.len() - distance_to_end as usize;
+                Ok(payload.slice(start..start + length))
+            }
+            Source::Disk { file, frame } => {
+                let start = frame.end.0 - distance_to_end;
+                read_range(&file, Position(start)..Position(start + length as u64))
+            }
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! The thread that writes segments. Whatever queues up during one fdatasync shares the next.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use porthold_core::{Error, Result};
+use porthold_rpc::log_codec::COMMIT_ID_ENTRY_BYTES;
+use porthold_rpc::wire::{LogDiskCondition, LogSnapshot};
+use tokio::sync::watch;
+
+use super::directory::describe_io;
+use super::frame::{Frame, SEGMENT_FORMAT};
+use super::{Position, Storage, write_commit_id_file};
+use crate::shared::Shared;
+
+/// A larger payload is written from its own buffer.
+const MAX_COPIED_BYTES: usize = 128 << 10;
+const SPARE_CHUNK_BYTES: usize = 512 << 10;
+/// Limits the zeros to about 50 MB/s, so that they barely delay an append's fdatasync.
+const SPARE_CHUNK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Changes that become durable in the order of the fields.
+#[derive(Debug, Default)]
+pub(crate) struct WriteRequest {
+    /// The term and the vote.
+    pub vote: Option<(u64, u64)>,
+    pub condition: Option<LogDiskCondition>,
+    /// A snapshot, the entries of its files, and the position of the frames after it.
+    pub snapshot: Option<(LogSnapshot, Bytes, Position)>,
+    pub frames: Vec<Frame>,
+}
+
+/// The sending side of the thread, which ends when this is dropped.
+pub(crate) struct DiskWriter {
+    /// The owner bounds the bytes in this queue.
+    requests: mpsc::Sender<WriteRequest>,
+    submitted_count: u64,
+    completed_count: watch::Receiver<u64>,
+}
+
+impl DiskWriter {
+    /// Starts the thread, which first removes whatever follows the loaded frames.
+    pub fn start(shared: &Arc<Shared>) -> Self {
+        let (requests, receiver) = mpsc::channel::<WriteRequest>();
+        let (completions, completed_count) = watch::channel(0);
+        shared.spawn_thread("log-writer", move |shared, storage| {
+            let mut output = SegmentOutput::open(shared, storage)?;
+            while let Ok(first) = receiver.recv() {
+                let requests: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
+                requests.iter().try_for_each(|request| output.write_request(request))?;
+                output.sync()?;
+                let evicted =
+                    storage.table.write().mark_synced(output.end, shared.options.tail_bytes);
+                completions.send_modify(|count| *count += requests.len() as u64);
+                drop(evicted);
+            }
+            Ok(())
+        });
+        Self { requests, submitted_count: 0, completed_count }
+    }
+
+    /// Queues `request` and returns its number, from 1.
+    pub fn submit(&mut self, request: WriteRequest) -> u64 {
+        self.requests.send(request).ok();
+        self.submitted_count += 1;
+        self.submitted_count
+    }
+
+    /// Waits until request `number` is durable, and returns the last one that is. Cancel safe.
+    pub async fn wait_until_durable(&mut self, number: u64) -> Result<u64> {
+        let completed = self.completed_count.wait_for(|count| *count >= number).await;
+        completed.map(|count| *count).map_err(|_| Error::Unavailable("the disk failed".into()))
+    }
+}
+
+struct SegmentOutput<'a> {
+    storage: &'a Storage,
+    /// The segment of `end`, unless it has not been created.
+    file: Option<Arc<File>>,
+    /// The end of the last frame. `buffer` holds the bytes just before it.
+    end: Position,
+    buffer: Vec<u8>,
+    is_dirty: bool,
+}
+
+impl<'a> SegmentOutput<'a> {
+    fn open(shared: &Shared, storage: &'a Storage) -> Result<Self> {
+        let (directory, end) = (&storage.directory, storage.table.read().get_cursor());
+        let path = directory.locate_segment(end.get_segment());
+        let open_last = || OpenOptions::new().read(true).write(true).open(&path);
+        let has_frames = end > Position::first_in(end.get_segment());
+        let file = has_frames.then(open_last).transpose().map_err(describe_io("open", &path))?;
+        // A killed process leaves frames that were loaded from the kernel's cache but not synced.
+        file.iter().try_for_each(File::sync_data).map_err(describe_io("fsync", &path))?;
+        // The manifest records any loss before the evidence of it is removed.
+        storage.manifest.update(|_| Ok(()))?;
+        if let Some(file) = &file {
+            let truncated = file.set_len(end.get_offset()).and_then(|()| file.sync_all());
+            truncated.map_err(describe_io("truncate", &path))?;
+        }
+        for segment in directory.list_segments()? {
+            if Position::first_in(segment) >= end {
+                directory.remove_file(&directory.locate_segment(segment))?;
+            }
+        }
+        storage.manifest.remove_obsolete_files()?;
+        directory.sync()?;
+        tracing::debug!(node = shared.name, segment = end.get_segment(), "opened the log");
+        Ok(Self { storage, file: file.map(Arc::new), end, buffer: Vec::new(), is_dirty: false })
+    }
+
+    fn write_request(&mut self, request: &WriteRequest) -> Result<()> {
+        if request.vote.is_some() || request.condition.is_some() || request.snapshot.is_some() {
+            self.sync()?;
+            self.update_manifest(request)?;
+        }
+        for frame in &request.frames {
+            if self.file.is_none() || frame.position != self.end {
+                self.start_segment(frame.position)?;
+            }
+            let buffered_bytes = self.buffer.len();
+            frame.encode_prefix(&mut self.buffer);
+            self.end.0 += (self.buffer.len() - buffered_bytes) as u64;
+            let payload = &frame.entry.data;
+            if payload.len() <= MAX_COPIED_BYTES {
+                self.buffer.extend_from_slice(payload);
+                self.end.0 += payload.len() as u64;
+            } else {
+                self.flush()?;
+                self.end.0 += payload.len() as u64;
+                self.write_before_end(payload)?;
+            }
+            self.is_dirty = true;
+        }
+        Ok(())
+    }
+
+    fn update_manifest(&self, request: &WriteRequest) -> Result<()> {
+        self.storage.manifest.update(|manifest| {
+            (manifest.term, manifest.vote) = request.vote.unwrap_or((manifest.term, manifest.vote));
+            manifest.set_condition(request.condition.unwrap_or(manifest.condition()));
+            manifest.synced_position = self.end.0;
+            if let Some((snapshot, entries, start)) = &request.snapshot {
+                let mut entries = &entries[..];
+                for file in &snapshot.commit_id_files {
+                    let part =
+                        entries.split_off(..file.entry_count as usize * COMMIT_ID_ENTRY_BYTES);
+                    let part =
+                        part.ok_or_else(|| Error::Corrupt("the snapshot is short".into()))?;
+                    let directory = &self.storage.directory;
+                    write_commit_id_file(directory, file.after_lsn, file.through_lsn, part)?;
+                }
+                (manifest.snapshot, manifest.start_position) = (Some(snapshot.clone()), start.0);
+            }
+            Ok(())
+        })
+    }
+
+    /// Starts the segment of `position`, in the spare file if one is ready.
+    fn start_segment(&mut self, position: Position) -> Result<()> {
+        // Loading relies on every earlier segment being complete.
+        self.sync()?;
+        let directory = &self.storage.directory;
+        let path = directory.locate_segment(position.get_segment());
+        let open_file = || {
+            match fs::rename(directory.locate_spare_segment(), &path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                outcome => outcome?,
+            }
+            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)
+        };
+        let file = Arc::new(open_file().map_err(describe_io("create", &path))?);
+        directory.sync()?;
+        self.storage.table.write().add_segment(position.get_segment(), file.clone());
+        self.buffer.extend_from_slice(&SEGMENT_FORMAT.encode_header(directory.database));
+        (self.file, self.end) = (Some(file), position);
+        Ok(())
+    }
+
+    fn write_before_end(&self, bytes: &[u8]) -> Result<()> {
+        let offset = self.end.get_offset() - bytes.len() as u64;
+        self.use_file("write", |file| file.write_all_at(bytes, offset))
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        self.write_before_end(&self.buffer)?;
+        self.buffer.clear();
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.is_dirty) {
+            self.flush()?;
+            self.use_file("fsync", File::sync_data)?;
+        }
+        Ok(())
+    }
+
+    fn use_file(&self, action: &str, call: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
+        call(self.file.as_ref().expect("a segment is open")).map_err(|error| {
+            let path = self.storage.directory.locate_segment(self.end.get_segment());
+            describe_io(action, &path)(error)
+        })
+    }
+}
+
+/// Fills the next segment with zeros in advance, once the current one is in real use. Syncing an
+/// overwrite needs no file system journal commit, unlike syncing an append.
+pub(crate) fn prepare_spare_segment(shared: &Shared, storage: &Storage) -> Result<()> {
+    let segment_bytes = shared.options.segment_bytes as usize;
+    let path = storage.directory.locate_spare_segment();
+    let is_in_use = storage.table.read().get_cursor().get_offset() as usize > segment_bytes / 64;
+    if !is_in_use || path.exists() || shared.is_disk_low.load(std::sync::atomic::Ordering::Relaxed)
+    {
+        return Ok(());
+    }
+    let partial_path = path.with_extension("partial");
+    let fill_file = || {
+        let zeros = vec![0; SPARE_CHUNK_BYTES.min(segment_bytes)];
+        let mut file = File::create(&partial_path)?;
+        for _ in 0..segment_bytes.div_ceil(zeros.len()) {
+            if shared.stop.is_cancelled() {
+                return Ok(());
+            }
+            file.write_all(&zeros)?;
+            file.sync_data()?;
+            std::thread::park_timeout(SPARE_CHUNK_INTERVAL);
+        }
+        fs::rename(&partial_path, &path)
+    };
+    fill_file().map_err(describe_io("write", &partial_path))
+}

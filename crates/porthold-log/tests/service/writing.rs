@@ -1,0 +1,185 @@
+//! Appends, epochs, status and subscriptions with every node healthy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use porthold_config::DelayRange;
+use porthold_core::{
+    CommitId, DatabaseId, Epoch, Error, LogBatch, LogService, LogStatus, Lsn, PAGE_SIZE, PageId,
+    Pin, Retention, encode_commit, encode_epoch,
+};
+use porthold_rpc::{LogClient, Transport};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::{
+    CLIENT, NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
+};
+use crate::history::{History, create_identity, create_patch, read_commit_ids};
+
+pub fn create_empty_commit(start_lsn: Lsn) -> LogBatch {
+    let mut bytes = Vec::new();
+    encode_commit(&mut bytes, CommitId([0xEE; 16]), 0, &[], []);
+    LogBatch { start_lsn, bytes: bytes.into() }
+}
+
+#[tokio::test]
+async fn every_node_serves_the_appended_records_and_their_ids() {
+    let cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    assert_eq!(log.read_status(create_deadline()).await, Ok(LogStatus::default()));
+    assert_eq!(read_commit_ids(&log, Lsn(0), Lsn(0)).await, []);
+    let mut history = History::open(&log).await;
+    let pins = vec![Pin { id: 3, lsn: Lsn(17), expires_unix_ms: 9 }];
+    let retention = Retention { horizon: Lsn(17), pins };
+    history.add_retention(&retention);
+    history.write_commits(2000).await;
+    let (end_lsn, writer) = (history.get_end_lsn(), Some(create_identity("first")));
+    let expected =
+        LogStatus { end_lsn, epoch: Epoch(1), writer, is_writer_active: true, retention };
+    assert_eq!(log.read_status(create_deadline()).await, Ok(expected));
+    for index in 0..NODE_COUNT {
+        let log = cluster.connect_to_node(index);
+        history.check_log(&log, Lsn(0)).await;
+        history.check_log(&log, history.commits[1234].lsn).await;
+        assert_eq!(read_commit_ids(&log, Lsn(0), end_lsn).await, history.commits);
+        let (after_lsn, through_lsn) = (history.commits[9].lsn, history.commits[1504].lsn);
+        assert_eq!(read_commit_ids(&log, after_lsn, through_lsn).await, history.commits[10..1505]);
+    }
+}
+
+#[tokio::test]
+async fn one_claim_wins_each_epoch_and_fences_the_previous_writer() {
+    let cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    history.write_commits(20).await;
+    let old_end_lsn = history.get_end_lsn();
+    let old_writer = history.open_next_epoch(&log).await;
+    history.write_commits(20).await;
+    // The new writer's records are durable at the very LSNs that this append names.
+    let fenced = Err(Error::Fenced { epoch: Epoch(2) });
+    assert_eq!(old_writer.append(create_empty_commit(old_end_lsn)).await, fenced);
+    history.check_log(&log, Lsn(0)).await;
+    for epoch in [0, 1, 7] {
+        let writer =
+            log.open_writer(Epoch(epoch), create_identity("late"), create_deadline()).await;
+        assert_eq!(writer.map(drop), fenced);
+    }
+    let claims =
+        (0..8).map(|_| log.open_writer(Epoch(2), create_identity("rival"), create_deadline()));
+    let errors: Vec<_> = join_all(claims).await.into_iter().filter_map(Result::err).collect();
+    assert_eq!(errors, vec![Error::Fenced { epoch: Epoch(3) }; 7]);
+}
+
+#[tokio::test]
+async fn refuses_bad_appends_positions_and_databases() {
+    let cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    let gap = history.writer.append(create_empty_commit(Lsn(18))).await;
+    assert_eq!(gap, Err(Error::Invalid("append has start_lsn=18, expected 17".into())));
+    let garbage =
+        history.writer.append(LogBatch { start_lsn: Lsn(17), bytes: "garbage".into() }).await;
+    assert!(matches!(garbage, Err(Error::Corrupt(_))), "{garbage:?}");
+    history.write_commits(5).await;
+    let inside = log.subscribe(Lsn(20)).next().await;
+    assert_eq!(inside, Some(Err(Error::Invalid("start_lsn=20 is inside a record".into()))));
+
+    let mut bytes = Vec::new();
+    encode_epoch(&mut bytes, Epoch(9));
+    let forged =
+        history.writer.append(LogBatch { start_lsn: history.get_end_lsn(), bytes: bytes.into() });
+    assert!(forged.await.unwrap_err().to_string().contains("epoch record"));
+    assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, history.get_end_lsn());
+
+    let mut config = cluster.create_config(CLIENT);
+    config.database = DatabaseId(7);
+    let other = LogClient::new(Arc::new(config), Transport::default(), "other").unwrap();
+    for error in [
+        other.read_status(create_deadline()).await.unwrap_err(),
+        other.subscribe(Lsn(0)).next().await.unwrap().unwrap_err(),
+        other
+            .open_writer(Epoch(1), create_identity("other"), create_deadline())
+            .await
+            .err()
+            .unwrap(),
+    ] {
+        assert!(matches!(&error, Error::Invalid(text) if text.contains("database")), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn reports_a_closed_or_silent_writer_as_inactive() {
+    let cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let wait_for_activity = async |expected: bool| {
+        let poll = async {
+            while log.read_status(create_deadline()).await.unwrap().is_writer_active != expected {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        timeout(TIMEOUT, poll).await.unwrap();
+    };
+    let transport = Transport::default();
+    let writer_log =
+        LogClient::new(Arc::new(cluster.create_config(CLIENT)), transport.clone(), "writer");
+    let history = History::open(&writer_log.unwrap()).await;
+    sleep(REFUSAL_PERIOD).await;
+    wait_for_activity(true).await;
+    transport.set_isolated(true);
+    wait_for_activity(false).await;
+    transport.set_isolated(false);
+    wait_for_activity(true).await;
+    drop(history);
+    wait_for_activity(false).await;
+}
+
+#[tokio::test]
+async fn replicates_a_record_larger_than_any_message_limit() {
+    let mut cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    let mut stream = log.subscribe(Lsn(17));
+    let pages = (0..3000).map(|page| (PageId(page), create_patch(0, &[page as u8; PAGE_SIZE])));
+    let end_lsn = history.add_commit(&[], &Vec::from_iter(pages));
+    history.commit_batch().await;
+    assert_eq!(stream.next().await.unwrap().unwrap().end_lsn(), end_lsn);
+    history.write_commits(300).await;
+    cluster.stop_node(0).await;
+    cluster.wipe_disk(0);
+    cluster.start_node(0).await;
+    history.check_log(&cluster.connect_to_node(0), Lsn(0)).await;
+}
+
+#[tokio::test]
+async fn delays_appends_and_batches_as_configured() {
+    let delay = Duration::from_millis(100);
+    let cluster = TestCluster::start_with(|cluster| {
+        cluster.config.injection.log_append_delay = DelayRange(delay, delay);
+        cluster.config.injection.log_stream_delay = DelayRange(delay, delay);
+    })
+    .await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    let start = Instant::now();
+    history.write_commits(1).await;
+    assert!(start.elapsed() >= delay);
+    history.check_log(&log, Lsn(0)).await;
+    assert!(start.elapsed() >= 2 * delay);
+}
+
+#[tokio::test]
+async fn asks_the_writer_to_stop_when_a_follower_is_short_of_disk() {
+    let mut cluster = TestCluster::start().await;
+    let history = History::open(&cluster.connect("primary")).await;
+    assert!(!history.writer.is_overloaded());
+    let [_, follower, _] = cluster.list_roles().await;
+    cluster.stop_node(follower).await;
+    cluster.options.min_free_disk_bytes = u64::MAX;
+    cluster.start_node(follower).await;
+    wait_until("the writer is overloaded", || history.writer.is_overloaded()).await;
+    cluster.stop_node(follower).await;
+    wait_until("the writer may resume", || !history.writer.is_overloaded()).await;
+}

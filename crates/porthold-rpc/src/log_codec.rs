@@ -1,0 +1,144 @@
+//! The encodings that log nodes and their clients share: packets, commit ids and page sets.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use porthold_core::{
+    CommitId, CommitIdEntry, DatabaseId, Error, Lsn, MAX_RECORD_BYTES, PageId, Result,
+    compute_checksum,
+};
+use prost::Message;
+use prost::encoding::decode_varint;
+use tonic::Streaming;
+
+use crate::wire::{LogFragment, decode_status};
+
+/// The length of an encoded [`CommitIdEntry`].
+pub const COMMIT_ID_ENTRY_BYTES: usize = 32;
+
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+
+/// A header message and its payload.
+pub type Packet<Header> = (Header, Bytes);
+
+/// Encodes `database` for the `database` field of a request.
+pub fn encode_database(database: DatabaseId) -> Bytes {
+    Bytes::copy_from_slice(&database.0.to_le_bytes())
+}
+
+/// Fails with [`Error::Invalid`] unless `encoded` names `expected`.
+pub fn check_database(encoded: &[u8], expected: DatabaseId) -> Result<()> {
+    let actual = DatabaseId(encoded.try_into().map_or(0, u128::from_le_bytes));
+    if actual != expected {
+        return Err(Error::Invalid(format!("message is for database {actual}, not {expected}")));
+    }
+    Ok(())
+}
+
+fn compute_fragment_checksum(header: &[u8], chunk: &[u8]) -> u32 {
+    compute_checksum(header).rotate_left(1) ^ compute_checksum(chunk)
+}
+
+/// Splits a packet into at least one fragment, without copying its payload.
+pub fn split_packet<Header: Message>(
+    database: Bytes,
+    (header, mut payload): Packet<Header>,
+) -> impl Iterator<Item = LogFragment> + use<Header> {
+    let mut first = Some((Bytes::from(header.encode_to_vec()), payload.len() as u64));
+    std::iter::from_fn(move || {
+        let (header, payload_bytes) =
+            first.take().or_else(|| (!payload.is_empty()).then(Default::default))?;
+        let chunk = payload.split_to(payload.len().min(MAX_CHUNK_BYTES));
+        let checksum = compute_fragment_checksum(&header, &chunk);
+        Some(LogFragment { database: database.clone(), header, payload_bytes, chunk, checksum })
+    })
+}
+
+/// Verifies fragments and joins them into packets.
+#[derive(Debug)]
+pub struct PacketReader<Header> {
+    database: DatabaseId,
+    fragments: Streaming<LogFragment>,
+    /// The header, the payload so far and the payload's final length.
+    partial: Option<(Header, BytesMut, usize)>,
+}
+
+impl<Header: Message + Default> PacketReader<Header> {
+    /// Reads the packets of `database` from `fragments`.
+    pub fn new(database: DatabaseId, fragments: Streaming<LogFragment>) -> Self {
+        Self { database, fragments, partial: None }
+    }
+
+    /// Reads one fragment, and returns the packet if it is now complete. Cancel safe.
+    ///
+    /// The end of the stream is [`Error::Unavailable`].
+    pub async fn read_fragment(&mut self) -> Result<Option<Packet<Header>>> {
+        let fragment = self.fragments.message().await.map_err(decode_status)?;
+        let fragment = fragment.ok_or_else(|| Error::Unavailable("log stream ended".into()))?;
+        check_database(&fragment.database, self.database)?;
+        if fragment.checksum != compute_fragment_checksum(&fragment.header, &fragment.chunk) {
+            return Err(Error::Corrupt("log fragment checksum mismatch".into()));
+        }
+        let (header, mut payload, length) = match self.partial.take() {
+            Some(partial) => partial,
+            None => {
+                let header = Header::decode(fragment.header)
+                    .map_err(|error| Error::Invalid(format!("packet header: {error}")))?;
+                let length = fragment.payload_bytes as usize;
+                if length == fragment.chunk.len() {
+                    return Ok(Some((header, fragment.chunk)));
+                } else if length > MAX_RECORD_BYTES {
+                    return Err(Error::Invalid(format!(
+                        "payload_bytes={length} exceeds {MAX_RECORD_BYTES}"
+                    )));
+                }
+                (header, BytesMut::with_capacity(length), length)
+            }
+        };
+        payload.extend_from_slice(&fragment.chunk);
+        if payload.len() > length {
+            return Err(Error::Invalid(format!("fragments exceed payload_bytes={length}")));
+        } else if payload.len() == length {
+            return Ok(Some((header, payload.freeze())));
+        }
+        self.partial = Some((header, payload, length));
+        Ok(None)
+    }
+
+    /// Reads one packet, and fails if any fragment takes over `fragment_timeout`. Cancel safe.
+    pub async fn read_packet(&mut self, fragment_timeout: Duration) -> Result<Packet<Header>> {
+        loop {
+            let fragment = tokio::time::timeout(fragment_timeout, self.read_fragment()).await;
+            let timeout = |_| Error::Unavailable(format!("no log data for {fragment_timeout:?}"));
+            if let Some(packet) = fragment.map_err(timeout)?? {
+                return Ok(packet);
+            }
+        }
+    }
+}
+
+/// Appends `entry` to `output`.
+pub fn encode_commit_id_entry(output: &mut Vec<u8>, entry: CommitIdEntry) {
+    output.put_slice(&entry.id.0);
+    output.put_u64_le(entry.digest);
+    output.put_u64_le(entry.lsn.0);
+}
+
+/// Decodes one entry.
+pub fn decode_commit_id_entry(bytes: &[u8; COMMIT_ID_ENTRY_BYTES]) -> CommitIdEntry {
+    let (id, mut fields) = bytes.split_first_chunk().expect("an entry starts with its id");
+    CommitIdEntry { id: CommitId(*id), digest: fields.get_u64_le(), lsn: Lsn(fields.get_u64_le()) }
+}
+
+/// Decodes `page_count` ascending pages from the varints of their differences.
+pub fn decode_page_set(mut bytes: &[u8], page_count: usize) -> Result<Vec<PageId>> {
+    let corrupt = || Error::Corrupt(format!("malformed page set with page_count={page_count}"));
+    let mut pages = Vec::with_capacity(page_count.min(bytes.len()));
+    let mut page = 0u64;
+    while !bytes.is_empty() {
+        let difference = decode_varint(&mut bytes).map_err(|_| corrupt())?;
+        page = page.checked_add(difference).ok_or_else(corrupt)?;
+        pages.push(PageId(page));
+    }
+    if pages.len() == page_count { Ok(pages) } else { Err(corrupt()) }
+}
