@@ -20,6 +20,7 @@ mod fuzz;
 mod handshake;
 mod limits;
 mod metrics;
+mod node;
 mod parser;
 mod port;
 mod read;
@@ -29,4 +30,5 @@ mod socket;
 
 pub use fuzz::fuzz_request_parser;
 pub use limits::Limits;
+pub use node::start_node;
 pub use port::ClientPort;

@@ -220,7 +220,7 @@ async fn main() -> Result<()> {
         ("*".into(), (CLIENT_CORES.end..core_count).collect()),
     ];
     let directory = tempfile::tempdir()?;
-    let cluster = Cluster::create_local(&directory.path().join("cluster"), &spec)?;
+    let cluster = Cluster::create_local(directory.path().join("cluster"), &spec)?;
     let executable = env!("CARGO_BIN_EXE_porthold").into();
     let running = cluster.start(StartOptions { executable, is_temporary: true }).await?;
     let replica = cluster.match_nodes(&["replica-0"])?.remove(0).address;

@@ -130,7 +130,7 @@ async fn serve_node(
 
 async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>> {
     match context.node.role {
-        Role::Primary | Role::Replica => Err(porthold_core::Error::Unsupported("the compute role")),
+        Role::Primary | Role::Replica => porthold_resp::start_node(context).await,
         Role::Log => porthold_log::start_node(context).await,
         Role::Page => Err(porthold_core::Error::Unsupported("the page role")),
     }

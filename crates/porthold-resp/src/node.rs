@@ -1,0 +1,83 @@
+//! A compute node: the service clients, the compute and its client port.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use porthold_compute::{Compute, ComputeConfig};
+use porthold_config::Role;
+use porthold_core::{Deadline, Error, Result};
+use porthold_rpc::{AdminCommand, LogClient, Node, NodeContext, NodeState, NodeStatus, PageClient};
+
+use crate::control::ControlCommand;
+use crate::{ClientPort, Limits};
+
+/// A promotion loads the remembered commit ids, which takes seconds on a busy machine.
+const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time that the port, and then the compute, gets to finish its work.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct ComputeNode {
+    log: Arc<LogClient>,
+    pages: Arc<PageClient>,
+    compute: Compute,
+    port: ClientPort,
+}
+
+/// Starts a primary or a replica. It answers `LOADING` until it has reached the log's end.
+///
+/// # Errors
+///
+/// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
+pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
+    let NodeContext { cluster, node, transport, listener, .. } = context;
+    let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), &node.name)?);
+    let pages = Arc::new(PageClient::new(cluster.clone(), transport.clone(), &node.name)?);
+    let compute = Compute::start(ComputeConfig::for_node(&cluster, &node), log.clone(), pages.clone())?;
+    let port = ClientPort::start(listener, compute.clone(), transport.credentials().clone(), Limits::default())
+        .map_err(|error| Error::Unavailable(format!("cannot serve address={}: {error}", node.address)))?;
+    Ok(Arc::new(ComputeNode { log, pages, compute, port }))
+}
+
+impl Node for ComputeNode {
+    fn get_status(&self) -> NodeStatus {
+        let status = self.compute.get_status();
+        let mut metrics = BTreeMap::new();
+        self.compute.collect_metrics(&mut metrics);
+        self.log.collect_metrics(&mut metrics);
+        self.pages.collect_metrics(&mut metrics);
+        self.port.collect_metrics(&mut metrics);
+        NodeStatus {
+            role: if status.is_primary { Role::Primary } else { Role::Replica },
+            state: if status.is_ready { NodeState::Running } else { NodeState::Loading },
+            lsn: status.visible_lsn,
+            metrics,
+        }
+    }
+
+    fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            match command {
+                AdminCommand::Promote => self.compute.promote(Deadline::now() + PROMOTE_TIMEOUT).await?,
+                AdminCommand::WipeCache => _ = ControlCommand::ClearCache.execute(&self.compute).await?,
+                AdminCommand::StopIngest if self.compute.get_status().is_primary => {
+                    return Err(Error::Invalid("lag does not apply to the primary".into()));
+                }
+                AdminCommand::StopIngest => self.compute.set_replay_paused(true),
+                AdminCommand::HoldLag { bytes: 0 } => self.compute.set_replay_paused(false),
+                AdminCommand::HoldLag { bytes } => {
+                    return Err(Error::Invalid(format!("lag with bytes={bytes} applies only to page nodes")));
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn shut_down(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            self.port.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+            self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+        })
+    }
+}
