@@ -34,9 +34,17 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let NodeContext { cluster, node, transport, listener, .. } = context;
     let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), &node.name)?);
     let pages = Arc::new(PageClient::new(cluster.clone(), transport.clone(), &node.name)?);
-    let compute = Compute::start(ComputeConfig::for_node(&cluster, &node), log.clone(), pages.clone())?;
-    let port = ClientPort::start(listener, compute.clone(), transport.credentials().clone(), Limits::default())
-        .map_err(|error| Error::Unavailable(format!("cannot serve address={}: {error}", node.address)))?;
+    let compute =
+        Compute::start(ComputeConfig::for_node(&cluster, &node), log.clone(), pages.clone())?;
+    let port = ClientPort::start(
+        listener,
+        compute.clone(),
+        transport.credentials().clone(),
+        Limits::default(),
+    )
+    .map_err(|error| {
+        Error::Unavailable(format!("cannot serve address={}: {error}", node.address))
+    })?;
     Ok(Arc::new(ComputeNode { log, pages, compute, port }))
 }
 
@@ -59,15 +67,21 @@ impl Node for ComputeNode {
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             match command {
-                AdminCommand::Promote => self.compute.promote(Deadline::now() + PROMOTE_TIMEOUT).await?,
-                AdminCommand::WipeCache => _ = ControlCommand::ClearCache.execute(&self.compute).await?,
+                AdminCommand::Promote => {
+                    self.compute.promote(Deadline::now() + PROMOTE_TIMEOUT).await?
+                }
+                AdminCommand::WipeCache => {
+                    _ = ControlCommand::ClearCache.execute(&self.compute).await?
+                }
                 AdminCommand::StopIngest if self.compute.get_status().is_primary => {
                     return Err(Error::Invalid("lag does not apply to the primary".into()));
                 }
                 AdminCommand::StopIngest => self.compute.set_replay_paused(true),
                 AdminCommand::HoldLag { bytes: 0 } => self.compute.set_replay_paused(false),
                 AdminCommand::HoldLag { bytes } => {
-                    return Err(Error::Invalid(format!("lag with bytes={bytes} applies only to page nodes")));
+                    return Err(Error::Invalid(format!(
+                        "lag with bytes={bytes} applies only to page nodes"
+                    )));
                 }
             }
             Ok(())

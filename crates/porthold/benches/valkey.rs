@@ -29,6 +29,8 @@ const CONNECTION_COUNT: usize = 512;
 const SERVER_CORES: Range<usize> = 0..4;
 const CLIENT_CORES: Range<usize> = 4..16;
 const LOAD_BATCH_PAGES: usize = 100;
+/// Untimed load before each run, in which Valkey activates its I/O threads.
+const WARM_UP: Duration = Duration::from_millis(500);
 
 #[derive(Parser)]
 struct Arguments {
@@ -158,6 +160,14 @@ fn pin_thread(cores: Range<usize>) -> Result<()> {
     Ok(sched_setaffinity(None, &set)?)
 }
 
+fn read_cpu_time(pid: u32) -> Result<Duration> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    // utime and stime are fields 14 and 15 (proc_pid_stat(5)). Field 2 may contain spaces.
+    let fields = text.rsplit(") ").next().unwrap_or_default().split(' ').skip(11).take(2);
+    let ticks: f64 = fields.map(str::parse::<f64>).sum::<Result<_, _>>()?;
+    Ok(Duration::from_secs_f64(ticks / rustix::param::clock_ticks_per_second() as f64))
+}
+
 /// Returns the process, which is killed when dropped, and its address.
 async fn start_valkey(
     arguments: &Arguments,
@@ -223,32 +233,35 @@ async fn main() -> Result<()> {
     let cluster = Cluster::create_local(directory.path().join("cluster"), &spec)?;
     let executable = env!("CARGO_BIN_EXE_porthold").into();
     let running = cluster.start(StartOptions { executable, is_temporary: true }).await?;
-    let replica = cluster.match_nodes(&["replica-0"])?.remove(0).address;
-    let (_process, valkey) = start_valkey(&arguments, &pages).await?;
+    let mut nodes = cluster.get_status().await.into_iter();
+    let replica = nodes.find(|node| node.name == "replica-0").context("no replica")?;
+    let replica_pid = replica.pid.context("the replica has ended")?;
+    let (process, valkey_address) = start_valkey(&arguments, &pages).await?;
     let targets = [
-        (&valkey, Command::ValkeyGetRange),
-        (&replica, Command::PortholdMin),
-        (&replica, Command::PortholdLatest),
+        (&valkey_address, process.id().context("Valkey has ended")?, Command::ValkeyGetRange),
+        (&replica.address, replica_pid, Command::PortholdMin),
+        (&replica.address, replica_pid, Command::PortholdLatest),
     ];
-    for (address, command) in targets {
+    for (address, _, command) in targets {
         warm_server(address, command, &pages).await?;
     }
 
-    println!("Verified reads/s of {} bytes, {CONNECTION_COUNT} connections", arguments.slice_bytes);
-    println!("depth     Valkey        MIN     LATEST  MIN/Valkey  LATEST/MIN");
+    println!("Verified reads/s of {} bytes, and the server's busy cores", arguments.slice_bytes);
+    println!("depth         Valkey            MIN         LATEST  MIN/Valkey  LATEST/MIN");
     for &depth in &arguments.depths {
         for _ in 0..3 {
-            let [valkey, min, latest] = targets.map(|(address, command)| {
-                // The load before `start` is a warm-up, in which Valkey activates its I/O threads.
-                let start = Instant::now() + Duration::from_millis(500);
-                Load { address, command, depth, arguments: &arguments, pages: &pages, start }
-                    .measure_rate()
-            });
-            let (valkey, min, latest) = (valkey?, min?, latest?);
-            let (speedup, latest_share) = (min / valkey, latest / min);
-            println!(
-                "{depth:5} {valkey:10.0} {min:10.0} {latest:10.0} {speedup:11.2} {latest_share:11.2}"
-            );
+            print!("{depth:5}");
+            let mut rates = [0.0; 3];
+            for ((address, pid, command), rate) in targets.into_iter().zip(&mut rates) {
+                let (start, start_cpu_time) = (Instant::now() + WARM_UP, read_cpu_time(pid)?);
+                let load =
+                    Load { address, command, depth, arguments: &arguments, pages: &pages, start };
+                *rate = load.measure_rate()?;
+                let cores = (read_cpu_time(pid)? - start_cpu_time)
+                    .div_duration_f64(WARM_UP + start.elapsed());
+                print!(" {rate:8.0} ({cores:.1})");
+            }
+            println!(" {:11.2} {:11.2}", rates[1] / rates[0], rates[2] / rates[1]);
         }
     }
     Ok(running.stop().await?)
