@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use porthold_cache::{Cache, CacheServices};
 use porthold_core::{
-    Deadline, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
+    Deadline, Error, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
 };
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -105,10 +105,16 @@ impl Compute {
     ///
     /// # Errors
     ///
-    /// `Unavailable`, with the reason, if it is not ready by the deadline.
+    /// `Unavailable`, with the reason, if it is not ready by the deadline. `Unauthorized` or
+    /// `Invalid` at once if the log refuses this compute.
     pub async fn wait_until_ready(&self, deadline: Deadline) -> Result<()> {
-        // `check_ready` reports a timeout.
-        let _ = timeout_at(deadline, self.shared.ready.wait()).await;
+        tokio::select! {
+            biased;
+            // `check_ready` reports a timeout.
+            _ = timeout_at(deadline, self.shared.ready.wait()) => {}
+            Err(error @ (Error::Unauthorized(_) | Error::Invalid(_))) =
+                self.shared.confirm_status(deadline, |_| ()) => return Err(error),
+        }
         self.shared.check_ready()
     }
 

@@ -181,3 +181,11 @@ async fn refuses_a_bad_configuration_by_name() {
     let result = Compute::start(config, Arc::new(cluster.log), Arc::new(cluster.pages));
     assert_error!(result.map(drop), Error::Invalid(text) if text.contains("max_appends_in_flight=0"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reports_refused_credentials_without_waiting_for_the_deadline() {
+    let replica = Cluster::new().spawn_node("replica", |_| {});
+    let error = Error::Unauthorized("wrong token".into());
+    replica.log.gates().status.requests.fail_all(error.clone());
+    assert_eq!(replica.wait_until_ready(create_deadline()).await, Err(error));
+}

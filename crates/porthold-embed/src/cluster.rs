@@ -1,0 +1,143 @@
+//! Connects a compute to a running cluster's services.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_cluster::admin::fetch_cluster_config;
+use porthold_compute::{Compute, ComputeConfig};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use porthold_core::{Deadline, Error, Result};
+use porthold_rpc::{Credentials, LogClient, PageClient, Transport};
+
+use crate::BlockingCompute;
+use crate::blocking::BackgroundRuntime;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The role that an embedded compute takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Reads only. It can be promoted later.
+    Replica,
+    /// Writes. Refused with `ReadOnly` while another writer is active.
+    Primary,
+    /// Writes, and fences the current writer.
+    TakeOver,
+}
+
+/// A cluster's addresses and credentials, and the settings of a compute to open on it.
+#[derive(Clone, Debug)]
+pub struct ClusterHandle {
+    /// The compute's configuration: by default the cluster's settings. Change
+    /// `config.cache.capacity_bytes` to size the cache. Opening adds a random suffix to the name.
+    pub config: ComputeConfig,
+    /// The time allowed for opening, and for each call on a [`BlockingCompute`]. Default: 10 s.
+    pub timeout: Duration,
+    cluster: Arc<ClusterConfig>,
+    cluster_file: Option<PathBuf>,
+    credentials: Credentials,
+}
+
+impl ClusterHandle {
+    /// Reads a cluster file, or the one in a directory of `porthold up`, and its credentials.
+    ///
+    /// # Errors
+    ///
+    /// `Invalid` if a file is missing or malformed.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let file = if path.is_dir() { &path.join(CLUSTER_FILE_NAME) } else { path };
+        let cluster = ClusterConfig::load(file)?;
+        let credentials = Credentials::load_for_client(&cluster, file)?;
+        Ok(Self { cluster_file: Some(file.into()), ..Self::new(cluster, credentials) })
+    }
+
+    /// Asks any node for its cluster's description. `admin_address` is the `host:port` of the
+    /// node's admin port. `credentials_directory` holds a token, and `ca.crt` for TLS.
+    ///
+    /// # Errors
+    ///
+    /// `Unavailable` if the node does not answer within 10 s, and `Invalid` if the credentials are
+    /// malformed or refused.
+    pub async fn discover(
+        admin_address: &str,
+        credentials_directory: Option<&Path>,
+    ) -> Result<Self> {
+        let credentials =
+            credentials_directory.map(Credentials::load_from_directory).transpose()?;
+        let credentials = credentials.unwrap_or_default();
+        match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
+            Ok(cluster) => Ok(Self::new(cluster, credentials)),
+            Err(porthold_cluster::Error::Unavailable(text)) => Err(Error::Unavailable(text)),
+            Err(error) => Err(Error::Invalid(error.to_string())),
+        }
+    }
+
+    /// Blocking [`Self::discover`].
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::discover`] and [`BlockingCompute::start`].
+    pub fn discover_blocking(
+        admin_address: &str,
+        credentials_directory: Option<&Path>,
+    ) -> Result<Self> {
+        BackgroundRuntime::new(1)?
+            .handle
+            .block_on(Self::discover(admin_address, credentials_directory))
+    }
+
+    /// Creates a handle from a cluster description obtained some other way.
+    pub fn new(cluster: ClusterConfig, credentials: Credentials) -> Self {
+        let name = format!("embedded-{}", std::process::id());
+        Self {
+            config: ComputeConfig::for_cluster(&cluster, &name),
+            timeout: DEFAULT_TIMEOUT,
+            cluster: Arc::new(cluster),
+            cluster_file: None,
+            credentials,
+        }
+    }
+
+    /// Returns the cluster's description.
+    pub fn cluster(&self) -> &ClusterConfig {
+        &self.cluster
+    }
+
+    /// Returns the path of the cluster file, if the handle was loaded from one.
+    pub fn cluster_file(&self) -> Option<&Path> {
+        self.cluster_file.as_deref()
+    }
+
+    /// Starts a compute on the current Tokio runtime, and waits until it serves in `mode`.
+    ///
+    /// # Errors
+    ///
+    /// `Unavailable` if the log does not answer within `timeout`, `ReadOnly` if
+    /// [`OpenMode::Primary`] finds an active writer, and `Unauthorized` if the credentials cannot
+    /// write.
+    pub async fn open(mut self, mode: OpenMode) -> Result<Compute> {
+        self.config.identity.name += &format!("-{:08x}", rand::random::<u32>());
+        let deadline = Deadline::now() + self.timeout;
+        let (name, transport) = (&self.config.identity.name, Transport::new(self.credentials));
+        let log = LogClient::new(self.cluster.clone(), transport.clone(), name)?;
+        let pages = PageClient::new(self.cluster, transport, name)?;
+        let compute = Compute::start(self.config, Arc::new(log), Arc::new(pages))?;
+        match mode {
+            OpenMode::Replica => compute.wait_until_ready(deadline).await?,
+            OpenMode::Primary => compute.promote_if_vacant(deadline).await?,
+            OpenMode::TakeOver => compute.promote(deadline).await?,
+        }
+        Ok(compute)
+    }
+
+    /// Like [`Self::open`], on a runtime that the result owns.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::open`] and [`BlockingCompute::start`].
+    pub fn open_blocking(self, mode: OpenMode) -> Result<BlockingCompute> {
+        BlockingCompute::start(self.timeout, self.open(mode))
+    }
+}

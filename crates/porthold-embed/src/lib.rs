@@ -1,0 +1,32 @@
+//! Opens a Porthold primary or replica in your own process.
+//!
+//! [`ClusterHandle`] names a running cluster. [`ClusterHandle::open`] returns a [`Compute`] on your
+//! Tokio runtime, and [`ClusterHandle::open_blocking`] a [`BlockingCompute`] with its own.
+//!
+//! ```no_run
+//! use porthold_embed::{ClusterHandle, OpenMode, Operation, PageId, Position, Transaction};
+//!
+//! # fn main() -> porthold_embed::Result<()> {
+//! // A directory of `porthold up`, or a cluster file.
+//! let cluster = ClusterHandle::load("data")?;
+//! let compute = cluster.open_blocking(OpenMode::Primary)?;
+//!
+//! let deposit = Operation::Add { page: PageId(7), offset: 0, delta: 25 };
+//! let token = compute.commit(Transaction::new("deposit-1", vec![deposit]))?;
+//!
+//! let page = compute.snapshot(Position::Min(token))?.read_page(PageId(7))?;
+//! println!("balance: {:?}", &page[..8]);
+//! # Ok(())
+//! # }
+//! ```
+
+mod blocking;
+mod cluster;
+
+pub use blocking::{BlockingCompute, BlockingSnapshot};
+pub use cluster::{ClusterHandle, OpenMode};
+pub use porthold_compute::{
+    CommitChain, CommitOrder, Compute, ComputeConfig, ComputeStatus, Operation, PageGuard,
+    PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction,
+};
+pub use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
