@@ -11,5 +11,5 @@ mod state;
 mod store;
 mod supervisor;
 
-pub use node::start_node_with_log;
+pub use node::{start_node, start_node_with_log};
 pub use store::fuzz_run_parsers;

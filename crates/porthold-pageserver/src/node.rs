@@ -10,7 +10,7 @@ use porthold_config::Role;
 use porthold_core::{Error, LogService, Result};
 use porthold_rpc::page_reads::ReadServer;
 use porthold_rpc::wire::run_transfer_server::RunTransferServer;
-use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
+use porthold_rpc::{AdminCommand, LogClient, Node, NodeContext, NodeState, NodeStatus};
 use tokio::task::JoinSet;
 use tonic::service::Routes;
 
@@ -20,6 +20,17 @@ use crate::rebuild::RunSender;
 use crate::state::{CurrentStore, Shared, run_blocking};
 use crate::store::Store;
 use crate::supervisor::supervise;
+
+/// Starts a page node that follows the cluster's log service.
+///
+/// # Errors
+///
+/// As [`start_node_with_log`].
+pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
+    let log =
+        LogClient::new(context.cluster.clone(), context.transport.clone(), &context.node.name)?;
+    start_node_with_log(context, Arc::new(log)).await
+}
 
 /// Starts a page node that follows `log`. It is `Loading` until it has caught up.
 ///

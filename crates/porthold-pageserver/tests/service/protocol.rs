@@ -58,10 +58,10 @@ impl Session {
     }
 }
 
-/// Returns a valid reply whose bytes all equal the page number.
-fn create_reply(PageRead { id, page, .. }: PageRead) -> PageReply {
+/// Returns a valid reply whose page repeats `label`.
+fn create_reply(PageRead { id, page, .. }: PageRead, label: &[u8; 4]) -> PageReply {
     let reply =
-        PageReply { id, page, bytes: vec![page as u8; PAGE_SIZE].into(), ..Default::default() };
+        PageReply { id, page, bytes: label.repeat(PAGE_SIZE / 4).into(), ..Default::default() };
     PageReply { checksum: compute_reply_checksum(DATABASE, &reply), ..reply }
 }
 
@@ -77,31 +77,32 @@ async fn never_returns_a_late_duplicate_or_damaged_reply() {
     let mut session = sessions.recv().await.unwrap();
 
     let cancelled = tokio::select! {
-        outcome = client.get_page(create_request(1, Lsn(0), Lsn(0))) => panic!("{outcome:?}"),
+        outcome = client.get_page(create_request(2, Lsn(0), Lsn(0))) => panic!("{outcome:?}"),
         request = session.receive_request() => request,
     };
     let script = async {
-        // The second request reuses the slot of the cancelled one.
+        // The second request has the page and the slot of the cancelled one.
         let request = session.receive_request().await;
-        let misnamed = create_reply(PageRead { id: request.id, ..cancelled });
-        session.send_replies(vec![create_reply(cancelled), create_reply(cancelled), misnamed]);
-        let request = session.receive_request().await;
-        session.send_replies(vec![PageReply {
-            bytes: vec![9; PAGE_SIZE].into(),
-            ..create_reply(request)
-        }]);
+        let late = create_reply(cancelled, b"late");
+        let misnamed = create_reply(PageRead { page: 1, ..request }, b"page");
+        session.send_replies(vec![late.clone(), late.clone(), misnamed]);
+        let mut damaged = create_reply(session.receive_request().await, b"data");
+        damaged.checksum ^= 1;
+        session.send_replies(vec![damaged]);
         let mut session = sessions.recv().await.unwrap();
         let request = session.receive_request().await;
         session.send_replies(vec![
-            create_reply(cancelled),
-            create_reply(request),
-            create_reply(request),
+            late,
+            create_reply(request, b"good"),
+            create_reply(request, b"copy"),
         ]);
-        session
+        std::future::pending().await
     };
-    let (image, _session) =
-        tokio::join!(client.get_page(create_request(2, Lsn(0), Lsn(0))), script);
-    assert_eq!(image.unwrap().bytes, vec![2; PAGE_SIZE]);
+    let image = tokio::select! {
+        image = client.get_page(create_request(2, Lsn(0), Lsn(0))) => image.unwrap(),
+        () = script => unreachable!(),
+    };
+    assert_eq!(&image.bytes[..4], b"good");
 }
 
 #[tokio::test]

@@ -132,7 +132,7 @@ async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>
     match context.node.role {
         Role::Primary | Role::Replica => porthold_resp::start_node(context).await,
         Role::Log => porthold_log::start_node(context).await,
-        Role::Page => Err(porthold_core::Error::Unsupported("the page role")),
+        Role::Page => porthold_pageserver::start_node(context).await,
     }
 }
 
