@@ -1,0 +1,59 @@
+// Moves money between two accounts at most once, whatever fails.
+//
+// usage: node safe_payment.mjs HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
+//
+// An account's balance is the i64 at offset 0 of its page. HOST:PORT may be any compute.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import Redis from "ioredis";
+
+const RETRY_MS = 30_000;
+
+/** The payment did not commit. */
+class InsufficientFunds extends Error {}
+
+/**
+ * Returns the commit's LSN, which is the session token for later reads. `amount` is a BigInt.
+ *
+ * Store paymentId before the call. After a "not settled" error the outcome is open, and only
+ * another call with the same paymentId settles it.
+ */
+async function transferFunds(address, paymentId, payer, payee, amount) {
+  if (amount <= 0n) throw new RangeError(`amount=${amount} is not positive`);
+  const deadline = Date.now() + RETRY_MS;
+  let target = address;
+  let since;
+  while (Date.now() < deadline) {
+    // With one retry of its own, the client returns in time to look for a new primary.
+    const client = new Redis(`redis://${target}`, { maxRetriesPerRequest: 1, commandTimeout: 5000 });
+    client.on("error", () => {}); // The pending command fails too, and is handled below.
+    try {
+      since ??= (await client.call("PAGE.READ", "MIN", 0, payer, 0, 0))[0];
+      return await client.call(
+        "TXN.COMMIT", paymentId, "SINCE", since,
+        "CHECKMIN", payer, 0, amount,
+        "ADD", payer, 0, -amount,
+        "ADD", payee, 0, amount,
+      );
+    } catch (error) {
+      const primary = /^READONLY primary=(\S+)/.exec(error.message)?.[1];
+      if (primary) target = primary === "none" ? address : primary;
+      else if (error.name !== "ReplyError") target = address;
+      else if (error.message.startsWith("CONFLICT operation=0 ")) throw new InsufficientFunds();
+      else if (!/^(UNKNOWN|TIMEOUT|OVERLOADED|LOADING) /.test(error.message)) throw error;
+    } finally {
+      client.disconnect();
+    }
+    await sleep(50);
+  }
+  throw new Error(`paymentId=${paymentId} is not settled`);
+}
+
+const [address, paymentId, payer, payee, amount] = process.argv.slice(2);
+try {
+  console.log(await transferFunds(address, paymentId, payer, payee, BigInt(amount)));
+} catch (error) {
+  if (!(error instanceof InsufficientFunds)) throw error;
+  console.error("insufficient funds");
+  process.exitCode = 1;
+}

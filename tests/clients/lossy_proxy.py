@@ -1,0 +1,44 @@
+"""A loopback proxy that drops the reply to one commit and closes that connection."""
+
+import select
+import socket
+import socketserver
+import threading
+
+
+class LossyProxy(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+
+    def __init__(self, upstream_address):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.upstream_port = int(upstream_address.rsplit(":", 1)[1])
+        self.address = f"127.0.0.1:{self.server_address[1]}"
+        self.commit_count = 0
+        self.dropped_reply = None
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+
+class ProxyHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        proxy, client = self.server, self.request
+        has_committed = False
+        with socket.create_connection(("127.0.0.1", proxy.upstream_port)) as upstream:
+            while True:
+                source = select.select([client, upstream], [], [])[0][0]
+                data = source.recv(65536)
+                if not data:
+                    return
+                if source is client:
+                    commit_count = data.upper().count(b"TXN.COMMIT")
+                    proxy.commit_count += commit_count
+                    has_committed |= commit_count > 0
+                    upstream.sendall(data)
+                elif has_committed and proxy.dropped_reply is None and data.startswith(b":"):
+                    proxy.dropped_reply = data
+                    return
+                else:
+                    client.sendall(data)
