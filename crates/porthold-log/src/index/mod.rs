@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use porthold_core::{Error, Lsn, PageId, Patch, Result};
 use porthold_rpc::log_codec::Packet;
 use porthold_rpc::wire::LogPageSet;
@@ -51,6 +51,7 @@ pub(crate) struct ChangePlan(Vec<Step>);
 
 pub(crate) fn start_indexing(shared: &Arc<Shared>) {
     shared.spawn_periodic("log-index", EXTEND_INTERVAL, |shared, storage| {
+        shared.index.drop_oldest_runs(shared, storage, &shared.index.extend_lock.lock());
         let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
         shared.index.extend_through(shared, storage, committed_lsn)
     });
@@ -146,12 +147,9 @@ impl PageIndex {
 
     fn extend_through(&self, shared: &Shared, storage: &Storage, lsn: Lsn) -> Result<()> {
         while self.get_end_lsn() < lsn && !shared.stop.is_cancelled() {
-            let _extending = self.extend_lock.lock();
-            let (log_start_lsn, committed_lsn) = {
-                let table = storage.table.read();
-                (Lsn(table.get_checkpoint().end_lsn), Lsn(table.get_committed().end_lsn))
-            };
-            self.drop_oldest_runs(log_start_lsn, shared.options.max_index_bytes);
+            let extending = self.extend_lock.lock();
+            self.drop_oldest_runs(shared, storage, &extending);
+            let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
             let after_lsn = self.get_end_lsn();
             if after_lsn < lsn {
                 let through_lsn =
@@ -163,8 +161,10 @@ impl PageIndex {
         Ok(())
     }
 
-    /// Drops what the log has truncated or `max_bytes` cannot hold. The caller holds `extend_lock`.
-    fn drop_oldest_runs(&self, log_start_lsn: Lsn, max_bytes: usize) {
+    /// Drops what the log has truncated or `max_index_bytes` cannot hold.
+    fn drop_oldest_runs(&self, shared: &Shared, storage: &Storage, _extending: &MutexGuard<()>) {
+        let log_start_lsn = Lsn(storage.table.read().get_checkpoint().end_lsn);
+        let max_bytes = shared.options.max_index_bytes;
         let mut memory_bytes = self.count_memory_bytes();
         let mut dropped = Vec::new();
         let mut runs = self.runs.write();

@@ -111,6 +111,7 @@ impl Log for LogService {
             subscribe::wait_for_lsn(&shared, through_lsn).await?;
             let (header, payload) = shared
                 .run_blocking(move |shared, storage| {
+                    storage.table.read().find_committed_index(Lsn(through_lsn.0 - 1))?;
                     shared.index.extend_for_read(shared, storage, through_lsn)?;
                     shared.index.find_page_set(through_lsn)
                 })

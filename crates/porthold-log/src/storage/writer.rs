@@ -48,7 +48,7 @@ impl DiskWriter {
         let (requests, receiver) = mpsc::channel::<WriteRequest>();
         let (completions, completed_count) = watch::channel(0);
         shared.spawn_thread("log-writer", move |shared, storage| {
-            let mut output = SegmentOutput::open(shared, storage)?;
+            let mut output = SegmentOutput::open(storage)?;
             while let Ok(first) = receiver.recv() {
                 let requests: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
                 requests.iter().try_for_each(|request| output.write_request(request))?;
@@ -88,8 +88,9 @@ struct SegmentOutput<'a> {
 }
 
 impl<'a> SegmentOutput<'a> {
-    fn open(shared: &Shared, storage: &'a Storage) -> Result<Self> {
-        let (directory, end) = (&storage.directory, storage.table.read().get_cursor());
+    fn open(storage: &'a Storage) -> Result<Self> {
+        // The table's cursor may already be past frames that are queued for this thread.
+        let (directory, end) = (&storage.directory, storage.table.read().get_synced());
         let path = directory.locate_segment(end.get_segment());
         let open_last = || OpenOptions::new().read(true).write(true).open(&path);
         let has_frames = end > Position::first_in(end.get_segment());
@@ -109,7 +110,6 @@ impl<'a> SegmentOutput<'a> {
         }
         storage.manifest.remove_obsolete_files()?;
         directory.sync()?;
-        tracing::debug!(node = shared.name, segment = end.get_segment(), "opened the log");
         Ok(Self { storage, file: file.map(Arc::new), end, buffer: Vec::new(), is_dirty: false })
     }
 
@@ -162,6 +162,7 @@ impl<'a> SegmentOutput<'a> {
 
     /// Starts the segment of `position`, in the spare file if one is ready.
     fn start_segment(&mut self, position: Position) -> Result<()> {
+        assert_eq!(position, Position::first_in(position.get_segment()), "frames leave no gap");
         // Loading relies on every earlier segment being complete.
         self.sync()?;
         let directory = &self.storage.directory;

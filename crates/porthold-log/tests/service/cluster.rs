@@ -16,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use tracing_subscriber::EnvFilter;
 
 pub const NODE_COUNT: usize = 3;
 /// The source index of every client's connections.
@@ -106,6 +107,12 @@ impl TestCluster {
 
     /// Prepares empty directories and starts no node.
     pub fn new() -> Self {
+        // `RUST_LOG` shows the nodes' events.
+        tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::from_default_env())
+            .with_test_writer()
+            .try_init()
+            .ok();
         let spec = ClusterSpec { shard_count: 1, copy_count: 2, ..ClusterSpec::default() };
         let mut ports = 1..;
         let create_addresses =

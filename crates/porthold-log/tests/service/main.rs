@@ -1,7 +1,10 @@
 //! Tests of three log nodes through `LogClient`.
 
-#[allow(dead_code)]
 mod cluster;
-#[allow(dead_code)]
+mod failover;
 mod history;
+mod page_index;
+mod random_faults;
+mod recovery;
+mod truncation;
 mod writing;

@@ -1,0 +1,164 @@
+//! The loss of a leader or a follower while clients keep working.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use porthold_core::{Epoch, Error, LogService, Lsn};
+use porthold_rpc::{AdminCommand, LogClient, NodeState, Transport};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::{
+    CLIENT, NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
+};
+use crate::history::History;
+use crate::writing::create_empty_commit;
+
+/// Applies `fault` to the leader with appends in flight, and one subscriber on each node.
+async fn check_leader_fault(fault: impl AsyncFnOnce(&mut TestCluster, [usize; NODE_COUNT])) {
+    let mut cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    let mut streams =
+        [0, 1, 2].map(|index| cluster.connect(&format!("replica-{index}")).subscribe(Lsn(0)));
+    history.write_commits(50).await;
+    for stream in &mut streams {
+        history.check_stream(stream, Lsn(0)).await;
+    }
+    let (position, roles) = (history.get_end_lsn(), cluster.list_roles().await);
+    let in_flight = history.send_commits(500);
+    fault(&mut cluster, roles).await;
+    history.write_commits(500).await;
+    assert_eq!(in_flight.now_or_never(), Some(Ok(())));
+    assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, history.get_end_lsn());
+    for stream in &mut streams {
+        history.check_stream(stream, position).await;
+    }
+    cluster.heal_links();
+    cluster.start_all().await;
+    history.check_log(&cluster.connect_to_node(roles[0]), Lsn(0)).await;
+}
+
+#[tokio::test]
+async fn continues_after_the_leader_exits() {
+    check_leader_fault(async |cluster, [leader, ..]| cluster.stop_node(leader).await).await;
+}
+
+#[tokio::test]
+async fn continues_after_the_leader_goes_silent() {
+    check_leader_fault(async |cluster, [leader, ..]| cluster.isolate_node(leader)).await;
+}
+
+#[tokio::test]
+async fn continues_after_the_leader_loses_only_its_peers() {
+    check_leader_fault(async |cluster, [leader, ..]| cluster.partition_node(leader)).await;
+}
+
+#[tokio::test]
+async fn continues_after_the_leader_can_only_send() {
+    check_leader_fault(async |cluster, [leader, followers @ ..]| {
+        followers.into_iter().for_each(|follower| cluster.cut_link(follower, leader));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn continues_after_the_leader_can_only_receive() {
+    check_leader_fault(async |cluster, [leader, followers @ ..]| {
+        followers.into_iter().for_each(|follower| cluster.cut_link(leader, follower));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_stops_ingest_gives_up_leading_and_later_catches_up() {
+    let cluster = TestCluster::start().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let stopped = cluster.find_leader().await;
+    cluster.get_node(stopped).execute_command(AdminCommand::StopIngest).await.unwrap();
+    wait_until("it steps down", || cluster.get_metric(stopped, "log_is_leader") == 0).await;
+    history.write_commits(1000).await;
+    for index in 0..NODE_COUNT {
+        history.check_log(&cluster.connect(&format!("replica-{index}")), Lsn(0)).await;
+    }
+    assert_eq!(cluster.get_status(stopped).lsn, Lsn(17));
+    cluster.get_node(stopped).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
+    history.check_log(&cluster.connect_to_node(stopped), Lsn(0)).await;
+}
+
+/// Invariant 9.
+#[tokio::test]
+async fn a_leader_without_a_majority_answers_no_status() {
+    let cluster = TestCluster::start().await;
+    let leader = cluster.find_leader().await;
+    let log = cluster.connect_to_node(leader);
+    log.read_status(create_deadline()).await.unwrap();
+    cluster.partition_node(leader);
+    let status = log.read_status(Instant::now() + REFUSAL_PERIOD).await;
+    assert!(matches!(status, Err(Error::Timeout { .. })), "{status:?}");
+}
+
+/// Invariant 9: after a full restart, no node knows what is committed until the new term commits.
+#[tokio::test]
+async fn a_new_leader_answers_no_status_before_it_commits_in_its_term() {
+    let mut cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    history.write_commits(50).await;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    // These nodes vote and answer heartbeats, but store no entry.
+    for index in 1..NODE_COUNT {
+        cluster.get_node(index).execute_command(AdminCommand::StopIngest).await.unwrap();
+    }
+    match log.read_status(Instant::now() + REFUSAL_PERIOD).await {
+        Ok(status) => assert_eq!(status.end_lsn, history.get_end_lsn()),
+        Err(error) => assert!(matches!(error, Error::Timeout { .. }), "{error}"),
+    }
+    cluster.get_node(1).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
+    assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, history.get_end_lsn());
+}
+
+/// Invariant 8: two writers append different records at one LSN, on either side of a partition.
+#[tokio::test]
+async fn a_deposed_leader_neither_acknowledges_nor_shows_its_last_append() {
+    let cluster = TestCluster::start().await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let mut stream = cluster.connect_to_node(leader).subscribe(Lsn(0));
+    cluster.partition_node(leader);
+    followers.into_iter().for_each(|follower| cluster.cut_link(CLIENT, follower));
+    let lost = history.writer.append(create_empty_commit(history.get_end_lsn()));
+    let config = Arc::new(cluster.create_config(followers[0]));
+    let log = LogClient::new(config, Transport::default(), "replica-0").unwrap();
+    let _old_writer = history.open_next_epoch(&log).await;
+    history.write_commits(50).await;
+    cluster.heal_links();
+    history.check_stream(&mut stream, Lsn(0)).await;
+    assert_eq!(timeout(TIMEOUT, lost).await.unwrap(), Err(Error::Fenced { epoch: Epoch(2) }));
+}
+
+#[tokio::test]
+async fn acknowledges_nothing_while_two_disks_have_failed() {
+    let mut cluster = TestCluster::start().await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    history.write_commits(10).await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    // With its directory moved away, every file operation of a node fails.
+    let moved = followers.map(|index| cluster.locate_directory(index).with_extension("moved"));
+    for (index, moved) in followers.into_iter().zip(&moved) {
+        std::fs::rename(cluster.locate_directory(index), moved).unwrap();
+        wait_until("the node fails", || cluster.get_status(index).state == NodeState::Failed).await;
+    }
+    let mut append = history.send_commits(10);
+    sleep(REFUSAL_PERIOD).await;
+    assert_eq!((&mut append).now_or_never(), None);
+    assert_eq!(cluster.get_status(leader).lsn, history.commits[9].lsn);
+    for (index, moved) in followers.into_iter().zip(&moved) {
+        cluster.stop_node(index).await;
+        std::fs::rename(moved, cluster.locate_directory(index)).unwrap();
+    }
+    cluster.start_all().await;
+    timeout(TIMEOUT, append).await.unwrap().unwrap();
+    history.check_log(&log, Lsn(0)).await;
+}
