@@ -2,16 +2,96 @@
 
 use std::time::Duration;
 
-use porthold_core::Lsn;
+use porthold_core::{Lsn, PageId, PageRange};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::resp::{Connection, Reply, encode_array_header, encode_bulk};
+use crate::resp::{Connection, Reply, encode_array_header, encode_bulk, encode_number};
 use crate::{Cluster, Error, Result};
 
 /// A batch fails once none of its commits has been acknowledged for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const POOL_CONNECTIONS: usize = 16;
 const COMMIT_TIMEOUT_MS: &[u8] = b"10000";
+
+/// The operations of one commit, encoded.
+#[derive(Default)]
+pub(crate) struct Operations {
+    bytes: Vec<u8>,
+    argument_count: usize,
+}
+
+impl Operations {
+    pub(crate) fn push_write(&mut self, page: PageId, offset: usize, bytes: &[u8]) {
+        encode_bulk(&mut self.bytes, b"WRITE");
+        encode_number(&mut self.bytes, page.0);
+        encode_number(&mut self.bytes, offset);
+        encode_bulk(&mut self.bytes, bytes);
+        self.argument_count += 4;
+    }
+
+    pub(crate) fn push_discard(&mut self, range: PageRange) {
+        encode_bulk(&mut self.bytes, b"DISCARD");
+        encode_number(&mut self.bytes, range.first.0);
+        encode_number(&mut self.bytes, range.count);
+        self.argument_count += 3;
+    }
+
+    /// Appends the `TXN.COMMIT` command to `output`.
+    pub(crate) fn encode_commit(&self, id: &[u8], output: &mut Vec<u8>) {
+        encode_array_header(output, 4 + self.argument_count);
+        for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS] {
+            encode_bulk(output, argument);
+        }
+        output.extend_from_slice(&self.bytes);
+    }
+}
+
+/// Large commits, one on each of several connections, in no particular order.
+pub(crate) struct CommitPool {
+    idle_writers: Vec<CommitWriter>,
+    commits: JoinSet<Result<CommitWriter>>,
+}
+
+impl CommitPool {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
+        let idle_writers =
+            (0..POOL_CONNECTIONS).map(|_| CommitWriter::new(cluster.clone())).collect();
+        Self { idle_writers, commits: JoinSet::new() }
+    }
+
+    /// Starts a commit once a connection is free. An error may be that of an earlier commit.
+    pub(crate) async fn submit(&mut self, operations: Operations) -> Result<()> {
+        if self.idle_writers.is_empty() {
+            self.join_commit().await?;
+        }
+        let mut writer = self.idle_writers.pop().expect("a joined commit frees its writer");
+        let id = rand::random::<[u8; 16]>();
+        self.commits.spawn(async move {
+            writer
+                .commit_batch(1, |_, output| operations.encode_commit(&id, output))
+                .await
+                .map(|_| writer)
+        });
+        Ok(())
+    }
+
+    /// Waits until every submitted commit is acknowledged.
+    pub(crate) async fn flush(&mut self) -> Result<()> {
+        while !self.commits.is_empty() {
+            self.join_commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn join_commit(&mut self) -> Result<()> {
+        if let Some(commit) = self.commits.join_next().await {
+            self.idle_writers.push(commit.expect("a commit task does not panic")?);
+        }
+        Ok(())
+    }
+}
 
 /// One connection to the primary.
 pub(crate) struct CommitWriter {
@@ -23,14 +103,6 @@ pub(crate) struct CommitWriter {
 impl CommitWriter {
     pub(crate) fn new(cluster: Cluster) -> Self {
         Self { cluster, connection: None, request: Vec::new() }
-    }
-
-    /// Encodes a `TXN.COMMIT` up to its operations, which have `argument_count` arguments in all.
-    pub(crate) fn encode_prefix(output: &mut Vec<u8>, id: &[u8], argument_count: usize) {
-        encode_array_header(output, 4 + argument_count);
-        for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS] {
-            encode_bulk(output, argument);
-        }
     }
 
     /// Commits `count` commands, which `encode` appends by index, and returns their LSNs. Retries

@@ -5,8 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 
-use crate::commit_writer::CommitWriter;
-use crate::resp::{encode_bulk, encode_number};
+use crate::commit_writer::{CommitWriter, Operations};
 use crate::{Cluster, Result};
 
 const WRITE_BYTES: usize = 64;
@@ -75,13 +74,9 @@ impl Filler {
 
     fn encode_commit(&self, index: u64, output: &mut Vec<u8>) {
         let FillerCommit { id, writes } = self.get_commit(index);
-        CommitWriter::encode_prefix(output, &id, 4 * writes.len());
-        for (page, bytes) in writes {
-            encode_bulk(output, b"WRITE");
-            encode_number(output, page.0);
-            encode_number(output, self.offset);
-            encode_bulk(output, &bytes);
-        }
+        let mut operations = Operations::default();
+        writes.iter().for_each(|(page, bytes)| operations.push_write(*page, self.offset, bytes));
+        operations.encode_commit(&id, output);
     }
 
     /// Commits until the log, now at `start_lsn`, reaches `target_lsn`. Returns the highest LSN.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_config::{NodeConfig, SQLITE_MARKER_FILE_NAME};
+use porthold_config::NodeConfig;
 use porthold_core::Lsn;
 use porthold_rpc::AdminCommand;
 use tokio::time::{Instant, sleep};
@@ -23,13 +23,7 @@ impl Cluster {
         filler: &mut Filler,
         on_progress: impl FnMut(FillerProgress<'_>),
     ) -> Result<()> {
-        let marker = self.cluster_file().with_file_name(SQLITE_MARKER_FILE_NAME);
-        if marker.exists() {
-            return Err(Error::Invalid(format!(
-                "lag with bytes writes filler commits, which would corrupt this SQLite database (marked by {})",
-                marker.display()
-            )));
-        }
+        self.refuse_sqlite("the filler that lag with bytes writes")?;
         let primary = self.wait_for_primary(Instant::now() + FAILOVER_TIMEOUT).await?;
         let result = async {
             self.broadcast_command(nodes, AdminCommand::StopIngest).await?;

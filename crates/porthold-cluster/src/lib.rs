@@ -4,6 +4,7 @@
 //! runs, a supervisor process that is the parent of every node.
 
 pub mod admin;
+mod backup;
 mod cluster;
 mod commit_writer;
 mod data_directory;
@@ -19,6 +20,7 @@ mod status;
 mod supervisor;
 mod supervisor_client;
 
+pub use backup::{ExportSummary, ImportFile, Manifest, TransferProgress};
 pub use cluster::{Cluster, write_cluster_file};
 pub use data_directory::DataDirectory;
 pub use error::{Error, Result};

@@ -4,6 +4,7 @@
 //! `docs/page-service.md` describes the design and the file format.
 
 mod follower;
+mod listing;
 mod maintenance;
 mod node;
 mod rebuild;

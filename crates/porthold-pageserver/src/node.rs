@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use porthold_config::Role;
 use porthold_core::{Error, LogService, Result};
 use porthold_rpc::page_reads::ReadServer;
+use porthold_rpc::wire::page_listing_server::PageListingServer;
 use porthold_rpc::wire::run_transfer_server::RunTransferServer;
 use porthold_rpc::{AdminCommand, LogClient, Node, NodeContext, NodeState, NodeStatus};
 use tokio::task::JoinSet;
 use tonic::service::Routes;
 
 use crate::follower::IngestMode;
+use crate::listing::PageLister;
 use crate::maintenance::report_durable_lsn;
 use crate::rebuild::RunSender;
 use crate::state::{CurrentStore, Shared, run_blocking};
@@ -57,6 +59,7 @@ pub async fn start_node_with_log(
     let delay = cluster.injection.fetch_delay;
     let server = ReadServer::new(&node.name, cluster.database, store.clone(), delay, capacity);
     let routes = Routes::new(server.create_service())
+        .add_service(PageListingServer::new(PageLister(store.clone())))
         .add_service(RunTransferServer::new(RunSender(store.clone())));
     let shared = Arc::new(Shared {
         cluster,

@@ -1,6 +1,6 @@
 //! Arguments that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -30,6 +30,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// Returns the local cluster's directory if it does not exist.
+    pub fn get_missing_directory(&self) -> Option<&Path> {
+        (self.cluster.is_none() && !self.directory.dir.exists()).then_some(&self.directory.dir)
+    }
+
     pub fn open_cluster(&self) -> porthold_cluster::Result<Cluster> {
         match &self.cluster {
             Some(cluster_file) => Cluster::attach(cluster_file),

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::arguments::{Directory, Target};
-use crate::commands::{credentials, fault, init, manage, status, up};
+use crate::commands::{backup, credentials, fault, init, manage, status, top, up};
 use crate::process::run_async;
 
 /// An LSN-tagged page cache for database compute nodes with remote storage.
@@ -24,6 +24,8 @@ enum Command {
     Down(Directory),
     /// Show the state of every node
     Status(status::StatusArguments),
+    /// Watch hit ratios, fetches, lag, waits and refusals
+    Top(top::TopArguments),
     /// Apply one fault action
     Fault(fault::FaultArguments),
     /// Make a replica the primary
@@ -50,6 +52,11 @@ enum Command {
         /// The replica's name
         node: String,
     },
+    /// Write a checksummed backup of the database as of one LSN
+    Export(backup::ExportArguments),
+    /// Import raw pages, or restore a backup into a new database. A missing DIR is created
+    #[command(visible_alias = "restore")]
+    Import(backup::ImportArguments),
     /// Write the cluster file of a new database on several machines
     Init(init::InitArguments),
     /// Create the tokens and TLS certificates that a cluster file names
@@ -82,6 +89,9 @@ fn main() -> ExitCode {
             run_async(manage::run_remove_replica(directory, node))
         }
         Command::Bench(arguments) => return porthold_harness::run_bench(arguments),
+        Command::Top(arguments) => run_async(top::run_top(arguments)),
+        Command::Export(arguments) => run_async(backup::run_export(arguments)),
+        Command::Import(arguments) => run_async(backup::run_import(arguments)),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Credentials(arguments) => credentials::run_credentials(arguments),
         Command::Node(arguments) => node::run_node(arguments),

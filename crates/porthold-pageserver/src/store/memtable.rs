@@ -176,6 +176,13 @@ impl Memtable {
         self.partitions.iter().map(|partition| partition.read().slots.len() as u64).sum()
     }
 
+    /// Returns the pages that have entries, in no order. It holds no lock between items.
+    pub fn list_pages(&self) -> impl Iterator<Item = PageId> {
+        self.partitions
+            .iter()
+            .flat_map(|partition| Vec::from_iter(partition.read().keys().copied()))
+    }
+
     /// Adds the discards of `commit`, and its changes to the pages that `is_owned` accepts.
     pub fn insert_commit(
         &self,

@@ -9,6 +9,7 @@ mod discards;
 mod entry;
 mod filter;
 mod layer;
+mod listing;
 mod memtable;
 mod merge;
 mod run;

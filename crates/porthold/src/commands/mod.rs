@@ -1,9 +1,11 @@
 //! The commands that act on a cluster from outside.
 
+pub mod backup;
 pub mod credentials;
 pub mod fault;
 pub mod init;
 pub mod manage;
 mod output;
 pub mod status;
+pub mod top;
 pub mod up;

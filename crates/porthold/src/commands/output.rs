@@ -19,10 +19,9 @@ pub fn create_table(header: &[&str]) -> Table {
     table
 }
 
-/// Returns a progress bar of bytes, which draws only if standard error is a terminal.
+/// Returns a progress bar, which draws only if standard error is a terminal.
 pub fn create_progress_bar(label: &'static str) -> ProgressBar {
-    let template =
-        "{prefix} {wide_bar} {binary_bytes}/{binary_total_bytes} {binary_bytes_per_sec} {eta}";
+    let template = "{prefix} {wide_bar} {percent}%, {eta} left";
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     ProgressBar::no_length().with_style(style).with_prefix(label)
 }

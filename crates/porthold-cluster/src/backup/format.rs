@@ -1,0 +1,213 @@
+//! The backup file. All integers are little-endian.
+//!
+//! | Part | Encoding |
+//! |---|---|
+//! | Header | [`FileFormat`], with the source database |
+//! | Manifest | `u64` LSN, `u64` page count, `u64` fill seed, `u8` flags (1: has a fill seed, 2: SQLite), `u32` CRC-32C |
+//! | Records | Checksummed commit records that turn an unwritten database into the source. Each one's digest is its index. Discards come first |
+//! | End | An empty commit record |
+
+use std::io::{self, Read, Write};
+
+use bytes::{Buf, BufMut};
+use porthold_core::{
+    CommitId, CommitView, DatabaseId, Error, FileFormat, Lsn, PageId, PageRange, Patch, Record,
+    Result, compute_checksum, encode_commit,
+};
+
+pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", version: 1 };
+/// Keeps a restored record within the client port's limits on bytes and operations.
+pub(super) const MAX_RECORD_PAGES: usize = 128;
+const MAX_RECORD_BYTES: usize = 4 << 20;
+const MANIFEST_BYTES: usize = 25;
+/// A patch holds whole words of this size, so that a page has at most 256 runs.
+const WORD_BYTES: usize = 16;
+
+/// What a backup says about its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    /// The source's identity.
+    pub database: DatabaseId,
+    /// The LSN that every page was read at.
+    pub lsn: Lsn,
+    /// The source's number of addressable pages.
+    pub page_count: u64,
+    /// The source's seed of unwritten pages.
+    pub fill_seed: Option<u64>,
+    /// Whether the source was marked as a SQLite database.
+    pub is_sqlite: bool,
+}
+
+/// Returns the patch that turns `base` into `image`.
+pub(super) fn compute_difference(base: &[u8], image: &[u8]) -> Patch {
+    let mut patch = Patch::default();
+    let mut differences =
+        base.chunks(WORD_BYTES).zip(image.chunks(WORD_BYTES)).map(|(old, new)| old != new);
+    let mut offset = 0;
+    while let Some(equal_count) = differences.position(|differs| differs) {
+        let start = offset + equal_count * WORD_BYTES;
+        let end =
+            start + WORD_BYTES * (1 + differences.by_ref().take_while(|&differs| differs).count());
+        patch.write(start, &image[start..end]);
+        // `take_while` consumed the equal word after the run.
+        offset = end + WORD_BYTES;
+    }
+    patch
+}
+
+pub(super) struct BackupWriter<W> {
+    output: W,
+    record_count: u64,
+}
+
+impl<W: Write> BackupWriter<W> {
+    pub(super) fn new(mut output: W, manifest: &Manifest) -> io::Result<Self> {
+        let mut fields = Vec::new();
+        for number in [manifest.lsn.0, manifest.page_count, manifest.fill_seed.unwrap_or(0)] {
+            fields.put_u64_le(number);
+        }
+        fields.put_u8(u8::from(manifest.fill_seed.is_some()) | u8::from(manifest.is_sqlite) << 1);
+        fields.put_u32_le(compute_checksum(&fields));
+        output.write_all(&BACKUP_FORMAT.encode_header(manifest.database))?;
+        output.write_all(&fields)?;
+        Ok(Self { output, record_count: 0 })
+    }
+
+    /// Appends one record, which must not be empty unless it is the last.
+    pub(super) fn write_record(
+        &mut self,
+        discards: &[PageRange],
+        pages: &[(PageId, Patch)],
+    ) -> io::Result<()> {
+        let mut record = Vec::new();
+        let pages = pages.iter().map(|(page, patch)| (*page, patch.view()));
+        encode_commit(&mut record, CommitId::default(), self.record_count, discards, pages);
+        self.record_count += 1;
+        self.output.write_all(&record)
+    }
+
+    pub(super) fn finish(mut self) -> io::Result<()> {
+        self.write_record(&[], &[])?;
+        self.output.flush()
+    }
+}
+
+pub(super) struct BackupReader<R> {
+    input: R,
+    pub(super) manifest: Manifest,
+    pub(super) offset: u64,
+    record: Vec<u8>,
+    record_count: u64,
+}
+
+fn read_bytes(input: &mut impl Read, buffer: &mut [u8]) -> Result<()> {
+    input
+        .read_exact(buffer)
+        .map_err(|error| Error::Corrupt(format!("the file is truncated or unreadable: {error}")))
+}
+
+impl<R: Read> BackupReader<R> {
+    pub(super) fn new(mut input: R) -> Result<Self> {
+        let mut prefix = [0; FileFormat::HEADER_BYTES + MANIFEST_BYTES + 4];
+        read_bytes(&mut input, &mut prefix)?;
+        let database = BACKUP_FORMAT.decode_header(&prefix)?;
+        let (mut fields, mut checksum) =
+            prefix[FileFormat::HEADER_BYTES..].split_at(MANIFEST_BYTES);
+        if compute_checksum(fields) != checksum.get_u32_le() {
+            return Err(Error::Corrupt("manifest checksum mismatch".into()));
+        }
+        let [lsn, page_count, seed] = [(); 3].map(|()| fields.get_u64_le());
+        let flags = fields.get_u8();
+        let fill_seed = (flags & 1 != 0).then_some(seed);
+        let manifest =
+            Manifest { database, lsn: Lsn(lsn), page_count, fill_seed, is_sqlite: flags & 2 != 0 };
+        Ok(Self {
+            input,
+            manifest,
+            offset: prefix.len() as u64,
+            record: Vec::new(),
+            record_count: 0,
+        })
+    }
+
+    /// Returns the next verified record, or `None` at the end marker.
+    pub(super) fn read_record(&mut self) -> Result<Option<CommitView<'_>>> {
+        let mut length_bytes = [0; 4];
+        read_bytes(&mut self.input, &mut length_bytes)?;
+        self.record
+            .resize((u32::from_le_bytes(length_bytes) as usize).clamp(4, MAX_RECORD_BYTES), 0);
+        self.record[..4].copy_from_slice(&length_bytes);
+        read_bytes(&mut self.input, &mut self.record[4..])?;
+        let commit = match Record::decode(&self.record)?.0 {
+            Record::Commit(commit) if commit.digest == self.record_count => commit,
+            _ => return Err(Error::Corrupt(format!("record {} is missing", self.record_count))),
+        };
+        self.record_count += 1;
+        self.offset += self.record.len() as u64;
+        if commit.changes(Lsn(0)).next().is_some() {
+            Ok(Some(commit))
+        } else if self.input.read(&mut [0]).is_ok_and(|length| length == 0) {
+            Ok(None)
+        } else {
+            Err(Error::Corrupt("bytes follow the end marker".into()))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_core::PAGE_SIZE;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn count_records(bytes: &[u8]) -> Result<(Manifest, usize)> {
+        let (mut reader, mut record_count) = (BackupReader::new(bytes)?, 0);
+        while reader.read_record()?.is_some() {
+            record_count += 1;
+        }
+        Ok((reader.manifest, record_count))
+    }
+
+    #[test]
+    fn detects_every_changed_byte_and_truncation() {
+        let manifest = Manifest {
+            database: DatabaseId(7),
+            lsn: Lsn(9),
+            page_count: 50,
+            fill_seed: Some(0),
+            is_sqlite: true,
+        };
+        let mut bytes = Vec::new();
+        let mut writer = BackupWriter::new(&mut bytes, &manifest).unwrap();
+        writer.write_record(&[PageRange { first: PageId(1), count: 2 }], &[]).unwrap();
+        writer.write_record(&[], &[(PageId(3), compute_difference(&[0; 32], &[1; 32]))]).unwrap();
+        writer.finish().unwrap();
+        assert_eq!(count_records(&bytes), Ok((manifest, 2)));
+        for index in 0..bytes.len() {
+            assert!(count_records(&bytes[..index]).is_err(), "truncated at {index}");
+            bytes[index] ^= 1;
+            assert!(count_records(&bytes).is_err(), "changed at {index}");
+            bytes[index] ^= 1;
+        }
+        bytes.push(0);
+        assert!(count_records(&bytes).is_err());
+    }
+
+    #[test]
+    fn computes_a_difference_that_rebuilds_the_image() {
+        let mut random = SmallRng::seed_from_u64(1);
+        for change_count in [0, 1, 2, 30, 500, 20_000] {
+            let mut base = [0; PAGE_SIZE];
+            random.fill(&mut base);
+            let mut image = base;
+            (0..change_count)
+                .for_each(|_| image[random.random_range(0..PAGE_SIZE)] = random.random());
+            let patch = compute_difference(&base, &image);
+            assert!(patch.view().runs().count() <= change_count.min(256));
+            patch.view().apply_to_slice(0, &mut base);
+            assert_eq!(base, image);
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Commits the contents of a backup or a file of raw pages.
+
+use std::fs::File;
+use std::io::{BufReader, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use porthold_core::{PAGE_SIZE, PageId, PageRange, PatchView};
+use porthold_rpc::Transport;
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+use tokio::time::Instant;
+
+use super::TransferProgress;
+use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest};
+use super::listing::ShardListing;
+use crate::commit_writer::{CommitPool, Operations};
+use crate::error::PathContext;
+use crate::layout::write_file;
+use crate::{Cluster, Error, Result};
+
+const PAGE_BYTES: u64 = PAGE_SIZE as u64;
+const PRIMARY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A checked file to import: a backup, or raw pages.
+#[derive(Debug)]
+pub struct ImportFile {
+    path: PathBuf,
+    file: File,
+    size_bytes: u64,
+    manifest: Option<Manifest>,
+}
+
+impl ImportFile {
+    /// Opens `path`. A backup, which its magic number identifies, is verified from end to end.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a backup is damaged, or raw pages are not whole.
+    pub fn open(path: &Path, mut on_progress: impl FnMut(TransferProgress)) -> Result<Self> {
+        let refuse = |text: &dyn std::fmt::Display| {
+            Error::Invalid(format!("cannot import {}: {text}", path.display()))
+        };
+        let metadata = path.metadata().map_err(|error| refuse(&error))?;
+        if !metadata.is_file() {
+            return Err(refuse(&"it is not a regular file"));
+        }
+        let file = File::open(path).map_err(|error| refuse(&error))?;
+        let (size_bytes, mut magic, mut manifest) = (metadata.len(), [0; 8], None);
+        if file.read_exact_at(&mut magic, 0).is_ok() && magic == BACKUP_FORMAT.magic {
+            let describe =
+                |error: porthold_core::Error| refuse(&error.to_string().trim_start_matches("ERR "));
+            let mut reader = BackupReader::new(BufReader::new(&file)).map_err(describe)?;
+            while reader.read_record().map_err(describe)?.is_some() {
+                on_progress(TransferProgress { done: reader.offset, total: size_bytes });
+            }
+            manifest = Some(reader.manifest);
+        } else if size_bytes == 0 || size_bytes % PAGE_BYTES != 0 {
+            return Err(refuse(&format!(
+                "it is not a backup, and its size of {size_bytes} bytes is not a positive multiple of {PAGE_SIZE}"
+            )));
+        }
+        Ok(Self { path: path.to_owned(), file, size_bytes, manifest })
+    }
+
+    /// Returns the manifest of a backup, or `None` for raw pages.
+    pub fn manifest(&self) -> Option<Manifest> {
+        self.manifest
+    }
+
+    /// Returns the number of pages that the file spans.
+    pub fn count_pages(&self) -> u64 {
+        self.manifest.map_or(self.size_bytes / PAGE_BYTES, |manifest| manifest.page_count)
+    }
+
+    /// Returns the first page at or after `page` that is not wholly in a hole of a sparse file.
+    fn skip_hole(&self, page: u64) -> u64 {
+        match seek(&self.file, SeekFrom::Data(page * PAGE_BYTES)) {
+            Err(Errno::NXIO) => self.count_pages(),
+            offset => offset.map_or(page, |offset| (offset / PAGE_BYTES).min(self.count_pages())),
+        }
+    }
+}
+
+impl Cluster {
+    /// Commits `input` through the primary, in many commits. Raw pages replace the pages from
+    /// `first_page`. A backup requires a database of another identity that was never written.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`], with nothing changed, if `input` does not suit the database. After any
+    /// other error, part of it may be committed.
+    pub async fn import(
+        &self,
+        input: &ImportFile,
+        first_page: u64,
+        on_progress: impl FnMut(TransferProgress),
+    ) -> Result<()> {
+        let (span, page_count) = (input.count_pages(), self.config.page_count);
+        if first_page.saturating_add(span) > page_count {
+            return Err(Error::Invalid(format!(
+                "{span} pages from page {first_page} end past page_count={page_count}"
+            )));
+        } else if input.manifest.is_some() && first_page != 0 {
+            return Err(Error::Invalid(format!(
+                "first_page={first_page} does not apply to a backup"
+            )));
+        }
+        self.require_supervisor().await?;
+        self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?;
+        let mut pool = CommitPool::new(self);
+        match input.manifest {
+            Some(manifest) => {
+                self.prepare_restore(&manifest).await?;
+                commit_backup(input, &mut pool, on_progress).await?;
+            }
+            None => {
+                self.refuse_sqlite("an import of raw pages")?;
+                commit_raw_pages(input, first_page, &mut pool, on_progress).await?;
+            }
+        }
+        pool.flush().await
+    }
+
+    async fn prepare_restore(&self, manifest: &Manifest) -> Result<()> {
+        let refuse = |text: String| {
+            Err(Error::Invalid(format!(
+                "cannot restore into database {}: {text}",
+                self.config.database
+            )))
+        };
+        if manifest.database == self.config.database {
+            return refuse(
+                "it is the backup's source, and a restored database has a new identity".into(),
+            );
+        } else if manifest.fill_seed != self.config.fill_seed {
+            return refuse(format!(
+                "it has fill_seed={:?}, expected {:?}",
+                self.config.fill_seed, manifest.fill_seed
+            ));
+        }
+        let transport = Transport::new(self.credentials.clone());
+        let lsn = self.resolve_lsn(&transport, None).await?;
+        for shard in 0..self.config.shard_count {
+            let mut listing = ShardListing::new(self, &transport, shard, lsn)?;
+            let written_page = listing.list_pages(0).await?.first().copied();
+            if let Some(page) =
+                written_page.or(listing.list_discards().await?.first().map(|range| range.first.0))
+            {
+                return refuse(format!(
+                    "its page {page} was already changed; restore into a new database"
+                ));
+            }
+        }
+        if manifest.is_sqlite {
+            write_file(&self.locate_sqlite_marker(), b"", true)?;
+        }
+        Ok(())
+    }
+}
+
+async fn commit_backup(
+    input: &ImportFile,
+    pool: &mut CommitPool,
+    mut on_progress: impl FnMut(TransferProgress),
+) -> Result<()> {
+    (&input.file).rewind().describe("read", &input.path)?;
+    let mut reader = BackupReader::new(BufReader::new(&input.file))?;
+    while let Some(record) = reader.read_record()? {
+        let mut operations = Operations::default();
+        record.discards().for_each(|range| operations.push_discard(range));
+        for (page, patch) in record.pages() {
+            PatchView::parse(patch)?
+                .runs()
+                .for_each(|(offset, bytes)| operations.push_write(page, offset, bytes));
+        }
+        pool.submit(operations).await?;
+        // Later records write into discarded ranges, and the pool does not keep order.
+        if record.discards().next().is_some() {
+            pool.flush().await?;
+        }
+        on_progress(TransferProgress { done: reader.offset, total: input.size_bytes });
+    }
+    Ok(())
+}
+
+async fn commit_raw_pages(
+    input: &ImportFile,
+    first_page: u64,
+    pool: &mut CommitPool,
+    mut on_progress: impl FnMut(TransferProgress),
+) -> Result<()> {
+    let (mut index, mut buffer) = (0, Vec::new());
+    while index < input.count_pages() {
+        let mut operations = Operations::default();
+        let hole_count = input.skip_hole(index) - index;
+        if hole_count > 0 {
+            operations
+                .push_discard(PageRange { first: PageId(first_page + index), count: hole_count });
+            index += hole_count;
+        }
+        buffer.resize(
+            PAGE_SIZE * (input.count_pages() - index).min(MAX_RECORD_PAGES as u64) as usize,
+            0,
+        );
+        input.file.read_exact_at(&mut buffer, index * PAGE_BYTES).describe("read", &input.path)?;
+        let is_zero = |image: &[u8; PAGE_SIZE]| *image == [0; PAGE_SIZE];
+        for images in buffer.as_chunks().0.chunk_by(|left, right| is_zero(left) && is_zero(right)) {
+            let (first, count) = (PageId(first_page + index), images.len() as u64);
+            if is_zero(&images[0]) {
+                operations.push_discard(PageRange { first, count });
+            } else {
+                operations.push_write(first, 0, &images[0]);
+            }
+            index += count;
+        }
+        pool.submit(operations).await?;
+        on_progress(TransferProgress { done: index * PAGE_BYTES, total: input.size_bytes });
+    }
+    Ok(())
+}

@@ -1,0 +1,19 @@
+//! Backups, and imports of raw pages. See `journal/backup-format.md`.
+
+mod export;
+mod format;
+mod import;
+mod listing;
+
+pub use export::ExportSummary;
+pub use format::Manifest;
+pub use import::ImportFile;
+
+/// The progress of an export or an import, in file bytes or page numbers.
+#[derive(Clone, Copy, Debug)]
+pub struct TransferProgress {
+    /// The work done.
+    pub done: u64,
+    /// All the work.
+    pub total: u64,
+}

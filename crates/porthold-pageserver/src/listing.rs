@@ -1,0 +1,40 @@
+//! Serves the list of written pages, for backups.
+
+use std::sync::Arc;
+
+use porthold_core::{Lsn, PageId};
+use porthold_rpc::wire::page_listing_server::PageListing;
+use porthold_rpc::wire::{DiscardedRange, ListPagesReply, ListPagesRequest, encode_status};
+use tonic::{Request, Response, Status};
+
+use crate::state::{CurrentStore, run_blocking};
+
+const MAX_REPLY_PAGES: usize = 1 << 16;
+
+pub(crate) struct PageLister(pub Arc<CurrentStore>);
+
+#[tonic::async_trait]
+impl PageListing for PageLister {
+    async fn list_pages(
+        &self,
+        request: Request<ListPagesRequest>,
+    ) -> Result<Response<ListPagesReply>, Status> {
+        let ListPagesRequest { lsn, first_page, includes_discards } = request.into_inner();
+        let store = self.0.get();
+        let reply = run_blocking(move || {
+            let pages = store.list_pages(Lsn(lsn), PageId(first_page), MAX_REPLY_PAGES)?;
+            let discards =
+                if includes_discards { store.list_discards(Lsn(lsn))? } else { Vec::new() };
+            Ok(ListPagesReply {
+                pages: pages.into_iter().map(|page| page.0).collect(),
+                discards: (discards.into_iter())
+                    .map(|range| DiscardedRange {
+                        first_page: range.first.0,
+                        page_count: range.count,
+                    })
+                    .collect(),
+            })
+        });
+        reply.await.map(Response::new).map_err(encode_status)
+    }
+}

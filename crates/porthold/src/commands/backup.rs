@@ -1,0 +1,123 @@
+//! `porthold export` and `porthold import`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use clap::Args;
+use porthold_cluster::{Cluster, ImportFile, StartOptions, TransferProgress};
+use porthold_config::ClusterSpec;
+use porthold_core::Lsn;
+
+use super::output::{create_progress_bar, print_line};
+use crate::arguments::Target;
+use crate::process::listen_for_termination;
+
+#[derive(Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    target: Target,
+    /// The backup file to create
+    file: PathBuf,
+    /// The LSN of the backup, within retention [default: the log's end]
+    #[arg(long, value_name = "LSN")]
+    at: Option<u64>,
+}
+
+#[derive(Args)]
+pub struct ImportArguments {
+    #[command(flatten)]
+    target: Target,
+    /// A backup, or raw 8 KiB pages
+    file: PathBuf,
+    /// The page that the first raw page replaces
+    #[arg(long, value_name = "PAGE", default_value_t = 0)]
+    first_page: u64,
+}
+
+/// Returns a callback that draws a progress bar, which is erased when the callback is dropped.
+fn draw_progress(label: &'static str) -> impl FnMut(TransferProgress) {
+    let progress_bar = create_progress_bar(label);
+    move |progress| {
+        progress_bar.set_length(progress.total);
+        progress_bar.set_position(progress.done);
+    }
+}
+
+/// Drops `operation` on Ctrl-C, so that its destructors remove what it has left unfinished.
+async fn run_until_interrupted<T>(
+    operation: impl Future<Output = porthold_cluster::Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        result = operation => Ok(result?),
+        () = listen_for_termination()? => bail!("interrupted"),
+    }
+}
+
+pub async fn run_export(ExportArguments { target, file, at }: ExportArguments) -> Result<()> {
+    let cluster = target.open_cluster()?;
+    let summary =
+        run_until_interrupted(cluster.export(&file, at.map(Lsn), draw_progress("Exporting")))
+            .await?;
+    print_line(format_args!(
+        "Wrote {} pages at LSN {} to {} ({})",
+        summary.page_count,
+        summary.lsn,
+        file.display(),
+        ByteSize(file.metadata()?.len())
+    ));
+    Ok(())
+}
+
+pub async fn run_import(
+    ImportArguments { target, file, first_page }: ImportArguments,
+) -> Result<()> {
+    let input = ImportFile::open(&file, draw_progress("Verifying"))?;
+    if let Some(directory) = target.get_missing_directory() {
+        import_into_new_database(directory, &input, first_page).await?;
+        print_line(format_args!(
+            "Created {0}; start it with: porthold up --dir {0}",
+            directory.display()
+        ));
+    } else {
+        target.open_cluster()?.import(&input, first_page, draw_progress("Importing")).await?;
+    }
+    print_line(match input.manifest() {
+        Some(manifest) => {
+            format!("Restored database {} as of its LSN {}", manifest.database, manifest.lsn)
+        }
+        None => format!("Imported {} pages from page {first_page}", input.count_pages()),
+    });
+    Ok(())
+}
+
+/// Builds the database under a temporary name, so that `directory` is whole if it exists.
+async fn import_into_new_database(
+    directory: &Path,
+    input: &ImportFile,
+    first_page: u64,
+) -> Result<()> {
+    let mut spec = ClusterSpec::default();
+    match input.manifest() {
+        Some(manifest) => {
+            (spec.page_count, spec.fill_seed) = (manifest.page_count, manifest.fill_seed)
+        }
+        None => {
+            spec.page_count = spec.page_count.max(first_page.saturating_add(input.count_pages()))
+        }
+    }
+    let parent = std::path::absolute(directory)?.with_file_name(".");
+    std::fs::create_dir_all(&parent)?;
+    let staging = tempfile::Builder::new().prefix("porthold-import-").tempdir_in(parent)?;
+    let cluster = Cluster::create_local(&staging, &spec)?;
+    let options = StartOptions { executable: std::env::current_exe()?, is_temporary: false };
+    let result = run_until_interrupted(async {
+        let _running = cluster.start(options).await?;
+        cluster.import(input, first_page, draw_progress("Importing")).await
+    })
+    .await;
+    cluster.stop().await?;
+    result?;
+    std::fs::rename(&staging, directory)?;
+    Ok(std::fs::File::open(staging.keep().with_file_name("."))?.sync_all()?)
+}
