@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
 
 use crate::error::PathContext;
-use crate::layout::{sync_parent, try_lock_directory, write_file};
+use crate::layout::{locate_shared_memory, remove_directory, remove_shared_memory, sync_parent, try_lock_directory, write_file};
 use crate::{Error, Result};
 
 /// The header, the node name, and the name's CRC-32C.
@@ -19,6 +19,7 @@ const ROLE_DIRECTORY: &str = "data";
 #[derive(Debug)]
 pub struct DataDirectory {
     path: PathBuf,
+    shared_memory_path: PathBuf,
     identity: Vec<u8>,
     has_identity: bool,
     _lock: File,
@@ -59,7 +60,24 @@ impl DataDirectory {
         }
         let mut identity = IDENTITY_FORMAT.encode_header(database).to_vec();
         identity.extend(name.bytes().chain(compute_checksum(name.as_bytes()).to_le_bytes()));
-        Ok(Self { path: path.to_owned(), identity, has_identity: owner.is_some(), _lock: lock })
+        let path = std::path::absolute(path).describe("resolve", path)?;
+        let shared_memory_path = locate_shared_memory(&path, database, name);
+        Ok(Self { path, shared_memory_path, identity, has_identity: owner.is_some(), _lock: lock })
+    }
+
+    /// Returns the file in which a compute that owns this directory keeps its cache.
+    pub fn shared_memory_path(&self) -> &Path {
+        &self.shared_memory_path
+    }
+
+    /// Discards a compute's local state, for a cold start.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if a file cannot be removed.
+    pub fn discard_state(&self) -> Result<()> {
+        remove_shared_memory(&self.shared_memory_path)?;
+        remove_directory(&self.path.join(ROLE_DIRECTORY))
     }
 
     /// Records the owner, and returns the existing subdirectory for the role's own files.

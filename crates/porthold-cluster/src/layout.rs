@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
+use porthold_core::{DatabaseId, compute_checksum};
 
 use crate::Result;
 use crate::error::PathContext;
@@ -15,7 +16,8 @@ pub(crate) struct Layout(pub(crate) PathBuf);
 
 impl Layout {
     pub(crate) fn new(directory: &Path) -> Result<Self> {
-        std::path::absolute(directory).describe("resolve", directory).map(Self)
+        let path = fs::canonicalize(directory).or_else(|_| std::path::absolute(directory));
+        path.describe("resolve", directory).map(Self)
     }
 
     pub(crate) fn cluster_file(&self) -> PathBuf {
@@ -52,10 +54,12 @@ impl Layout {
     /// Removes everything that stopped node `node` keeps on this machine.
     pub(crate) fn remove_node_state(
         &self,
-        _config: &ClusterConfig,
+        config: &ClusterConfig,
         node: &NodeConfig,
     ) -> Result<()> {
-        remove_directory(&self.node_directory(&node.name))
+        let directory = self.node_directory(&node.name);
+        remove_shared_memory(&locate_shared_memory(&directory, config.database, &node.name))?;
+        remove_directory(&directory)
     }
 
     /// Removes the local state of every compute. All of them must be stopped.
@@ -65,12 +69,25 @@ impl Layout {
     }
 }
 
+/// Returns the shared memory file of the compute `name`. The hash of its absolute `directory` keeps
+/// copies of one cluster apart.
+pub(crate) fn locate_shared_memory(directory: &Path, database: DatabaseId, name: &str) -> PathBuf {
+    let hash = compute_checksum(directory.as_os_str().as_encoded_bytes());
+    format!("/dev/shm/porthold-{database}-{hash:08x}-{name}").into()
+}
+
+/// Removes the file `path`, if it exists.
+pub(crate) fn remove_shared_memory(path: &Path) -> Result<()> {
+    ignore_missing(fs::remove_file(path)).describe("remove", path)
+}
+
 /// Removes `path` recursively, if it exists.
 pub(crate) fn remove_directory(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.describe("remove", path),
-    }
+    ignore_missing(fs::remove_dir_all(path)).describe("remove", path)
+}
+
+fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// Makes the entries of the directory that contains `path` durable.

@@ -28,6 +28,8 @@ pub struct Settings {
     pub log_memory: ByteSize,
     /// Whether a miss may be served from an older image and the page's later records.
     pub roll_forward: bool,
+    /// Whether a compute's cache is in shared memory, so that it outlives the process.
+    pub warm_restart: bool,
     /// The last-written structure.
     pub last_written: LastWritten,
     /// Whether the log service answers per-page reads.
@@ -49,6 +51,7 @@ impl Default for Settings {
             cache_size: ByteSize::mib(256),
             log_memory: ByteSize::mib(256),
             roll_forward: true,
+            warm_restart: true,
             last_written: LastWritten::default(),
             log_page_reads: true,
             max_staleness: Duration::from_secs(5),

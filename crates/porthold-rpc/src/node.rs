@@ -20,6 +20,8 @@ pub struct NodeContext {
     pub node: NodeConfig,
     /// An existing directory that this process has locked for itself.
     pub data_directory: PathBuf,
+    /// The file that keeps a compute's cache across restarts, unless `warm_restart` is off.
+    pub shared_memory_path: Option<PathBuf>,
     /// Whether the operator asked to create a new database. Otherwise an empty directory is a
     /// lost disk.
     pub create: bool,

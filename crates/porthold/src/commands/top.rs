@@ -119,8 +119,8 @@ fn format_frame(
             format_rate(&["cache_reads_total"]),
             format_optional(hit_ratio.map(|ratio| format!("{:.1}", 100.0 * ratio))),
             format_rate(&["cache_fetches_total", "fetches_served_total"]),
-            format_rate(&["cache_waits_total", "fetches_waited_total"]),
-            format_rate(&["cache_refusals_total", "fetches_refused_total"]),
+            format_rate(&["cache_waits_total"]),
+            format_rate(&["port_overloaded_errors_total", "fetches_overloaded_total"]),
             format_rate(&["commits_total"]),
             format_optional(get_rate("cpu_seconds_total").map(|cores| (100.0 * cores).round())),
             format_optional(

@@ -36,6 +36,9 @@ pub struct NodeArguments {
     /// disk, which is rebuilt from the other nodes
     #[arg(long)]
     create: bool,
+    /// Discard a compute's local state, its cache in shared memory included, before starting
+    #[arg(long)]
+    cold: bool,
     /// Apply the cluster file's `injection` table and accept the faults isolate and lag
     // Off by default because an injected fault is an outage. Turn it on for tests and benchmarks.
     // See `journal/security-defaults.md`.
@@ -57,6 +60,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         Ok([node]) => node,
         Err(_) => return Err(refuse(format!("{:?} matches several nodes", arguments.name))),
     };
+    if arguments.cold && !node.role.is_compute() {
+        return Err(refuse(format!("--cold applies to computes, not to {}", node.name)));
+    }
     if !arguments.allow_faults && std::mem::take(&mut cluster.injection) != Injection::default() {
         tracing::warn!("ignoring the injection table, which requires --allow-faults");
     }
@@ -85,7 +91,12 @@ async fn serve_node(
     let listener = resources::bind_listener(address, &cluster).await?.into_std()?;
     let admin_listener = resources::bind_listener(admin_address, &cluster).await?;
     let directory = existing_directory.map_or_else(lock_directory, Ok)?;
+    if arguments.cold {
+        directory.discard_state()?;
+    }
+    let is_warm = node.role.is_compute() && cluster.settings.warm_restart;
     let context = NodeContext {
+        shared_memory_path: is_warm.then(|| directory.shared_memory_path().to_owned()),
         cluster: cluster.clone(),
         node: node.clone(),
         data_directory: directory.initialize()?,
