@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
 
 use crate::error::PathContext;
-use crate::layout::{locate_shared_memory, remove_directory, remove_shared_memory, sync_parent, try_lock_directory, write_file};
+use crate::layout::{
+    locate_shared_memory, remove_directory, remove_shared_memory, sync_parent, try_lock_directory,
+    write_file,
+};
 use crate::{Error, Result};
 
 /// The header, the node name, and the name's CRC-32C.

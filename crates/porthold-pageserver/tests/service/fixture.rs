@@ -110,7 +110,7 @@ impl Service {
         let transport = Transport::default();
         std::fs::create_dir_all(self.locate_directory(index)).unwrap();
         let context = NodeContext {
- shared_memory_path: None,
+            shared_memory_path: None,
             cluster: self.cluster.clone(),
             node: self.cluster.list_nodes(Role::Page).nth(index).unwrap().clone(),
             data_directory: self.locate_directory(index),

@@ -1,0 +1,227 @@
+//! `init`, `credentials` and `node`, with a loopback address standing for each machine.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_cluster::Cluster;
+use porthold_config::ClusterConfig;
+use porthold_core::{Deadline, Error, LogService, WriterIdentity};
+use porthold_rpc::{Credentials, LogClient, Transport};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::{Process, SMALL_CACHE, Workspace, call, get_http, parse_slice, retry};
+
+const TARGET: &str = "--cluster cluster.toml";
+
+struct Deployment {
+    nodes: BTreeMap<String, Process>,
+    workspace: Workspace,
+    /// The first three bytes of every host's address. They are random, so ports do not collide.
+    subnet: String,
+}
+
+impl Deployment {
+    fn init(options: &str) -> Self {
+        let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+        let workspace = Workspace::new();
+        workspace.run(&format!(
+            "init --hosts {subnet}.1,{subnet}.2,{subnet}.3 --replicas 1 --set warm_restart=false {SMALL_CACHE} {options}"
+        ));
+        Self { nodes: BTreeMap::new(), workspace, subnet }
+    }
+
+    fn start_node(&mut self, name: &str, options: &str) {
+        self.nodes
+            .insert(name.into(), self.workspace.spawn(&format!("node {TARGET} {name} {options}")));
+    }
+
+    fn create_database(&mut self) {
+        for node in &self.load_config().nodes {
+            self.start_node(&node.name, "--create");
+        }
+        self.workspace.wait_until_running(TARGET);
+    }
+
+    fn load_config(&self) -> ClusterConfig {
+        ClusterConfig::load(&self.workspace.locate("cluster.toml")).unwrap()
+    }
+
+    fn get_address(&self, name: &str) -> String {
+        self.load_config().find_node(name).unwrap().address.clone()
+    }
+
+    fn load_credentials(&self, cluster_file: &str) -> Credentials {
+        Cluster::attach(self.workspace.locate(cluster_file)).unwrap().credentials().clone()
+    }
+
+    /// Makes `directory/cluster.toml` the file of a client that has only `token`.
+    fn create_client(&self, directory: &str, token: &str) -> Credentials {
+        let path = self.workspace.locate(directory);
+        fs::create_dir_all(path.join("credentials")).unwrap();
+        for file in ["cluster.toml", "credentials/ca.crt"] {
+            fs::copy(self.workspace.locate(file), path.join(file)).unwrap();
+        }
+        fs::write(path.join("credentials/read-only.token"), token).unwrap();
+        self.load_credentials(&format!("{directory}/cluster.toml"))
+    }
+
+    fn read_token(&self) -> String {
+        fs::read_to_string(self.workspace.locate("credentials/read-only.token")).unwrap()
+    }
+
+    fn add(&self, id: &str, amount: i64) {
+        let (address, credentials) =
+            (self.get_address("primary"), self.load_credentials("cluster.toml"));
+        retry(|| call(&address, &credentials, &format!("TXN.COMMIT {id} ADD 7 0 {amount}")));
+    }
+
+    fn read(&self, credentials: &Credentials) -> i64 {
+        let address = self.get_address("replica-0");
+        parse_slice(&retry(|| call(&address, credentials, "PAGE.READ FORMAT I64 7 0 8")))
+    }
+}
+
+#[tokio::main]
+async fn open_log_writer(config: ClusterConfig, credentials: Credentials) -> Result<(), Error> {
+    let log = LogClient::new(Arc::new(config), Transport::new(credentials), "test")?;
+    let deadline = Deadline::now() + Duration::from_secs(30);
+    let epoch = log.read_status(deadline).await?.epoch;
+    log.open_writer(epoch, WriterIdentity::default(), deadline).await.map(drop)
+}
+
+#[test]
+fn enforces_tokens_over_tls_on_every_port() {
+    let mut deployment = Deployment::init("--secure");
+    deployment
+        .workspace
+        .assert_refused(&format!("node {TARGET} log-0 --create"), "porthold credentials");
+    deployment.workspace.run("credentials");
+    let reader = deployment.create_client("reader", &deployment.read_token());
+    let stranger = deployment.create_client("stranger", "0123456789abcdef");
+    // A second run issues a certificate that existing clients still accept.
+    deployment.workspace.run("credentials");
+    deployment.create_database();
+    deployment.add("first", 5);
+    let (workspace, primary) = (&deployment.workspace, deployment.get_address("primary"));
+
+    assert_eq!(deployment.read(&reader), 5);
+    for command in ["TXN.COMMIT second ADD 7 0 1", "CACHE.CLEAR", "CACHE.RESIZE 1048576"] {
+        assert!(call(&primary, &reader, command).unwrap_err().starts_with("NOAUTH"), "{command}");
+    }
+    assert!(call(&primary, &stranger, "PAGE.READ 7 0 8").is_err());
+    assert!(call(&primary, &Credentials::default(), "PING").is_err());
+
+    workspace.wait_until_running("--cluster reader/cluster.toml");
+    workspace.assert_refused("promote --cluster reader/cluster.toml replica-0", "read-write token");
+    let nodes = workspace.list_nodes("--cluster stranger/cluster.toml");
+    assert!(
+        nodes
+            .iter()
+            .all(|node| node["error"].as_str().unwrap().contains("token is missing or wrong"))
+    );
+    workspace.assert_refused(&format!("fault {TARGET} isolate log-0"), "--allow-faults");
+    workspace.assert_refused(&format!("fault {TARGET} lag"), "--allow-faults");
+
+    for credentials in [reader, stranger] {
+        let result = open_log_writer(deployment.load_config(), credentials);
+        assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
+    }
+    assert!(workspace.run(&format!("export {TARGET} backup")).starts_with("Wrote 1 pages"));
+    workspace.run(&format!("promote {TARGET} replica-0"));
+}
+
+#[test]
+fn requires_a_token_without_tls_except_for_health_checks() {
+    let mut deployment = Deployment::init("--secure --no-tls");
+    deployment.workspace.run("credentials");
+    deployment.start_node("replica-0", "");
+    let node = deployment.load_config().find_node("replica-0").unwrap().clone();
+    retry(|| call(&node.address, &deployment.load_credentials("cluster.toml"), "ECHO up"));
+    assert!(
+        call(&node.address, &Credentials::default(), "PAGE.READ 7 0 8")
+            .unwrap_err()
+            .starts_with("NOAUTH")
+    );
+    let get_code = |path, token| get_http(&node.admin_address, path, token).0;
+    assert_eq!(
+        ["/health", "/ready", "/metrics", "/status"].map(|path| get_code(path, None)),
+        [200, 503, 401, 401]
+    );
+    assert_eq!(get_code("/metrics", Some(deployment.read_token().trim())), 200);
+}
+
+#[test]
+fn replaces_a_log_node_and_a_page_node_at_new_addresses_while_running() {
+    let mut deployment = Deployment::init("");
+    deployment.create_database();
+    deployment.add("first", 1);
+    deployment.nodes.retain(|name, _| name != "log-0" && name != "page-0");
+    let mut config = deployment.load_config();
+    for node in config.nodes.iter_mut().filter(|node| node.name == "log-0" || node.name == "page-0")
+    {
+        node.address = node
+            .address
+            .replace(&format!("{}.1:", deployment.subnet), &format!("{}.4:", deployment.subnet));
+        assert_ne!(node.address, deployment.get_address(&node.name));
+    }
+    fs::write(deployment.workspace.locate("cluster.toml"), config.to_toml().unwrap()).unwrap();
+    for process in deployment.nodes.values() {
+        kill_process(Pid::from_child(&process.0), Signal::HUP).unwrap();
+    }
+    deployment.start_node("log-0", "--data-dir new-log-0");
+    deployment.start_node("page-0", "--data-dir new-page-0");
+    deployment.workspace.wait_until_running(TARGET);
+
+    for name in ["log-1", "page-1"] {
+        let process = &mut deployment.nodes.get_mut(name).unwrap().0;
+        kill_process(Pid::from_child(process), Signal::TERM).unwrap();
+        assert!(process.wait().unwrap().success());
+    }
+    deployment.add("second", 10);
+    assert_eq!(deployment.read(&Credentials::default()), 11);
+}
+
+#[test]
+fn refuses_a_wrong_directory_a_port_in_use_and_an_open_listener() {
+    let mut deployment = Deployment::init("");
+    deployment.create_database();
+    deployment.add("first", 1);
+    let assert_refused = |deployment: &Deployment, arguments: &str, expected: &str| {
+        deployment.workspace.assert_refused(&format!("node {arguments}"), expected);
+    };
+    assert_refused(&deployment, &format!("{TARGET} log-0"), "in use by another process");
+    deployment.nodes.clear();
+    assert_refused(&deployment, &format!("{TARGET} log-0 --create"), "already holds data");
+    assert_refused(
+        &deployment,
+        &format!("{TARGET} log-1 --data-dir log-0"),
+        "belongs to node log-0",
+    );
+    assert_refused(&deployment, &format!("{TARGET} log-1 --data-dir ."), "not a node's directory");
+    assert_refused(&deployment, &format!("{TARGET} log-7"), "log-7");
+    deployment.workspace.assert_refused("init", "cluster.toml exists");
+    deployment.workspace.run(&format!("init --cluster other.toml --hosts {}.9", deployment.subnet));
+    let database = deployment.load_config().database;
+    assert_refused(
+        &deployment,
+        "--cluster other.toml log-0",
+        &format!("belongs to database {database}"),
+    );
+
+    let address = deployment.get_address("page-0");
+    let _listener = TcpListener::bind(&address).unwrap();
+    assert_refused(
+        &deployment,
+        &format!("{TARGET} page-0 --data-dir unused"),
+        &format!("cannot listen on {address}"),
+    );
+    assert!(!deployment.workspace.locate("unused").exists());
+
+    let mut config = deployment.load_config();
+    config.nodes[0].process.admin_listen_address = Some("0.0.0.0:7401".into());
+    fs::write(deployment.workspace.locate("cluster.toml"), config.to_toml().unwrap()).unwrap();
+    assert_refused(&deployment, &format!("{TARGET} primary"), "must set `credentials`");
+}

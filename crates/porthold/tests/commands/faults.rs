@@ -1,0 +1,128 @@
+//! `fault` and `promote`.
+
+use std::fs;
+
+use crate::fixture::{Workspace, wait_until};
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn keeps_commits_across_kills_restarts_and_wipes() {
+    let workspace = Workspace::start_cluster("--replicas 1");
+    workspace.add("primary", 7, 1);
+    let old_pid = workspace.get_node("replica-0")["pid"].clone();
+    fs::write(workspace.locate("porthold-data/replica-0/data/state"), "").unwrap();
+    workspace.run("fault restart replica-*");
+    assert_ne!(workspace.get_node("replica-0")["pid"], old_pid);
+    assert!(workspace.locate("porthold-data/replica-0/data/state").exists());
+    workspace.run("fault restart replica-* --cold");
+    assert!(!workspace.locate("porthold-data/replica-0/data/state").exists());
+
+    workspace.assert_refused("fault wipe-disk log-0", "it is running");
+    workspace.run("fault kill log-0 page-0");
+    assert_eq!(workspace.get_node("log-0")["state"], "stopped");
+    workspace.run("fault wipe-disk log-0 page-0");
+    assert!(!workspace.locate("porthold-data/log-0").exists());
+    workspace.add("primary", 7, 10);
+    workspace.run("fault start");
+    workspace.wait_until_running("");
+
+    // The rebuilt nodes now have to serve.
+    workspace.run("fault kill log-1 page-1");
+    workspace.add("primary", 7, 100);
+    workspace.run("fault wipe-cache *");
+    assert_eq!(workspace.read("replica-0", 7), 111);
+
+    workspace.run("fault restart * --cold");
+    assert_eq!(workspace.read("primary", 7), 111);
+}
+
+#[test]
+fn isolates_a_replica_from_nodes_but_not_from_clients() {
+    let workspace = Workspace::start_cluster("--replicas 1");
+    let old_lsn = workspace.add("primary", 7, 1);
+    assert_eq!(workspace.read("replica-0", 7), 1);
+    workspace.run("fault isolate replica-0");
+    assert_eq!(workspace.get_node("replica-0")["state"], "isolated");
+    let new_lsn = workspace.add("primary", 7, 10);
+    workspace.call("replica-0", &format!("PAGE.READ AT {old_lsn} 7 0 8")).unwrap();
+    for position in [format!("MIN {new_lsn}"), "LATEST".into()] {
+        let error = workspace
+            .call("replica-0", &format!("PAGE.READ {position} TIMEOUT 300 7 0 8"))
+            .unwrap_err();
+        assert!(error.starts_with("TIMEOUT"), "{error}");
+    }
+
+    // A paused node heals when it resumes.
+    workspace.run("fault pause replica-0");
+    assert_eq!(workspace.get_node("replica-0")["state"], "paused");
+    workspace.run("fault heal");
+    workspace.run("fault resume");
+    assert_eq!(workspace.read("replica-0", 7), 11);
+}
+
+#[test]
+fn commits_with_any_one_log_node_isolated() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    for name in ["log-0", "log-1", "log-2"] {
+        workspace.run(&format!("fault isolate {name}"));
+        let lsn = workspace.add("primary", 7, 1);
+        assert!(workspace.get_lsn(name) < lsn);
+        workspace.run(&format!("fault heal {name}"));
+        wait_until(|| workspace.get_lsn(name) >= lsn);
+    }
+    assert_eq!(workspace.read("primary", 7), 3);
+}
+
+#[test]
+fn promotes_a_replica_and_lets_a_candidate_take_over() {
+    let workspace = Workspace::start_cluster("--replicas 2 --candidates 1");
+    workspace.add("primary", 7, 1);
+    workspace.assert_refused("promote log-0", "expected a compute");
+    workspace.assert_refused("promote replica-*", "matches 2 nodes");
+    workspace.run("promote replica-1");
+    assert_eq!(workspace.get_node("replica-1")["role"], "primary");
+    workspace.add("replica-1", 7, 10);
+    wait_until(|| workspace.get_node("primary")["role"] == "replica");
+
+    workspace.run("fault kill replica-1");
+    workspace.assert_refused("promote replica-1", "it is stopped");
+    workspace.add("replica-0", 7, 100);
+    assert_eq!(workspace.read("primary", 7), 111);
+}
+
+#[test]
+fn holds_and_releases_page_service_lag() {
+    let workspace = Workspace::start_cluster("--replicas 1");
+    assert!(workspace.run("fault lag --bytes 8MiB").contains("changes data"));
+    let get_lag = || workspace.get_lsn("replica-0").saturating_sub(workspace.get_lsn("page-0"));
+    assert!((7 * MIB..9 * MIB).contains(&get_lag()), "{}", get_lag());
+
+    // Ingest follows the log at that distance.
+    let held_lsn = workspace.get_lsn("page-0");
+    fs::write(workspace.locate("pages"), vec![1; 2 * MIB as usize]).unwrap();
+    workspace.run("import pages");
+    wait_until(|| workspace.get_lsn("page-0") > held_lsn + MIB);
+    assert!(get_lag() >= 7 * MIB);
+
+    workspace.run("fault lag replica-0");
+    let lsn = workspace.add("primary", 1000, 1);
+    let error =
+        workspace.call("replica-0", &format!("PAGE.READ MIN {lsn} TIMEOUT 200 0 0 8")).unwrap_err();
+    assert!(error.starts_with("TIMEOUT"), "{error}");
+    workspace.run("fault lag --bytes 0B");
+    wait_until(|| workspace.get_lsn("page-0").min(workspace.get_lsn("replica-0")) >= lsn);
+
+    fs::write(workspace.locate("porthold-data/sqlite"), "").unwrap();
+    for (arguments, expected) in [
+        ("fault lag --bytes 1MiB", "SQLite"),
+        ("fault lag log-0 --bytes 1MiB", "applies to page nodes"),
+        ("fault kill", "requires a node"),
+        ("fault kill primary replica-9", "replica-9"),
+        ("fault kill primary --cold", "cold applies to"),
+        ("fault wipe-disk primary", "applies to log and page nodes"),
+    ] {
+        workspace.assert_refused(arguments, expected);
+    }
+    assert_eq!(workspace.get_node("primary")["state"], "running");
+}
