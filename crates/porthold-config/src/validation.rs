@@ -68,10 +68,13 @@ impl ClusterConfig {
                 require!(addresses.insert(address), "address {address:?} appears twice");
             }
         }
-        let log_count = self.list_nodes(Role::Log).count();
+        // A log node's position is its Raft id, so every copy of the file must have one order.
+        let log_names: Vec<_> = self.list_nodes(Role::Log).map(|node| &*node.name).collect();
+        let expected_names: Vec<_> =
+            (0..LOG_NODE_COUNT).map(|index| format!("log-{index}")).collect();
         require!(
-            log_count == LOG_NODE_COUNT as usize,
-            "there are {log_count} log nodes, expected {LOG_NODE_COUNT}"
+            log_names == expected_names,
+            "the log nodes are {log_names:?}, expected {expected_names:?}"
         );
         for shard in 0..shard_count {
             let has_copy = self.nodes.iter().any(|node| node.shard == Some(shard));

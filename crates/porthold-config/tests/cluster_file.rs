@@ -78,7 +78,7 @@ fn names_the_value_that_breaks_a_rule() {
         ("replica-1", "../replica-1", "must be named replica-N"),
         ("db:7401", "db:7400", "\"db:7400\" appears twice"),
         ("db:7401", "db", "\"db\" is not host:port"),
-        ("log-2\"\nrole = \"log", "replica-9\"\nrole = \"replica", "2 log nodes, expected 3"),
+        ("log-2\"\nrole = \"log", "replica-9\"\nrole = \"replica", "the log nodes are"),
     ] {
         let config: ClusterConfig =
             parse_toml(&text.replace(valid, invalid), Path::new("")).unwrap();
