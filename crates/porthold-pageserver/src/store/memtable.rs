@@ -180,7 +180,7 @@ impl Memtable {
     pub fn list_pages(&self) -> impl Iterator<Item = PageId> {
         self.partitions
             .iter()
-            .flat_map(|partition| Vec::from_iter(partition.read().keys().copied()))
+            .flat_map(|partition| Vec::from_iter(partition.read().slots.keys().copied()))
     }
 
     /// Adds the discards of `commit`, and its changes to the pages that `is_owned` accepts.
