@@ -189,6 +189,7 @@ impl TestCluster {
     pub async fn try_start_node(&mut self, index: usize, create: bool) -> Result<()> {
         let cluster = Arc::new(self.create_config(index));
         let context = NodeContext {
+            shared_memory_path: None,
             node: cluster.nodes[index].clone(),
             cluster,
             data_directory: self.locate_directory(index),

@@ -84,6 +84,7 @@ fn start_process(
     let data_directory = directory.join(&node.name);
     fs::create_dir_all(&data_directory).unwrap();
     let context = NodeContext {
+        shared_memory_path: None,
         cluster: cluster.clone(),
         node,
         data_directory,
