@@ -56,6 +56,7 @@ pub struct ClusterSection {
     pub roll_forward: Option<bool>,
     pub last_written: Option<LastWritten>,
     pub log_page_reads: Option<bool>,
+    pub warm_restart: Option<bool>,
     #[serde(with = "humantime_serde")]
     pub max_staleness: Option<Duration>,
     #[serde(with = "humantime_serde")]
@@ -288,6 +289,7 @@ impl Scenario {
                 roll_forward: section.roll_forward.unwrap_or(settings.roll_forward),
                 last_written: section.last_written.unwrap_or(settings.last_written),
                 log_page_reads: section.log_page_reads.unwrap_or(settings.log_page_reads),
+                warm_restart: section.warm_restart.unwrap_or(settings.warm_restart),
                 max_staleness: section.max_staleness.unwrap_or(settings.max_staleness),
                 retention: section.retention.unwrap_or(settings.retention),
                 log_retention: section.log_retention.unwrap_or(settings.log_retention),
