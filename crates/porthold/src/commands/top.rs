@@ -121,7 +121,7 @@ fn format_frame(
             format_rate(&["cache_fetches_total", "fetches_served_total"]),
             format_rate(&["cache_waits_total"]),
             format_rate(&["port_overloaded_errors_total", "fetches_overloaded_total"]),
-            format_rate(&["commits_total"]),
+            format_rate(&["port_commits_total"]),
             format_optional(get_rate("cpu_seconds_total").map(|cores| (100.0 * cores).round())),
             format_optional(
                 report.metrics.get("resident_bytes").map(|&bytes| ByteSize(bytes as u64)),

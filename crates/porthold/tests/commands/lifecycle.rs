@@ -146,7 +146,9 @@ fn adds_and_removes_a_replica_and_reports_health_and_metrics() {
     let (_, metrics) =
         get_http(&workspace.get_address("primary", "admin_address"), "/metrics", None);
     assert!(
-        metrics.contains("# TYPE porthold_commits_total counter\nporthold_commits_total 1\n"),
+        metrics.contains(
+            "# TYPE porthold_port_commits_total counter\nporthold_port_commits_total 1\n"
+        ),
         "{metrics}"
     );
     let lsn_line = metrics.lines().find_map(|line| line.strip_prefix("porthold_lsn "));
