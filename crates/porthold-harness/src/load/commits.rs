@@ -18,6 +18,9 @@ use crate::request::{Item, Request, RequestKind};
 const PROBE_INTERVAL_US: u64 = 5_000;
 /// Bounds the burst when a writer becomes available.
 const MAX_UNPARKED_PER_TURN: usize = 64;
+/// Failed commits that are being resent at once. Resending all of them tripled the load on an
+/// overloaded primary.
+const MAX_SETTLING_COUNT: usize = 128;
 /// The least `TIMEOUT` of an attempt that only settles an outcome.
 const MIN_SETTLE_TIMEOUT_US: u64 = 1_000_000;
 
@@ -29,6 +32,8 @@ pub(super) struct Commit {
     last_failure: Failure,
     retry_count: u32,
     is_reply_lost: bool,
+    /// Whether it is counted in `settling_count`.
+    is_settling: bool,
 }
 
 /// Follows the writer through failover, by the replies to commits alone.
@@ -45,6 +50,8 @@ pub(super) struct WriterRouter {
     parked: VecDeque<usize>,
     /// Failed commits with an open outcome that wait for a writer. They yield to `parked`.
     unsettled: VecDeque<usize>,
+    /// Failed commits that have left `unsettled` and not returned to it or ended.
+    settling_count: usize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -124,6 +131,7 @@ impl Worker {
             due_us,
             last_failure: Failure::Disconnected,
             retry_count: 0,
+            is_settling: false,
             is_reply_lost: self.rng.random_bool(state.workload.lost_reply_share),
         });
         self.sessions[session_index].backlog.push_back(OperationKey::Commit(key));
@@ -136,6 +144,8 @@ impl Worker {
             return self.fail_commit(key, self.commits[key].last_failure, now_us);
         }
         if self.commits[key].record.timing.failure.is_some() {
+            self.router.settling_count -=
+                usize::from(std::mem::take(&mut self.commits[key].is_settling));
             return self.router.unsettled.push_back(key);
         }
         if !self.try_send_commit(key, now_us) {
@@ -151,12 +161,17 @@ impl Worker {
             self.fail_commit(key, self.commits[key].last_failure, now_us);
         }
         for _ in 0..MAX_UNPARKED_PER_TURN {
-            let WriterRouter { parked, unsettled, .. } = &self.router;
-            let Some(&key) = parked.front().or(unsettled.front()) else { break };
+            let WriterRouter { parked, unsettled, settling_count, .. } = &self.router;
+            let unsettled_key = unsettled.front().filter(|_| *settling_count < MAX_SETTLING_COUNT);
+            let Some(&key) = parked.front().or(unsettled_key) else { break };
             if self.is_commit_expired(key, now_us) || !self.try_send_commit(key, now_us) {
                 break;
             }
-            self.router.parked.pop_front().or_else(|| self.router.unsettled.pop_front());
+            if self.router.parked.pop_front().is_none() {
+                self.router.unsettled.pop_front();
+                self.router.settling_count += 1;
+                self.commits[key].is_settling = true;
+            }
         }
     }
 
@@ -290,7 +305,8 @@ impl Worker {
     }
 
     fn record_commit(&mut self, key: usize, now_us: u64) {
-        let mut record = self.commits.remove(key).record;
+        let Commit { mut record, is_settling, .. } = self.commits.remove(key);
+        self.router.settling_count -= usize::from(is_settling);
         record.timing.finished_us = now_us;
         self.settle_progress_us = now_us;
         self.commit_recorder.append_record(&record);

@@ -11,6 +11,9 @@ use std::task::{Context, Poll, Waker, ready};
 use porthold_rpc::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+/// How long past a command's deadline the server's own `TIMEOUT` reply may take.
+pub const REPLY_GRACE_US: u64 = 500_000;
+
 /// A command that awaits its reply.
 #[derive(Clone, Copy, Debug)]
 pub struct Pending {
@@ -116,6 +119,10 @@ impl ConnectionPool {
         connection.pending.push_back(pending);
         encode_command(&mut connection.output);
         let (stream, waker) = connection.socket.as_mut().expect("an open connection has a socket");
+        if connection.pending.len() > 1 {
+            // The connection's task writes all the commands of this turn with one system call.
+            return waker.wake_by_ref();
+        }
         // The connection's task continues a partial write, and meets an error again by itself.
         let mut context = Context::from_waker(waker);
         if let Poll::Ready(Err(_)) = poll_output(stream, &mut connection.output, &mut context) {
@@ -141,11 +148,13 @@ impl ConnectionPool {
     }
 
     /// Returns the command that the connection's next reply answers.
-    pub fn pop_pending(&mut self, connection_index: usize) -> Option<OperationKey> {
+    pub fn pop_pending(&mut self, connection_index: usize, now_us: u64) -> Option<OperationKey> {
         let connection = &mut self.connections[connection_index];
         let pending = connection.pending.pop_front()?;
-        if connection.pending.is_empty() {
-            self.computes[connection.compute_index].idle.push_back(connection_index);
+        match connection.pending.front_mut() {
+            // A connection that delivers replies is slow, not unresponsive.
+            Some(next) => next.expiry_us = next.expiry_us.max(now_us + REPLY_GRACE_US),
+            None => self.computes[connection.compute_index].idle.push_back(connection_index),
         }
         Some(pending.key)
     }

@@ -23,7 +23,7 @@ use tokio::task::{LocalSet, spawn_local, unconstrained};
 
 use super::LoadState;
 use super::commits::{Commit, WriterRouter};
-use super::connections::{ConnectionPool, OperationKey, Pending};
+use super::connections::{ConnectionPool, OperationKey, Pending, REPLY_GRACE_US};
 use super::plan::ThreadPlan;
 use super::queries::Query;
 use crate::history::{CommitRecord, Failure, QueryRecord, Recorder, Timing};
@@ -36,8 +36,6 @@ const MAX_SLEEP_US: u64 = 2_000;
 /// Bounds how long starting requests can delay reading replies.
 const MAX_STARTS_PER_TURN: usize = 32;
 const SWEEP_INTERVAL_US: u64 = 50_000;
-/// How long past a command's deadline the server's own `TIMEOUT` reply may take.
-const REPLY_GRACE_US: u64 = 250_000;
 /// After the last request, how long open commits are resent without any being settled.
 const SETTLE_TIMEOUT_US: u64 = 60_000_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -265,7 +263,7 @@ impl Worker {
 
     fn handle_reply(&mut self, index: usize, compute_index: usize, reply: Reply<'_>) -> Result<()> {
         let now_us = self.state.clock.get_real_us();
-        match self.pool.pop_pending(index) {
+        match self.pool.pop_pending(index, now_us) {
             Some(OperationKey::Query(key)) => {
                 self.handle_read_reply(key, compute_index, reply, now_us)
             }
