@@ -47,7 +47,14 @@ pub async fn run_supervisor(
     is_temporary: bool,
 ) -> Result<()> {
     // A terminal's signals, and those sent to the parent's process group, must not skip clean-up.
-    rustix::process::setsid().describe("start a session for", directory)?;
+    // Linux schedules each session as one group, which would give a benchmark's whole cluster the
+    // CPU share of its load generator. So only a cluster that may be detached gets a session.
+    let result = if is_temporary {
+        rustix::process::setpgid(None, None)
+    } else {
+        rustix::process::setsid().map(drop)
+    };
+    result.describe("start a process group for", directory)?;
     let layout = Layout::new(directory)?;
     let lock = try_lock_directory(directory)?.ok_or_else(|| {
         Error::Invalid(format!("the cluster in {} is already running", directory.display()))
@@ -91,6 +98,8 @@ impl Supervisor {
     async fn serve_requests(&mut self, socket_path: &Path) -> io::Result<()> {
         let mut parent = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
         let mut child_exits = signal(SignalKind::child())?;
+        // The kernel sends `SIGHUP` to a group with a paused member when the parent dies.
+        let _ignored_hangups = signal(SignalKind::hangup())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let _ = fs::remove_file(socket_path);
         let listener = UnixListener::bind(socket_path)?;
