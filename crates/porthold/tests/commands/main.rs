@@ -2,6 +2,7 @@
 
 mod backup;
 mod deployment;
+mod embedding;
 mod faults;
 mod fixture;
 mod lifecycle;
