@@ -1,0 +1,225 @@
+//! Handles to a database, and the process's table of open computes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_config::SQLITE_MARKER_FILE_NAME;
+use porthold_core::{Deadline, Error};
+use porthold_embed::{BlockingCompute, ClusterHandle, Compute, OpenMode, Position};
+use rusqlite::Connection;
+
+use crate::Result;
+use crate::error::{VfsError, VfsResult};
+use crate::ffi::{self, ForkGuard};
+use crate::options::{Location, UriOptions};
+use crate::store::Store;
+
+/// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
+const REMEMBERED_COMMIT_IDS: usize = 1024;
+const RESIGN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The open compute of each cluster, by database id. Held while one is opened.
+static STORES: Mutex<BTreeMap<u128, Weak<Store>>> = Mutex::new(BTreeMap::new());
+/// The targets of the `handle` parameter.
+static HANDLES: Mutex<BTreeMap<u64, Weak<Handle>>> = Mutex::new(BTreeMap::new());
+
+/// A database that is open in this process. Clones share it.
+///
+/// The compute, with its cache and its role, lives as long as a handle or a connection does.
+#[derive(Clone)]
+pub struct Database(Arc<Handle>);
+
+struct Handle {
+    id: u64,
+    store: Arc<Store>,
+    /// Whether `store.primary_count` includes this handle.
+    holds_primary_role: bool,
+    is_read_only: bool,
+}
+
+impl Database {
+    /// Opens the database of a URI such as `file:bank?vfs=porthold&dir=data&role=primary`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Sql`](crate::Error::Sql), with the reason in its message, if the URI is invalid,
+    /// the cluster is unreachable, or another process is the primary.
+    pub fn open(uri: &str) -> Result<Self> {
+        ffi::register_vfs()?;
+        ffi::get_database(&Connection::open(uri)?)
+    }
+
+    /// Opens the database `name` on a compute that the caller has started, such as one on other
+    /// services. Writes succeed while the compute is the primary.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Cluster`](crate::Error::Cluster) if `name` is empty or longer than 64 bytes.
+    pub fn new(name: &str, compute: BlockingCompute) -> Result<Self> {
+        ffi::register_vfs()?;
+        let store = Store::new(name, compute, ForkGuard::new()?)?;
+        Ok(Self::create_handle(Arc::new(store), false, false))
+    }
+
+    /// Returns a URI that opens this database in this process, with any SQLite driver or with
+    /// `ATTACH`. Further parameters may be appended to it.
+    pub fn get_uri(&self) -> String {
+        let name: String = self.store().name().bytes().map(|byte| format!("%{byte:02x}")).collect();
+        format!("file:{name}?vfs=porthold&handle={}", self.0.id)
+    }
+
+    /// Opens a connection to [`Self::get_uri`].
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Sql`](crate::Error::Sql) if the cluster is unreachable or holds other data.
+    pub fn connect(&self) -> Result<Connection> {
+        Ok(Connection::open(self.get_uri())?)
+    }
+
+    /// Returns the compute, for its status, metrics, pins and promotion.
+    pub fn compute(&self) -> &Compute {
+        self.store().compute()
+    }
+
+    pub(crate) fn store(&self) -> &Arc<Store> {
+        &self.0.store
+    }
+
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.0.is_read_only
+    }
+
+    /// Returns the database of a new connection, which sees every commit acknowledged so far.
+    pub(crate) fn resolve_uri(name: &str, options: &UriOptions) -> VfsResult<Self> {
+        let fork_guard = ForkGuard::new()?;
+        let timeout = options.connection.timeout;
+        let cluster = match &options.location {
+            Location::Handle(id) => {
+                let handle = HANDLES.lock().get(id).and_then(Weak::upgrade);
+                let handle =
+                    handle.ok_or_else(|| VfsError::Refused(format!("handle={id} is not open")))?;
+                check_store(&handle.store, name, options)?;
+                return Ok(Self(handle));
+            }
+            Location::Path(path) => ClusterHandle::load(path)?,
+            Location::Address(address) => run_outside_runtime(|| {
+                ClusterHandle::discover_blocking(address, options.credentials_directory.as_deref())
+            })?,
+        };
+        let marker =
+            cluster.cluster_file().map(|file| file.with_file_name(SQLITE_MARKER_FILE_NAME));
+        let store = open_store(name, cluster, options, fork_guard)?;
+        // A wrong name must be refused before it can fence the primary.
+        check_store(&store, name, options)?;
+        let is_primary = options.mode != OpenMode::Replica;
+        if is_primary {
+            acquire_primary_role(&store, options.mode, timeout)?;
+        }
+        if let (true, Some(marker)) = (is_primary, marker) {
+            // The marker makes `porthold fault lag` refuse to write filler commits. It may exist,
+            // or a copy of the cluster file may be in a read-only directory.
+            let _ = std::fs::File::create_new(marker);
+        }
+        Ok(Self::create_handle(store, is_primary, !is_primary))
+    }
+
+    fn create_handle(store: Arc<Store>, holds_primary_role: bool, is_read_only: bool) -> Self {
+        static HANDLE_COUNT: AtomicU64 = AtomicU64::new(0);
+        let id = HANDLE_COUNT.fetch_add(1, Ordering::Relaxed);
+        let handle = Arc::new(Handle { id, store, holds_primary_role, is_read_only });
+        HANDLES.lock().insert(id, Arc::downgrade(&handle));
+        Self(handle)
+    }
+}
+
+impl std::fmt::Debug for Database {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Database").field("name", &self.store().name()).finish()
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        if ffi::is_forked() {
+            // The compute's threads and connections are the parent's.
+            return std::mem::forget(self.store.clone());
+        }
+        HANDLES.lock().remove(&self.id);
+        if self.holds_primary_role {
+            let mut primary_count = self.store.primary_count.lock();
+            *primary_count -= 1;
+            if *primary_count == 0 {
+                self.store.block_on(self.store.compute().resign(Deadline::now() + RESIGN_TIMEOUT));
+            }
+        }
+    }
+}
+
+/// Returns this process's compute for `cluster`. A new one starts as a replica.
+fn open_store(
+    name: &str,
+    mut cluster: ClusterHandle,
+    options: &UriOptions,
+    fork_guard: ForkGuard,
+) -> VfsResult<Arc<Store>> {
+    let key = cluster.cluster().database.0;
+    let mut stores = STORES.lock();
+    stores.retain(|_, store| store.strong_count() > 0);
+    if let Some(store) = stores.get(&key).and_then(Weak::upgrade) {
+        return Ok(store);
+    }
+    cluster.timeout = options.connection.timeout;
+    cluster.config.remembered_commit_ids = REMEMBERED_COMMIT_IDS;
+    if let Some(cache_size) = options.cache_size {
+        cluster.config.cache.capacity_bytes = cache_size.as_u64();
+    }
+    let compute = run_outside_runtime(|| cluster.open_blocking(OpenMode::Replica))?;
+    let store = Arc::new(Store::new(name, compute, fork_guard)?);
+    stores.insert(key, Arc::downgrade(&store));
+    Ok(store)
+}
+
+/// Catches up with the log, and checks that the file is the requested one and is readable.
+fn check_store(store: &Store, name: &str, options: &UriOptions) -> VfsResult<()> {
+    store.check_name(name)?;
+    let timeout = options.connection.timeout;
+    let latest = store.take_snapshot(Position::Latest, timeout)?;
+    let snapshot = match options.connection.position {
+        Position::At(lsn) => store.take_past_snapshot(lsn, timeout)?,
+        _ => latest,
+    };
+    store.read_version(snapshot, timeout)?;
+    Ok(())
+}
+
+fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
+    let (compute, deadline) = (store.compute(), Deadline::now() + timeout);
+    let mut primary_count = store.primary_count.lock();
+    let result = match mode {
+        OpenMode::TakeOver => store.block_on(compute.promote(deadline)),
+        _ => store.block_on(compute.promote_if_vacant(deadline)),
+    };
+    if let Err(Error::ReadOnly { .. }) = result {
+        let writer = compute.get_status().log.writer.map(|writer| writer.name).unwrap_or_default();
+        return Err(VfsError::Refused(format!(
+            "the database already has a primary ({writer}); add takeover=1 to replace it"
+        )));
+    }
+    if result.is_err() && *primary_count == 0 {
+        // An interrupted promotion may still complete.
+        store.block_on(compute.resign(Deadline::now() + RESIGN_TIMEOUT));
+    }
+    result?;
+    *primary_count += 1;
+    Ok(())
+}
+
+/// The caller's thread may belong to a Tokio runtime, in which no other runtime can start.
+fn run_outside_runtime<T: Send>(function: impl FnOnce() -> T + Send) -> T {
+    let result = std::thread::scope(|scope| scope.spawn(function).join());
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

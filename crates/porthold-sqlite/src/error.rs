@@ -1,0 +1,47 @@
+//! The errors of the Rust interface and of the VFS.
+
+use porthold_core::PageId;
+
+/// A result with this crate's [`Error`].
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failed call of the Rust interface.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// SQLite or a transaction's own function failed, and nothing was committed.
+    #[error(transparent)]
+    Sql(#[from] rusqlite::Error),
+    /// The cluster failed or refused the request. Only [`porthold_core::Error::Unknown`] leaves
+    /// the outcome of a transaction open.
+    #[error(transparent)]
+    Cluster(#[from] porthold_core::Error),
+}
+
+pub(crate) type VfsResult<T> = Result<T, VfsError>;
+
+/// A failed file operation, before it is mapped to a SQLite result code.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum VfsError {
+    #[error("another connection holds the write lock")]
+    Locked,
+    #[error("the database changed after this transaction began")]
+    StaleSnapshot,
+    #[error("page={0} is not cached")]
+    Miss(PageId),
+    #[error("{0}")]
+    TooLarge(String),
+    /// A use of SQLite that could give a wrong result.
+    #[error("{0}")]
+    Refused(String),
+    #[error(transparent)]
+    Cluster(#[from] porthold_core::Error),
+}
+
+impl From<VfsError> for Error {
+    fn from(error: VfsError) -> Self {
+        Self::Cluster(match error {
+            VfsError::Cluster(error) => error,
+            other => porthold_core::Error::Invalid(other.to_string()),
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! Copies the file, as of one LSN, to a local file.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use porthold_core::{Error, Lsn, Result};
+use tempfile::NamedTempFile;
+
+use crate::layout::{BLOCK_BYTES, get_block_page};
+use crate::store::{Store, fetch_page};
+
+const CONCURRENT_READS: usize = 256;
+
+/// Writes a new, durable SQLite file at `path`. After an error, nothing is at `path`.
+pub(crate) fn export_file(store: &Store, lsn: Lsn, path: &Path, timeout: Duration) -> Result<()> {
+    let describe = |error| Error::Invalid(format!("cannot write {}: {error}", path.display()));
+    if path.exists() {
+        return Err(describe(std::io::ErrorKind::AlreadyExists.into()));
+    }
+    let snapshot = store.take_past_snapshot(lsn, timeout)?;
+    let file_size = store.read_version(snapshot, timeout)?.view.file_size;
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let directory = parent.unwrap_or(Path::new("."));
+    let file = NamedTempFile::new_in(directory).map_err(describe)?;
+    store.block_on(async {
+        let reads = (0..file_size.div_ceil(BLOCK_BYTES)).map(|index| async move {
+            let mut block = vec![0; (file_size - index * BLOCK_BYTES).min(BLOCK_BYTES) as usize];
+            fetch_page(snapshot, (get_block_page(index), 0), &mut block, timeout).await?;
+            Ok::<_, Error>(block)
+        });
+        let mut blocks = stream::iter(reads).buffered(CONCURRENT_READS);
+        let mut output = BufWriter::with_capacity(1 << 20, file.as_file());
+        while let Some(block) = blocks.next().await {
+            output.write_all(&block?).map_err(describe)?;
+        }
+        output.flush().map_err(describe)
+    })?;
+    file.as_file().sync_all().map_err(describe)?;
+    file.persist_noclobber(path).map_err(|error| describe(error.error))?;
+    File::open(directory).and_then(|directory| directory.sync_all()).map_err(describe)
+}

@@ -1,0 +1,135 @@
+//! Inspects the connection that a file belongs to, to refuse uses that could give wrong results.
+//!
+//! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
+//! inherited by attached databases.
+
+use std::ffi::{CStr, c_int};
+use std::ptr::null_mut;
+
+use rusqlite::ffi::{
+    SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3,
+    sqlite3_file,
+};
+
+use super::api::{borrow_text, get_api};
+use crate::error::{VfsError, VfsResult};
+
+/// An open connection that the current thread is using. SQLite's mutexes are recursive, so these
+/// calls are allowed inside a callback.
+#[derive(Clone, Copy)]
+pub(super) struct RawConnection(*mut sqlite3);
+
+impl RawConnection {
+    /// # Safety
+    ///
+    /// While the result and the names it returns are in use, `handle` is open, no other thread uses
+    /// it, and no database is detached from it.
+    pub unsafe fn new(handle: *mut sqlite3) -> Self {
+        Self(handle)
+    }
+
+    pub fn as_ptr(self) -> *mut sqlite3 {
+        self.0
+    }
+
+    pub fn list_schemas<'a>(self) -> impl Iterator<Item = &'a CStr> {
+        // SAFETY: see `new`. An index past the end returns null.
+        (0..).map_while(move |index| unsafe { borrow_text((get_api().db_name)(self.0, index)) })
+    }
+
+    /// Returns the result of a file control that stores a pointer, or null.
+    pub fn get_pointer<T>(self, schema: &CStr, operation: c_int) -> *mut T {
+        let mut pointer = null_mut::<T>();
+        // SAFETY: see `new`. The `*_POINTER` operations only store a pointer.
+        unsafe {
+            (get_api().file_control)(self.0, schema.as_ptr(), operation, (&raw mut pointer).cast())
+        };
+        pointer
+    }
+
+    /// Runs SQL that returns no rows of interest, and returns its result code.
+    pub fn execute_sql(self, sql: &CStr) -> c_int {
+        // SAFETY: see `new`. The callback and the message are optional.
+        unsafe { (get_api().exec)(self.0, sql.as_ptr(), null_mut(), null_mut(), null_mut()) }
+    }
+
+    /// Refuses a commit of `file` that would not be atomic.
+    pub fn check_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
+        let api = get_api();
+        for schema in self.list_schemas() {
+            // SAFETY: see `new`.
+            if unsafe { (api.txn_state)(self.0, schema.as_ptr()) } != SQLITE_TXN_WRITE {
+                continue;
+            }
+            if self.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER) == file {
+                let journal: *mut sqlite3_file =
+                    self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
+                // SAFETY: a pager always has a journal object, whose methods are null if closed.
+                if unsafe { (*journal).pMethods.is_null() } {
+                    return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
+                }
+                continue;
+            }
+            // SAFETY: see `new`.
+            let path = unsafe { borrow_text((api.db_filename)(self.0, schema.as_ptr())) };
+            // Temporary and in-memory databases have no name, and promise no atomicity.
+            if path.is_some_and(|path| !path.is_empty()) {
+                return Err(VfsError::Refused(MULTIPLE_DATABASES_REASON.into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a statement that would return rows and only then commit, which can still fail.
+    pub fn check_returning(self) -> VfsResult<()> {
+        let api = get_api();
+        // SAFETY: see `new`. Statements are only inspected, and none is finalized meanwhile.
+        unsafe {
+            if (api.get_autocommit)(self.0) == 0 {
+                return Ok(());
+            }
+            let mut statement = (api.next_stmt)(self.0, null_mut());
+            while !statement.is_null() {
+                if (api.stmt_busy)(statement) != 0
+                    && (api.stmt_readonly)(statement) == 0
+                    && (api.column_count)(statement) > 0
+                    && borrow_text((api.sql)(statement)).is_some_and(mentions_returning)
+                {
+                    return Err(VfsError::Refused(
+                        "RETURNING would yield rows before their commit, which can still fail; \
+                         put the statement between BEGIN and COMMIT, or add autocommit_returning=1"
+                            .into(),
+                    ));
+                }
+                statement = (api.next_stmt)(self.0, statement);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
+    could commit in only some; use one transaction for each, or attach the others with mode=ro";
+const JOURNAL_OFF_REASON: &str =
+    "journal_mode=OFF would commit statements that were rolled back; use journal_mode=MEMORY";
+
+/// Tells `RETURNING` from the pragmas that write and return rows.
+fn mentions_returning(sql: &CStr) -> bool {
+    sql.to_bytes().windows(9).any(|word| word.eq_ignore_ascii_case(b"returning"))
+}
+
+/// Returns why a pragma is refused. This only gives an early, clear message: a write is checked
+/// again, by [`RawConnection::check_commit`] and by the session's lock state.
+pub(super) fn find_pragma_refusal(name: &CStr, value: &CStr) -> Option<&'static str> {
+    let [name, value] = [name, value].map(|text| text.to_bytes().to_ascii_lowercase());
+    match &name[..] {
+        // SQLite accepts any prefix of a journal mode.
+        b"journal_mode" if !value.is_empty() && b"off".starts_with(&value) => {
+            Some(JOURNAL_OFF_REASON)
+        }
+        b"locking_mode" if value == b"exclusive" => {
+            Some("locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection")
+        }
+        _ => None,
+    }
+}

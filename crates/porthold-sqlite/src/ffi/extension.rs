@@ -1,0 +1,101 @@
+//! The entry points: one for loading the extension, and one that runs for each new connection.
+
+use std::ffi::{c_char, c_int};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering;
+
+use rusqlite::ffi::{
+    SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_FCNTL_VFS_POINTER, SQLITE_OK, SQLITE_OK_LOAD_PERMANENTLY,
+    sqlite3, sqlite3_api_routines, sqlite3_vfs,
+};
+
+use super::api::{allocate_message, borrow_text, get_api, load_api};
+use super::connection::RawConnection;
+use super::file::find_file;
+use super::functions::register_functions;
+use super::report::{PRINTS_REFUSALS, format_message};
+use super::vfs::{VFS_NAME, register_vfs_object};
+
+/// Loads the extension. SQLite derives this name from the library's file name.
+///
+/// # Safety
+///
+/// Only SQLite may call it.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sqlite3_portholdsqlite_init(
+    handle: *mut sqlite3,
+    message: *mut *mut c_char,
+    table: *const sqlite3_api_routines,
+) -> c_int {
+    // SAFETY: SQLite passes an open connection, a writable message and its table.
+    unsafe {
+        if let Err(reason) = install_extension(table) {
+            *message = allocate_message(table, &format_message(reason));
+            return SQLITE_ERROR;
+        }
+        PRINTS_REFUSALS.store(true, Ordering::Relaxed);
+        // This fails if the functions exist and a statement is running, which does no harm.
+        register_functions(RawConnection::new(handle));
+    }
+    // The VFS outlives the connection that loaded it.
+    SQLITE_OK_LOAD_PERMANENTLY
+}
+
+/// Registers the VFS and the per-connection entry point, once.
+///
+/// # Safety
+///
+/// `table` is the one that SQLite passed to an entry point.
+pub(super) unsafe fn install_extension(table: *const sqlite3_api_routines) -> Result<(), String> {
+    static CODE: OnceLock<c_int> = OnceLock::new();
+    // SAFETY: guaranteed by the caller. The library is never unloaded.
+    let code = unsafe {
+        load_api(table)?;
+        match *CODE.get_or_init(register_vfs_object) {
+            SQLITE_OK => (get_api().auto_extension)(prepare_connection),
+            code => code,
+        }
+    };
+    if code == SQLITE_OK { Ok(()) } else { Err(format!("cannot register the VFS: code={code}")) }
+}
+
+/// Runs at the end of every `sqlite3_open`, and unlike `xOpen` can fail it with a message.
+unsafe extern "C" fn prepare_connection(
+    handle: *mut sqlite3,
+    message: *mut *mut c_char,
+    table: *const sqlite3_api_routines,
+) -> c_int {
+    // SAFETY: SQLite passes an open connection, a writable message and its table. The file's state
+    // is not used after SQL runs.
+    unsafe {
+        let connection = RawConnection::new(handle);
+        let reason = match find_file(connection, c"main") {
+            Some(Err(error)) => Some(error.to_string()),
+            Some(Ok(_)) => {
+                // Any positive size makes SQLite borrow cached pages through `xFetch`.
+                connection.execute_sql(c"PRAGMA mmap_size=1073741824");
+                None
+            }
+            None => is_local_file_on_this_vfs(connection).then(|| {
+                "the name must be a URI such as file:NAME?vfs=porthold&dir=DIR&role=primary".into()
+            }),
+        };
+        if let Some(reason) = reason {
+            let text = format_message(format_args!("unable to open database file: {reason}"));
+            *message = allocate_message(table, &text);
+            return SQLITE_CANTOPEN;
+        }
+        register_functions(connection)
+    }
+}
+
+/// Detects a caller that selected this VFS with no URI, and would silently get a local file.
+fn is_local_file_on_this_vfs(connection: RawConnection) -> bool {
+    let vfs: *mut sqlite3_vfs = connection.get_pointer(c"main", SQLITE_FCNTL_VFS_POINTER);
+    // SAFETY: the connection is open, and its VFS is registered.
+    unsafe {
+        let path = borrow_text((get_api().db_filename)(connection.as_ptr(), c"main".as_ptr()));
+        vfs.as_ref().is_some_and(|vfs| borrow_text(vfs.zName) == Some(VFS_NAME))
+            && path.is_some_and(|path| !path.is_empty())
+    }
+}

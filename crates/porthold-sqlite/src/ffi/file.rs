@@ -1,0 +1,393 @@
+//! The `sqlite3_io_methods` of a database file.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+
+use porthold_core::Error;
+use porthold_embed::PageGuard;
+use rusqlite::ffi::*;
+
+use super::api::{allocate_message, borrow_text, get_table};
+use super::connection::{RawConnection, find_pragma_refusal};
+use super::fork::{check_process, is_forked};
+use super::report::{format_message, report_error};
+use super::vfs::{VFS_NAME, set_contended_lock};
+use crate::Database;
+use crate::error::{VfsError, VfsResult};
+use crate::layout::BLOCK_BYTES;
+use crate::options::UriOptions;
+use crate::session::Session;
+use crate::write_set::SECTOR_BYTES;
+
+/// The header fields that SQLite compares after each shared lock, to validate its page cache.
+const VERSION_FIELDS: (i64, c_int) = (24, 16);
+/// Differs from every real value of those fields, since no file has `u32::MAX` pages, and from the
+/// all-ones value that SQLite keeps after a read error.
+const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
+
+/// The memory that SQLite allocates for a file.
+#[repr(C)]
+pub(super) struct FileObject {
+    base: sqlite3_file,
+    /// A failed open is reported later, by a callback that can return a message.
+    state: *mut VfsResult<OpenFile>,
+}
+
+/// The fields are dropped in order, and the first two borrow from `database`.
+pub(super) struct OpenFile {
+    guards: Vec<PageGuard<'static>>,
+    pub session: Session<'static>,
+    pub database: Database,
+    /// Where SQLite keeps the connection that uses the file.
+    connection: *const *mut sqlite3,
+    must_invalidate_page_cache: bool,
+    /// Only reported back to `PRAGMA mmap_size`: a page at any offset can be fetched.
+    mmap_size: i64,
+    /// The result of the current write transaction's commit checks, once they have run.
+    is_commit_allowed: Option<bool>,
+}
+
+static METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 3,
+    xClose: Some(close_file),
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xTruncate: Some(truncate_file),
+    xSync: Some(sync_file),
+    xFileSize: Some(get_file_size),
+    xLock: Some(lock_file),
+    xUnlock: Some(unlock_file),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(control_file),
+    xSectorSize: Some(get_sector_size),
+    xDeviceCharacteristics: Some(get_device_characteristics),
+    // Without shared memory, SQLite ignores `journal_mode=WAL`.
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: Some(fetch_page),
+    xUnfetch: Some(unfetch_page),
+};
+
+/// Initializes `file` and returns the flags that it was opened with.
+///
+/// # Safety
+///
+/// `file` has room for a [`FileObject`].
+pub(super) unsafe fn open_database_file(
+    file: *mut sqlite3_file,
+    name: &str,
+    parameters: &[(String, String)],
+    flags: c_int,
+) -> c_int {
+    let state = UriOptions::parse(parameters).and_then(|options| {
+        let database = Database::resolve_uri(name, &options)?;
+        let mut options = options.connection;
+        options.is_read_only |= database.is_read_only();
+        // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
+        let store = unsafe { &*std::sync::Arc::as_ptr(database.store()) };
+        Ok(OpenFile {
+            guards: Vec::new(),
+            session: Session::new(store, options),
+            database,
+            connection: std::ptr::null(),
+            must_invalidate_page_cache: false,
+            mmap_size: 0,
+            is_commit_allowed: None,
+        })
+    });
+    let is_read_only = state.as_ref().is_ok_and(|file| file.session.options.is_read_only);
+    let (base, state) = (sqlite3_file { pMethods: &METHODS }, Box::into_raw(Box::new(state)));
+    // SAFETY: guaranteed by the caller.
+    unsafe { file.cast::<FileObject>().write(FileObject { base, state }) };
+    match is_read_only {
+        true => flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY,
+        false => flags,
+    }
+}
+
+/// Returns the state of a schema's file, if it is a Porthold database.
+///
+/// # Safety
+///
+/// No file method of `connection` runs while the result is in use.
+pub(super) unsafe fn find_file<'a>(
+    connection: RawConnection,
+    schema: &CStr,
+) -> Option<&'a mut VfsResult<OpenFile>> {
+    let file: *mut sqlite3_file = connection.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER);
+    // SAFETY: only `open_database_file` installs these methods.
+    unsafe { std::ptr::eq(file.as_ref()?.pMethods, &METHODS).then(|| get_state(file)) }
+}
+
+/// # Safety
+///
+/// `file` is an open database file, and the result is its only borrow. SQLite calls the methods of
+/// a file from one thread at a time.
+#[inline]
+unsafe fn get_state<'a>(file: *mut sqlite3_file) -> &'a mut VfsResult<OpenFile> {
+    // SAFETY: guaranteed by the caller.
+    unsafe { &mut *(*file.cast::<FileObject>()).state }
+}
+
+/// Runs a method, and maps its error to a result code with `get_code`.
+///
+/// # Safety
+///
+/// As for [`get_state`].
+#[inline]
+unsafe fn run_method(
+    file: *mut sqlite3_file,
+    get_code: impl FnOnce(&VfsError) -> c_int,
+    method: impl FnOnce(&mut OpenFile) -> VfsResult<c_int>,
+) -> c_int {
+    // SAFETY: guaranteed by the caller.
+    let file = match unsafe { get_state(file) } {
+        Ok(file) => file,
+        Err(error) => return report_error(error, SQLITE_CANTOPEN),
+    };
+    check_process().and_then(|()| method(file)).unwrap_or_else(|error| {
+        let code = report_error(&error, get_code(&error));
+        if let Some(pipeline) = &mut file.session.pipeline {
+            pipeline.failure.get_or_insert(error);
+        }
+        code
+    })
+}
+
+impl OpenFile {
+    fn get_connection(&self) -> RawConnection {
+        // SAFETY: SQLite sends `SQLITE_FCNTL_PDB` as it opens the file, and calls a method of the
+        // file only on the thread that is using that connection.
+        unsafe { RawConnection::new(*self.connection.as_ref().expect("SQLite named the owner")) }
+    }
+
+    fn acquire_lock(&mut self, level: c_int) -> VfsResult<()> {
+        if level == SQLITE_LOCK_SHARED {
+            self.session.begin_read()?;
+            self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
+        } else if level == SQLITE_LOCK_RESERVED {
+            if !self.session.options.allows_autocommit_returning {
+                self.get_connection().check_returning()?;
+            }
+            self.is_commit_allowed = None;
+            self.session.begin_write().inspect_err(|_| {
+                if let Some(ticket) = self.session.get_ticket() {
+                    set_contended_lock(self.session.store.write_lock.clone(), ticket);
+                }
+            })?;
+        }
+        // Readers have snapshots, so an exclusive lock has nobody to wait for.
+        Ok(())
+    }
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    // A forked child leaks the state, whose destructors would take the parent's locks.
+    if !is_forked() {
+        // SAFETY: `open_database_file` allocated the state, and SQLite closes a file once.
+        drop(unsafe { Box::from_raw(get_state(file)) });
+    }
+    SQLITE_OK
+}
+
+unsafe extern "C" fn read_file(
+    file: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and a buffer of `length` bytes, which is only written.
+    unsafe {
+        let output = std::slice::from_raw_parts_mut(buffer.cast::<u8>(), length as usize);
+        if get_state(file).is_err() {
+            output.fill(0);
+            return SQLITE_IOERR_SHORT_READ;
+        }
+        let read = |file: &mut OpenFile| {
+            // If SQLite has cached pages, this is its first read under the lock. The LSN decides,
+            // not the header's change counter, which can repeat after a failover.
+            if std::mem::take(&mut file.must_invalidate_page_cache)
+                && (offset, length) == VERSION_FIELDS
+            {
+                output.copy_from_slice(&UNMATCHED_VERSION);
+                return Ok(SQLITE_OK);
+            }
+            let is_complete = file.session.read_bytes(offset as u64, output)?;
+            Ok(if is_complete { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
+        };
+        run_method(file, |_| SQLITE_IOERR_READ, read)
+    }
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut sqlite3_file,
+    buffer: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and `length` bytes.
+    unsafe {
+        let bytes = std::slice::from_raw_parts(buffer.cast::<u8>(), length as usize);
+        let write = |file: &mut OpenFile| file.session.write_bytes(offset as u64, bytes);
+        run_method(file, |_| SQLITE_IOERR_WRITE, |file| write(file).map(|()| SQLITE_OK))
+    }
+}
+
+unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
+    let truncate = |file: &mut OpenFile| file.session.set_file_size(size as u64);
+    // SAFETY: SQLite passes an open file.
+    unsafe {
+        run_method(file, |_| SQLITE_IOERR_TRUNCATE, |file| truncate(file).map(|()| SQLITE_OK))
+    }
+}
+
+/// Not the commit point: SQLite skips it with `synchronous=OFF`, calls it in a rollback, and
+/// truncates the file afterwards.
+unsafe extern "C" fn sync_file(_: *mut sqlite3_file, _: c_int) -> c_int {
+    SQLITE_OK
+}
+
+unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c_int {
+    // SAFETY: SQLite passes an open file and a writable result.
+    unsafe {
+        let get_size = |file: &mut OpenFile| {
+            *size = file.session.get_file_size() as i64;
+            Ok(SQLITE_OK)
+        };
+        run_method(file, |_| SQLITE_IOERR_FSTAT, get_size)
+    }
+}
+
+unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    let get_code = |error: &VfsError| match error {
+        VfsError::Refused(_) => SQLITE_PERM,
+        VfsError::Cluster(Error::ReadOnly { .. }) => SQLITE_READONLY,
+        _ => SQLITE_IOERR_LOCK,
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_method(file, get_code, |file| file.acquire_lock(level).map(|()| SQLITE_OK)) }
+}
+
+unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: SQLite passes an open file.
+    if let (Ok(file), false) = (unsafe { get_state(file) }, is_forked()) {
+        match level {
+            SQLITE_LOCK_NONE => file.session.end_read(),
+            _ => file.session.end_write(),
+        }
+    }
+    SQLITE_OK
+}
+
+/// SQLite asks only to tell whether a journal is hot, and none ever is.
+unsafe extern "C" fn check_reserved_lock(_: *mut sqlite3_file, is_reserved: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a writable result.
+    unsafe { *is_reserved = 1 };
+    SQLITE_OK
+}
+
+unsafe extern "C" fn control_file(
+    raw_file: *mut sqlite3_file,
+    operation: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    // Phase one. SQLite ignores errors in phase two of a commit to several databases.
+    let check_commit = |file: &mut OpenFile| {
+        // The rollback of a refused commit syncs again.
+        if file.is_commit_allowed.is_none() {
+            let result = file.get_connection().check_commit(raw_file);
+            file.is_commit_allowed = Some(result.is_ok());
+            result?;
+        }
+        Ok(SQLITE_OK)
+    };
+    let commit = |file: &mut OpenFile| {
+        if file.is_commit_allowed == Some(false) {
+            return Err(VfsError::Refused("the transaction was refused earlier".into()));
+        }
+        file.session.commit_changes().map(|()| SQLITE_OK)
+    };
+    // Only an I/O error makes SQLite drop the pages of a transaction that it has written.
+    let get_commit_code = |error: &VfsError| match error {
+        VfsError::Cluster(Error::Unknown(_) | Error::Fenced { .. }) => SQLITE_IOERR_FSYNC,
+        _ => SQLITE_IOERR_WRITE,
+    };
+    // SAFETY: SQLite passes an open file, and the argument that it documents for the operation.
+    unsafe {
+        match operation {
+            SQLITE_FCNTL_SYNC => run_method(raw_file, |_| SQLITE_PERM, check_commit),
+            SQLITE_FCNTL_COMMIT_PHASETWO => run_method(raw_file, get_commit_code, commit),
+            SQLITE_FCNTL_PDB => {
+                if let Ok(file) = get_state(raw_file) {
+                    file.connection = argument.cast();
+                }
+                SQLITE_OK
+            }
+            SQLITE_FCNTL_PRAGMA => {
+                let [message, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
+                let pragma = borrow_text(*name).zip(borrow_text(*value));
+                let refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
+                let Some(reason) = refusal else { return SQLITE_NOTFOUND };
+                *message = allocate_message(get_table(), &format_message(reason));
+                SQLITE_ERROR
+            }
+            SQLITE_FCNTL_MMAP_SIZE if let Ok(file) = get_state(raw_file) => {
+                let requested_size = argument.cast::<i64>().replace(file.mmap_size);
+                if requested_size >= 0 {
+                    file.mmap_size = requested_size;
+                }
+                SQLITE_OK
+            }
+            SQLITE_FCNTL_VFSNAME => {
+                *argument.cast() = allocate_message(get_table(), VFS_NAME);
+                SQLITE_OK
+            }
+            _ => SQLITE_NOTFOUND,
+        }
+    }
+}
+
+unsafe extern "C" fn get_sector_size(_: *mut sqlite3_file) -> c_int {
+    SECTOR_BYTES as c_int
+}
+
+/// These spare SQLite from syncing its journal.
+unsafe extern "C" fn get_device_characteristics(_: *mut sqlite3_file) -> c_int {
+    SQLITE_IOCAP_POWERSAFE_OVERWRITE | SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL
+}
+
+/// Lends SQLite a cached page. With a null result, it calls `read_file` instead.
+unsafe extern "C" fn fetch_page(
+    file: *mut sqlite3_file,
+    offset: i64,
+    length: c_int,
+    output: *mut *mut c_void,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and a writable result. It never writes to a fetched page,
+    // whose guard is kept until `unfetch_page`.
+    unsafe {
+        *output = std::ptr::null_mut();
+        let fetch = |file: &mut OpenFile| {
+            if let Some(guard) = file.session.try_pin_block(offset as u64, length as usize) {
+                *output = guard[(offset as u64 % BLOCK_BYTES) as usize..].as_ptr() as *mut c_void;
+                file.guards.push(guard);
+            }
+            Ok(SQLITE_OK)
+        };
+        run_method(file, |_| SQLITE_IOERR_READ, fetch)
+    }
+}
+
+/// A null `page` asks to unmap the whole file, when no page is lent.
+unsafe extern "C" fn unfetch_page(file: *mut sqlite3_file, _: i64, page: *mut c_void) -> c_int {
+    // SAFETY: SQLite passes an open file.
+    if let (Ok(file), false) = (unsafe { get_state(file) }, is_forked()) {
+        let contains_page =
+            |guard: &PageGuard<'_>| guard.as_ptr_range().contains(&page.cast_const().cast());
+        if let Some(index) = file.guards.iter().rposition(contains_page) {
+            file.guards.swap_remove(index);
+        }
+    }
+    SQLITE_OK
+}

@@ -1,0 +1,206 @@
+//! The SQL functions.
+
+use std::ffi::{CStr, OsStr, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::ptr::{null, null_mut};
+use std::time::Duration;
+
+use porthold_core::Lsn;
+use porthold_embed::Position;
+use rusqlite::ffi::{
+    SQLITE_DIRECTONLY, SQLITE_INTEGER, SQLITE_OK, SQLITE_UTF8, sqlite3_context, sqlite3_value,
+};
+
+use super::api::{SqlFunction, borrow_text, get_api};
+use super::connection::RawConnection;
+use super::file::find_file;
+use super::fork::check_process;
+use super::import::import_file;
+use super::report::{format_message, get_last_error};
+use crate::Database;
+use crate::error::{VfsError, VfsResult};
+use crate::export::export_file;
+
+/// `SQLITE_TRANSIENT`: SQLite copies the text.
+const COPY_TEXT: isize = -1;
+
+/// Wraps a function that returns an LSN in a callback.
+macro_rules! create_callback {
+    ($function:ident) => {{
+        unsafe extern "C" fn callback(
+            context: *mut sqlite3_context,
+            count: c_int,
+            values: *mut *mut sqlite3_value,
+        ) {
+            // SAFETY: these are the arguments of a callback.
+            unsafe { run_function(context, count, values, $function) }
+        }
+        callback
+    }};
+}
+
+pub(super) fn register_functions(connection: RawConnection) -> c_int {
+    let functions: [(&CStr, &[c_int], SqlFunction); 5] = [
+        (c"porthold_token", &[0], create_callback!(get_token)),
+        (c"porthold_wait", &[1, 2], create_callback!(wait_for_token)),
+        (c"porthold_import", &[1], create_callback!(import_database)),
+        (c"porthold_export", &[1, 2], create_callback!(export_database)),
+        (c"porthold_last_error", &[0], return_last_error),
+    ];
+    for (name, argument_counts, function) in functions {
+        for &argument_count in argument_counts {
+            // Triggers and views of an untrusted database must not block or touch local files.
+            let flags = SQLITE_UTF8 | SQLITE_DIRECTONLY;
+            // SAFETY: the connection is open, and a scalar function has no other callbacks.
+            let code = unsafe {
+                (get_api().create_function_v2)(
+                    connection.as_ptr(),
+                    name.as_ptr(),
+                    argument_count,
+                    flags,
+                    null_mut(),
+                    function,
+                    null(),
+                    null(),
+                    null(),
+                )
+            };
+            if code != SQLITE_OK {
+                return code;
+            }
+        }
+    }
+    SQLITE_OK
+}
+
+/// One call of a function, and the Porthold database of its connection.
+pub(super) struct Call<'a> {
+    pub connection: RawConnection,
+    pub schema: &'a CStr,
+    pub database: Database,
+    pub timeout: Duration,
+    /// The LSN of the connection's open transaction, or of its `lsn` parameter.
+    snapshot_lsn: Option<Lsn>,
+    values: &'a [*mut sqlite3_value],
+}
+
+impl Call<'_> {
+    fn get_number(&self, index: usize, name: &str) -> VfsResult<Option<u64>> {
+        let Some(&value) = self.values.get(index) else { return Ok(None) };
+        let api = get_api();
+        // SAFETY: the value is an argument of the running call.
+        unsafe {
+            let is_integer = (api.value_numeric_type)(value) == SQLITE_INTEGER;
+            match u64::try_from((api.value_int64)(value)) {
+                Ok(number) if is_integer => Ok(Some(number)),
+                _ => Err(VfsError::Refused(format!(
+                    "{name}={} is not a non-negative integer",
+                    borrow_text((api.value_text)(value)).unwrap_or(c"NULL").to_string_lossy()
+                ))),
+            }
+        }
+    }
+
+    fn get_path(&self) -> VfsResult<&CStr> {
+        // SAFETY: the value is an argument of the running call.
+        let path = unsafe { borrow_text((get_api().value_text)(self.values[0])) };
+        path.filter(|path| !path.is_empty())
+            .ok_or_else(|| VfsError::Refused("the path is NULL or empty".into()))
+    }
+
+    fn get_visible_lsn(&self) -> Lsn {
+        self.database.compute().cache().visible_lsn()
+    }
+}
+
+fn get_token(call: &Call<'_>) -> VfsResult<Lsn> {
+    Ok(call.snapshot_lsn.unwrap_or_else(|| call.get_visible_lsn()))
+}
+
+fn wait_for_token(call: &Call<'_>) -> VfsResult<Lsn> {
+    let token = Lsn(call.get_number(0, "token")?.expect("the argument is required"));
+    let timeout_ms = call.get_number(1, "timeout_ms")?;
+    let timeout = timeout_ms.map_or(call.timeout, |ms| Duration::from_millis(ms.min(1 << 32)));
+    match call.snapshot_lsn {
+        Some(lsn) if lsn >= token => Ok(lsn),
+        Some(lsn) => Err(VfsError::Refused(format!(
+            "the connection's snapshot is fixed at lsn={lsn}, before token={token}; \
+             wait in a statement of its own, outside a transaction"
+        ))),
+        // The visible LSN never decreases, so every later transaction includes the token.
+        None => Ok(call.database.store().take_snapshot(Position::Min(token), timeout)?.lsn()),
+    }
+}
+
+fn import_database(call: &Call<'_>) -> VfsResult<Lsn> {
+    import_file(call, call.get_path()?)?;
+    Ok(call.get_visible_lsn())
+}
+
+fn export_database(call: &Call<'_>) -> VfsResult<Lsn> {
+    let (store, path) = (call.database.store(), OsStr::from_bytes(call.get_path()?.to_bytes()));
+    let lsn = match call.get_number(1, "lsn")?.map(Lsn).or(call.snapshot_lsn) {
+        Some(lsn) => lsn,
+        None => store.take_snapshot(Position::Latest, call.timeout)?.lsn(),
+    };
+    export_file(store, lsn, Path::new(path), call.timeout)?;
+    Ok(lsn)
+}
+
+/// # Safety
+///
+/// The first three arguments are those of a running callback.
+unsafe fn run_function(
+    context: *mut sqlite3_context,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+    function: fn(&Call<'_>) -> VfsResult<Lsn>,
+) {
+    let api = get_api();
+    // SAFETY: guaranteed by the caller. SQLite copies the message.
+    unsafe {
+        let connection = RawConnection::new((api.context_db_handle)(context));
+        let values = match count {
+            0 => &[],
+            _ => std::slice::from_raw_parts(values, count as usize),
+        };
+        match create_call(connection, values).and_then(|call| function(&call)) {
+            Ok(lsn) => (api.result_int64)(context, lsn.0 as i64),
+            Err(error) => (api.result_error)(context, format_message(error).as_ptr(), -1),
+        }
+    }
+}
+
+/// Selects the main database if it is Porthold's, and otherwise the only attached one that is.
+fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> VfsResult<Call<'_>> {
+    check_process()?;
+    let mut calls = connection.list_schemas().filter_map(|schema| {
+        // SAFETY: no file method runs during a function, and the borrow ends here.
+        let file = unsafe { find_file(connection, schema) }?.as_ref().ok()?;
+        let options = file.session.options;
+        let snapshot_lsn = match options.position {
+            Position::At(lsn) => Some(lsn),
+            _ => file.session.get_snapshot_lsn(),
+        };
+        let (database, timeout) = (file.database.clone(), options.timeout);
+        Some(Call { connection, schema, database, timeout, snapshot_lsn, values })
+    });
+    calls.next().filter(|call| call.schema == c"main" || calls.next().is_none()).ok_or_else(|| {
+        VfsError::Refused(
+            "the main database, or exactly one attached, must use vfs=porthold".into(),
+        )
+    })
+}
+
+unsafe extern "C" fn return_last_error(
+    context: *mut sqlite3_context,
+    _: c_int,
+    _: *mut *mut sqlite3_value,
+) {
+    if let Some(text) = get_last_error() {
+        let length = text.len() as c_int;
+        // SAFETY: the call is running, and SQLite copies the text.
+        unsafe { (get_api().result_text)(context, text.as_ptr().cast(), length, COPY_TEXT) };
+    }
+}

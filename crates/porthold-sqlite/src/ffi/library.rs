@@ -1,0 +1,79 @@
+//! Registration with the SQLite that `rusqlite` links, and access to a connection's session.
+
+use std::ffi::{c_char, c_int};
+use std::sync::OnceLock;
+
+use porthold_core::Error;
+use rusqlite::Connection;
+use rusqlite::ffi::{
+    SQLITE_OK, sqlite3, sqlite3_api_routines, sqlite3_auto_extension, sqlite3_cancel_auto_extension,
+};
+
+use super::connection::RawConnection;
+use super::extension::install_extension;
+use super::file::{OpenFile, find_file};
+use crate::session::Session;
+use crate::{Database, Result};
+
+static INSTALLATION: OnceLock<Result<(), String>> = OnceLock::new();
+
+/// Registers the VFS `porthold` and its SQL functions with the linked SQLite, for connections
+/// opened afterwards. [`Database`] calls it, and further calls do nothing.
+///
+/// # Errors
+///
+/// If SQLite is older than 3.39 or was built without extension support.
+pub fn register_vfs() -> Result<()> {
+    static REGISTRATION: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _registration = REGISTRATION.lock();
+    if INSTALLATION.get().is_none() {
+        // SQLite hands its table only to entry points, so one connection is opened to run one.
+        // SAFETY: `receive_table` has an entry point's signature.
+        unsafe {
+            sqlite3_auto_extension(Some(receive_table));
+            let connection = Connection::open_in_memory();
+            sqlite3_cancel_auto_extension(Some(receive_table));
+            connection?;
+        }
+    }
+    let result = INSTALLATION.get().expect("the entry point has run");
+    Ok(result.clone().map_err(Error::Invalid)?)
+}
+
+unsafe extern "C" fn receive_table(
+    _: *mut sqlite3,
+    _: *mut *mut c_char,
+    table: *const sqlite3_api_routines,
+) -> c_int {
+    INSTALLATION.get_or_init(|| match table.is_null() {
+        true => Err("SQLite was built with SQLITE_OMIT_LOAD_EXTENSION".into()),
+        // SAFETY: SQLite passed the table.
+        false => unsafe { install_extension(table) },
+    });
+    SQLITE_OK
+}
+
+/// `access` must not use `connection`, which its `Send` bound enforces: a connection is not `Sync`.
+fn with_file<T>(
+    connection: &Connection,
+    access: impl FnOnce(&mut OpenFile) -> T + Send,
+) -> Result<T> {
+    // SAFETY: the connection is open and this thread has it. No file method is running, since none
+    // calls code of this crate's users.
+    match unsafe { find_file(RawConnection::new(connection.handle()), c"main") } {
+        Some(Ok(file)) => Ok(access(file)),
+        _ => Err(Error::Invalid("the main database does not use vfs=porthold".into()).into()),
+    }
+}
+
+pub(crate) fn get_database(connection: &Connection) -> Result<Database> {
+    with_file(connection, |file| file.database.clone())
+}
+
+/// Panics unless [`get_database`] succeeds for `connection`.
+pub(crate) fn with_session<T>(
+    connection: &Connection,
+    access: impl FnOnce(&mut Session<'_>) -> T + Send,
+) -> T {
+    with_file(connection, |file| access(&mut file.session)).expect("the VFS was checked")
+}

@@ -1,0 +1,18 @@
+//! The boundary with SQLite. All `unsafe` code of the crate is here.
+#![allow(unsafe_code)]
+
+mod api;
+mod connection;
+mod extension;
+mod file;
+mod fork;
+mod functions;
+mod import;
+mod library;
+mod report;
+mod vfs;
+
+pub(crate) use fork::{ForkGuard, check_process, is_forked};
+pub use library::register_vfs;
+pub(crate) use library::{get_database, with_session};
+pub use report::get_last_error;

@@ -1,0 +1,57 @@
+//! Gives the reason for an error. A VFS can return only a code to SQLite.
+
+use std::cell::RefCell;
+use std::ffi::{CString, c_int};
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use porthold_core::Error;
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL};
+
+use super::api::get_api;
+use crate::error::VfsError;
+
+/// Set in the loadable extension, whose hosts seldom show SQLite's error log.
+pub(super) static PRINTS_REFUSALS: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static LAST_ERROR: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Returns the reason for the last error that the VFS gave SQLite on this thread, other than
+/// `SQLITE_BUSY`. The SQL function `porthold_last_error()` returns the same.
+pub fn get_last_error() -> Option<String> {
+    LAST_ERROR.with_borrow(Clone::clone)
+}
+
+pub(super) fn format_message(reason: impl std::fmt::Display) -> CString {
+    CString::new(format!("porthold: {reason}").replace('\0', "\\0")).expect("no NUL is left")
+}
+
+/// Records `error` and returns its result code, which is `code` unless the error has its own.
+#[cold]
+pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
+    let code = match error {
+        VfsError::Locked => return SQLITE_BUSY,
+        VfsError::StaleSnapshot => return SQLITE_BUSY_SNAPSHOT,
+        VfsError::Miss(_) => return code,
+        VfsError::TooLarge(_) => SQLITE_FULL,
+        VfsError::Refused(_) | VfsError::Cluster(_) => code,
+    };
+    let reason = match error {
+        VfsError::Cluster(Error::ReadOnly { .. }) => {
+            "READONLY this process is no longer the primary".into()
+        }
+        _ => error.to_string(),
+    };
+    let message = format_message(&reason);
+    // SAFETY: the format takes one string.
+    unsafe { (get_api().log)(code, c"%s".as_ptr(), message.as_ptr()) };
+    if PRINTS_REFUSALS.load(Ordering::Relaxed) && !matches!(error, VfsError::Cluster(_)) {
+        // There is nowhere to report a closed stderr.
+        let _ = writeln!(std::io::stderr(), "{}", message.to_string_lossy());
+    }
+    // A connection may be closed while the thread's locals are destroyed.
+    let _ = LAST_ERROR.try_with(|last_error| last_error.replace(Some(reason)));
+    code
+}

@@ -1,0 +1,144 @@
+//! The parameters of a database URI.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use porthold_core::Lsn;
+use porthold_embed::{OpenMode, Position};
+
+use crate::error::{VfsError, VfsResult};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What names the compute of a connection.
+pub(crate) enum Location {
+    /// A directory of `porthold up`, or a cluster file.
+    Path(PathBuf),
+    /// The admin address of any node, as `host:port`.
+    Address(String),
+    /// A [`Database`](crate::Database) of this process.
+    Handle(u64),
+}
+
+/// The parameters that apply to one connection.
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionOptions {
+    /// Where each read transaction starts.
+    pub position: Position,
+    /// Bounds each wait for the cluster.
+    pub timeout: Duration,
+    pub is_read_only: bool,
+    pub allows_autocommit_returning: bool,
+}
+
+pub(crate) struct UriOptions {
+    pub location: Location,
+    pub credentials_directory: Option<PathBuf>,
+    pub mode: OpenMode,
+    pub cache_size: Option<ByteSize>,
+    pub connection: ConnectionOptions,
+}
+
+impl UriOptions {
+    pub fn parse(parameters: &[(String, String)]) -> VfsResult<Self> {
+        let refuse = |text: &str| Err(VfsError::Refused(text.into()));
+        let (mut locations, mut cache_size, mut lsn) = (Vec::new(), None, None);
+        let (mut is_primary, mut takes_over) = (None, false);
+        let mut credentials_directory = None;
+        let mut connection = ConnectionOptions {
+            position: Position::Min(Lsn(0)),
+            timeout: DEFAULT_TIMEOUT,
+            is_read_only: false,
+            allows_autocommit_returning: false,
+        };
+        for (index, (key, value)) in parameters.iter().enumerate() {
+            if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) {
+                return refuse(&format!("the URI parameter {key} is repeated"));
+            }
+            let parameter = Parameter { key, value };
+            match key.as_str() {
+                "dir" | "cluster" => locations.push(Location::Path(value.into())),
+                "address" => locations.push(Location::Address(value.clone())),
+                "credentials" => credentials_directory = Some(value.into()),
+                "handle" => locations.push(Location::Handle(parameter.parse_value("a number")?)),
+                "role" => {
+                    is_primary =
+                        Some(parameter.select_value([("primary", true), ("replica", false)])?);
+                }
+                "takeover" => takes_over = parameter.parse_flag()?,
+                "cache_size" => cache_size = Some(parameter.parse_value("a size such as 4GiB")?),
+                "lsn" => lsn = Some(Lsn(parameter.parse_value("an LSN")?)),
+                "consistency" => {
+                    connection.position = parameter.select_value([
+                        ("session", Position::Min(Lsn(0))),
+                        ("latest", Position::Latest),
+                    ])?;
+                }
+                "timeout_ms" => {
+                    let timeout_ms: std::num::NonZeroU32 =
+                        parameter.parse_value("a positive number")?;
+                    connection.timeout = Duration::from_millis(timeout_ms.get().into());
+                }
+                "autocommit_returning" => {
+                    connection.allows_autocommit_returning = parameter.parse_flag()?;
+                }
+                // SQLite would skip the lock calls that begin and end a snapshot.
+                "nolock" | "immutable" if parameter.parse_flag()? => {
+                    return refuse(&format!("{key}={value} is not supported"));
+                }
+                // SQLite's own parameters, and by convention those of drivers.
+                "vfs" | "mode" | "cache" | "psow" | "nolock" | "immutable" => {}
+                _ if key.starts_with('_') => {}
+                _ => return refuse(&format!("the URI parameter {key}={value} is unknown")),
+            }
+        }
+        let Ok([location]) = <[Location; 1]>::try_from(locations) else {
+            return refuse(
+                "the URI must have exactly one of the parameters dir, cluster and address",
+            );
+        };
+        if credentials_directory.is_some() && !matches!(location, Location::Address(_)) {
+            return refuse("credentials requires address");
+        }
+        let mode = match (is_primary, takes_over) {
+            (Some(true), _) if lsn.is_some() => return refuse("lsn requires role=replica"),
+            (Some(true), false) => OpenMode::Primary,
+            (Some(true), true) => OpenMode::TakeOver,
+            (_, true) => return refuse("takeover=1 requires role=primary"),
+            (_, false) => OpenMode::Replica,
+        };
+        // A handle has its role already.
+        let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)));
+        connection.is_read_only = !is_writable || lsn.is_some();
+        connection.position = lsn.map_or(connection.position, Position::At);
+        Ok(Self { location, credentials_directory, mode, cache_size, connection })
+    }
+}
+
+struct Parameter<'a> {
+    key: &'a str,
+    value: &'a str,
+}
+
+impl Parameter<'_> {
+    fn create_error(&self, expected: &str) -> VfsError {
+        VfsError::Refused(format!("{}={} is not {expected}", self.key, self.value))
+    }
+
+    fn parse_value<T: FromStr>(&self, expected: &str) -> VfsResult<T> {
+        self.value.parse().map_err(|_| self.create_error(expected))
+    }
+
+    fn select_value<T: Copy, const N: usize>(&self, choices: [(&str, T); N]) -> VfsResult<T> {
+        let choice = choices.iter().find(|(name, _)| *name == self.value);
+        choice.map(|&(_, value)| value).ok_or_else(|| {
+            self.create_error(&format!("one of {}", choices.map(|(name, _)| name).join(", ")))
+        })
+    }
+
+    fn parse_flag(&self) -> VfsResult<bool> {
+        self.select_value([("1", true), ("true", true), ("0", false), ("false", false)])
+    }
+}

@@ -1,0 +1,100 @@
+//! Sends groups of transactions to the log in order, and replies when each is durable.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
+use porthold_core::{Error, Lsn};
+use porthold_embed::CommitChain;
+use tokio::sync::mpsc::Receiver;
+
+use super::job::Job;
+use super::writer::Message;
+use crate::difference::{encode_blocks, encode_version};
+use crate::store::{Store, create_commit_deadline};
+use crate::view::View;
+use crate::write_set::WriteSet;
+
+/// Transactions that share one commit.
+pub(super) struct Group {
+    /// The file without `changes`.
+    pub base: View,
+    pub changes: Arc<WriteSet>,
+    pub jobs: Vec<Job>,
+}
+
+/// What the writer thread has not yet learned from the committer.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The number of groups that have become durable, and the LSN of the last.
+    pub durable: Option<(usize, Lsn)>,
+    /// The first failure. No group counts as durable after it.
+    pub failure: Option<Error>,
+}
+
+pub(super) struct Committer {
+    pub store: Arc<Store>,
+    pub chain: CommitChain,
+    /// The LSN of the version that the next group builds on.
+    pub base_lsn: Lsn,
+    pub timeout: Duration,
+    pub progress: Arc<Mutex<Progress>>,
+    pub writer: mpsc::Sender<Message>,
+}
+
+impl Committer {
+    /// Returns once `groups` is closed and every job has its reply.
+    pub async fn commit_groups(mut self, mut groups: Receiver<Group>) {
+        let mut pending_groups = FuturesOrdered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(Group { base, changes, jobs }) = groups.recv() => {
+                    // A group with no changes commits too: that proves its reads were current.
+                    let is_unchanged = changes.is_unchanged(base.file_size);
+                    let encode = if is_unchanged { encode_blocks } else { encode_version };
+                    let transaction = encode(&self.store, &base, self.base_lsn, &changes);
+                    let deadline = create_commit_deadline(self.timeout, changes.blocks.len());
+                    match self.chain.submit(transaction, deadline).await {
+                        Ok(pending) => {
+                            self.base_lsn = pending.get_lsn().expect("the chain accepted it");
+                            pending_groups.push_back(async { (jobs, pending.wait().await) });
+                        }
+                        Err(error) => self.finish_group(jobs, Err(error)),
+                    }
+                }
+                Some((jobs, result)) = pending_groups.next() => self.finish_group(jobs, result),
+                else => return,
+            }
+        }
+    }
+
+    fn finish_group(&self, jobs: Vec<Job>, mut result: Result<Lsn, Error>) {
+        let mut progress = self.progress.lock();
+        match (&mut result, &progress.failure) {
+            (Ok(lsn), None) => {
+                progress.durable = Some((progress.durable.unwrap_or_default().0 + 1, *lsn));
+            }
+            (Err(error), None) => progress.failure = Some(error.clone()),
+            // The chain refuses every commit after its first error, whose cause is more useful.
+            (Err(error @ Error::Invalid(_)), Some(cause)) => {
+                *error = describe_dependent_failure(cause);
+            }
+            (_, Some(_)) => {}
+        }
+        drop(progress);
+        // The writer outlives this task, unless it has panicked.
+        let _ = self.writer.send(Message::CheckProgress);
+        jobs.into_iter().for_each(|job| job.send_reply(result.clone()));
+    }
+}
+
+/// Returns the error of a transaction that was never sent, because an earlier commit failed.
+pub(super) fn describe_dependent_failure(cause: &Error) -> Error {
+    match cause {
+        Error::ReadOnly { .. } | Error::Overloaded { .. } => cause.clone(),
+        _ => Error::Unavailable(format!("an earlier commit of the queue failed: {cause}")),
+    }
+}

@@ -1,0 +1,77 @@
+//! A queued transaction and its reply.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use porthold_core::{Deadline, Lsn};
+use rusqlite::Connection;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::Committed;
+use crate::{Error, Result};
+
+/// The outer error is a panic.
+type Reply<T> = std::thread::Result<Result<Committed<T>>>;
+
+pub(super) struct Job {
+    pub work: Box<dyn Work>,
+    /// After it, the transaction is not run again.
+    pub deadline: Deadline,
+    pub restart_count: u32,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Job {
+    pub fn new(work: Box<dyn Work>, deadline: Deadline, permit: OwnedSemaphorePermit) -> Self {
+        Self { work, deadline, restart_count: 0, _permit: permit }
+    }
+
+    /// Replies with the kept result if its group is durable, and otherwise with the group's error.
+    pub fn send_reply(self, durability: porthold_core::Result<Lsn>) {
+        self.work.send_reply(durability);
+    }
+}
+
+/// A transaction's function, with its result type erased.
+pub(super) trait Work: Send {
+    /// Runs the function, keeps its result, and returns whether it succeeded.
+    fn run_function(&mut self, connection: &Connection) -> bool;
+    /// Replaces the kept result.
+    fn set_error(&mut self, error: Error);
+    fn send_reply(self: Box<Self>, durability: porthold_core::Result<Lsn>);
+}
+
+pub(super) struct TypedWork<T, Function> {
+    function: Function,
+    result: Option<std::thread::Result<Result<T>>>,
+    sender: oneshot::Sender<Reply<T>>,
+}
+
+impl<T, Function> TypedWork<T, Function> {
+    pub fn new(function: Function, sender: oneshot::Sender<Reply<T>>) -> Self {
+        Self { function, result: None, sender }
+    }
+}
+
+impl<T: Send, Function> Work for TypedWork<T, Function>
+where
+    Function: FnMut(&Connection) -> rusqlite::Result<T> + Send,
+{
+    fn run_function(&mut self, connection: &Connection) -> bool {
+        let result = catch_unwind(AssertUnwindSafe(|| Ok((self.function)(connection)?)));
+        matches!(self.result.insert(result), Ok(Ok(_)))
+    }
+
+    fn set_error(&mut self, error: Error) {
+        self.result = Some(Ok(Err(error)));
+    }
+
+    fn send_reply(self: Box<Self>, durability: porthold_core::Result<Lsn>) {
+        let reply = match durability {
+            Ok(token) => (self.result.expect("a job in a group has run"))
+                .map(|result| result.map(|value| Committed { value, token })),
+            Err(error) => Ok(Err(error.into())),
+        };
+        // The caller may have dropped its future.
+        let _ = self.sender.send(reply);
+    }
+}

@@ -1,0 +1,169 @@
+//! The writer queue: many clients share the write lock, with group commit and no fetch under it.
+//!
+//! One thread (`writer`) runs each transaction in SQLite, on top of the earlier ones that are not
+//! durable yet. A task (`committer`) turns each group of them into one commit, and replies once it
+//! is durable (invariant 7). A transaction that misses the cache is rolled back, and queued again
+//! when its page has arrived.
+
+mod committer;
+mod job;
+mod writer;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use porthold_core::{Deadline, Error, Lsn};
+use rusqlite::Connection;
+use tokio::sync::{Semaphore, oneshot};
+
+use self::job::{Job, TypedWork};
+use self::writer::{Message, run_writer};
+use crate::{Database, Result, ffi};
+
+/// The most transactions between submission and reply. Further callers wait.
+const MAX_JOB_COUNT: usize = 16_384;
+
+/// The result of a durable transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Committed<T> {
+    /// What the transaction's function returned.
+    pub value: T,
+    /// A session token: every snapshot at or above it includes the transaction.
+    pub token: Lsn,
+}
+
+/// Counts since the queue started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueueCounters {
+    /// Commits sent to the log, each for a group of transactions.
+    pub group_count: u64,
+    /// Runs of a transaction that a cache miss rolled back.
+    pub restart_count: u64,
+    /// Transactions that missed so often that they were run with fetches under the write lock.
+    pub blocking_count: u64,
+}
+
+#[derive(Default)]
+struct Counters {
+    groups: AtomicU64,
+    restarts: AtomicU64,
+    blocking_runs: AtomicU64,
+}
+
+/// Runs write transactions one after another on its own connection, and commits them in groups.
+///
+/// Share it by reference or in an `Arc`. Dropping it waits for the transactions that it has run.
+/// Other connections can still write: they take turns with the queue.
+pub struct WriterQueue {
+    database: Database,
+    timeout: Duration,
+    /// Bounded by `capacity`.
+    messages: mpsc::Sender<Message>,
+    capacity: Arc<Semaphore>,
+    counters: Arc<Counters>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl WriterQueue {
+    /// Starts a queue on `connection`, which keeps its pragmas, functions and `timeout_ms`.
+    ///
+    /// # Errors
+    ///
+    /// If the connection is read-only, in a transaction, or not to a Porthold database.
+    pub fn start(connection: Connection) -> Result<Self> {
+        let database = ffi::get_database(&connection)?;
+        let options = ffi::with_session(&connection, |session| session.options);
+        if options.is_read_only || !connection.is_autocommit() {
+            let text = "a writer queue needs a writable connection with no open transaction";
+            return Err(Error::Invalid(text.into()).into());
+        }
+        connection.pragma_update(Some("main"), "journal_mode", "MEMORY")?;
+        let (messages, receiver) = mpsc::channel();
+        let counters = Arc::<Counters>::default();
+        let arguments = (database.store().clone(), messages.clone(), counters.clone());
+        let thread = std::thread::Builder::new()
+            .name("porthold-writer".into())
+            .spawn(move || {
+                let (store, sender, counters) = arguments;
+                run_writer(&connection, &store, &counters, (sender, receiver), options.timeout);
+            })
+            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        Ok(Self {
+            database,
+            timeout: options.timeout,
+            messages,
+            capacity: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
+            counters,
+            thread: Some(thread),
+        })
+    }
+
+    /// Runs `transaction` between `BEGIN` and `COMMIT`, and resolves once it is durable. It works on
+    /// any executor.
+    ///
+    /// The function may run several times, and on changes that later fail to commit, so it must have
+    /// no effect outside the database. If it fails or panics, its changes are rolled back, and the
+    /// caller gets the error or the panic once everything that it read is durable.
+    ///
+    /// Dropping the future does not withdraw the transaction.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unknown`] leaves the outcome open: to retry safely, have the transaction insert a
+    /// unique key. After any other error, it did not commit.
+    pub async fn execute<T, Function>(&self, transaction: Function) -> Result<Committed<T>>
+    where
+        T: Send + 'static,
+        Function: FnMut(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    {
+        ffi::check_process()?;
+        let deadline = Deadline::now() + self.timeout;
+        // Every holder of a permit has a deadline, which bounds this wait.
+        let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
+        let (sender, reply) = oneshot::channel();
+        let job = Job::new(Box::new(TypedWork::new(transaction, sender)), deadline, permit);
+        // A stopped writer drops the job, and with it the sender.
+        let _ = self.messages.send(Message::Run(job));
+        match reply.await {
+            Ok(Ok(result)) => result,
+            Ok(Err(panic)) => std::panic::resume_unwind(panic),
+            Err(_) => Err(Error::Unknown("the writer queue has stopped".into()).into()),
+        }
+    }
+
+    /// Blocking [`Self::execute`].
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::execute`].
+    pub fn execute_blocking<T, Function>(&self, transaction: Function) -> Result<Committed<T>>
+    where
+        T: Send + 'static,
+        Function: FnMut(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    {
+        self.database.store().block_on(self.execute(transaction))
+    }
+
+    /// Returns the queue's counters.
+    pub fn get_counters(&self) -> QueueCounters {
+        QueueCounters {
+            group_count: self.counters.groups.load(Ordering::Relaxed),
+            restart_count: self.counters.restarts.load(Ordering::Relaxed),
+            blocking_count: self.counters.blocking_runs.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl Drop for WriterQueue {
+    fn drop(&mut self) {
+        let thread = self.thread.take().expect("the queue is dropped once");
+        if ffi::is_forked() {
+            return std::mem::forget(thread);
+        }
+        // A writer that has panicked has failed its jobs already.
+        let _ = self.messages.send(Message::Stop);
+        let _ = thread.join();
+    }
+}

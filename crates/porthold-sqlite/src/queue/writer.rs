@@ -1,0 +1,271 @@
+//! The thread that runs queued transactions in SQLite.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_core::{Deadline, Error, Lsn, PageId};
+use rusqlite::Connection;
+
+use super::Counters;
+use super::committer::{Committer, Group, Progress, describe_dependent_failure};
+use super::job::Job;
+use crate::error::VfsError;
+use crate::ffi::with_session;
+use crate::session::Pipeline;
+use crate::store::{Store, fetch_page};
+use crate::write_lock::WriteGuard;
+use crate::write_set::WriteSet;
+
+/// A group is sent when no job is waiting, or at this size, which takes about 1 ms to run.
+const GROUP_JOB_COUNT: usize = 64;
+/// Each group in flight is one more lookup for a read. Beyond this, the open group grows instead.
+const MAX_GROUPS_IN_FLIGHT: usize = 8;
+/// After this many misses, a transaction runs with blocking fetches: restarts cost quadratic time,
+/// and would never end for one that reads more than the cache holds.
+const MAX_RESTART_COUNT: u32 = 64;
+/// The longest wait for the write lock before checking whether a reservation has expired.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) enum Message {
+    Run(Job),
+    CheckProgress,
+    Stop,
+}
+
+struct Writer<'a> {
+    connection: &'a Connection,
+    store: &'a Arc<Store>,
+    counters: &'a Counters,
+    sender: mpsc::Sender<Message>,
+    timeout: Duration,
+}
+
+/// One hold of the write lock. It lasts while any group is in flight.
+struct LockHold {
+    guard: WriteGuard,
+    groups: tokio::sync::mpsc::Sender<Group>,
+    committer: tokio::task::JoinHandle<()>,
+    progress: Arc<Mutex<Progress>>,
+    in_flight_count: usize,
+    /// The jobs of the open group.
+    jobs: Vec<Job>,
+}
+
+pub(super) fn run_writer(
+    connection: &Connection,
+    store: &Arc<Store>,
+    counters: &Counters,
+    (sender, receiver): (mpsc::Sender<Message>, mpsc::Receiver<Message>),
+    timeout: Duration,
+) {
+    let writer = Writer { connection, store, counters, sender, timeout };
+    loop {
+        match receiver.recv().expect("the writer holds a sender") {
+            Message::Run(job) => match writer.acquire_lock(job.deadline) {
+                Ok(mut hold) => {
+                    writer.run_job(&mut hold, job);
+                    let is_stopped = writer.serve_messages(&mut hold, &receiver);
+                    writer.release_lock(hold);
+                    if is_stopped {
+                        return;
+                    }
+                }
+                Err(error) => job.send_reply(Err(error)),
+            },
+            Message::CheckProgress => {}
+            Message::Stop => return,
+        }
+    }
+}
+
+impl Writer<'_> {
+    fn acquire_lock(&self, deadline: Deadline) -> Result<LockHold, Error> {
+        let lock = &self.store.write_lock;
+        let ticket = lock.issue_ticket();
+        let (guard, timeout) = loop {
+            let timeout = deadline.saturating_duration_since(Deadline::now());
+            if timeout.is_zero() {
+                return Err(self.create_timeout_error("write-lock"));
+            } else if let Some(guard) = lock.try_acquire(ticket) {
+                break (guard, timeout);
+            }
+            lock.wait_for_turn(ticket, timeout.min(LOCK_POLL_INTERVAL));
+        };
+        let (chain, version) = self.store.begin_chain(timeout)?;
+        let progress = Arc::<Mutex<Progress>>::default();
+        let committer = Committer {
+            store: self.store.clone(),
+            chain,
+            base_lsn: version.view.lsn,
+            timeout: self.timeout,
+            progress: progress.clone(),
+            writer: self.sender.clone(),
+        };
+        with_session(self.connection, |session| {
+            let group = WriteSet::new(version.view.file_size);
+            session.set_version(version);
+            session.pipeline =
+                Some(Pipeline { group, may_commit: false, may_fetch: false, failure: None });
+        });
+        // One more for the group that `release_lock` sends.
+        let (groups, receiver) = tokio::sync::mpsc::channel(MAX_GROUPS_IN_FLIGHT + 1);
+        let committer = self.store.runtime().spawn(committer.commit_groups(receiver));
+        Ok(LockHold { guard, groups, committer, progress, in_flight_count: 0, jobs: Vec::new() })
+    }
+
+    /// Returns when the lock should be released, and says whether the queue has stopped.
+    fn serve_messages(&self, hold: &mut LockHold, receiver: &mpsc::Receiver<Message>) -> bool {
+        loop {
+            let message = receiver.try_recv().ok();
+            if self.retire_groups(hold).is_err() {
+                // The message belongs to the next hold of the lock.
+                message.into_iter().for_each(|message| self.send_message(message));
+                return false;
+            }
+            let is_due = message.is_none() || hold.jobs.len() >= GROUP_JOB_COUNT;
+            let sends_group =
+                is_due && !hold.jobs.is_empty() && hold.in_flight_count < MAX_GROUPS_IN_FLIGHT;
+            if sends_group {
+                self.send_group(hold);
+            }
+            let message = match message {
+                Some(message) => message,
+                None if hold.in_flight_count == 0 => return false,
+                None => receiver.recv().expect("the writer holds a sender"),
+            };
+            match message {
+                Message::Run(job) => self.run_job(hold, job),
+                Message::CheckProgress => {}
+                Message::Stop => return true,
+            }
+            if sends_group && hold.guard.has_waiters() {
+                return false;
+            }
+        }
+    }
+
+    /// Moves the view's snapshot over the groups that have become durable.
+    fn retire_groups(&self, hold: &mut LockHold) -> Result<(), Error> {
+        let mut progress = hold.progress.lock();
+        if let Some((count, lsn)) = progress.durable.take() {
+            hold.in_flight_count -= count;
+            // Not the visible LSN, which after a failover covers another primary's commits.
+            with_session(self.connection, |session| {
+                let view = session.view_mut();
+                view.lsn = lsn;
+                view.layers.drain(..count);
+            });
+        }
+        progress.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn send_group(&self, hold: &mut LockHold) {
+        let jobs = std::mem::replace(&mut hold.jobs, Vec::with_capacity(GROUP_JOB_COUNT));
+        let group = with_session(self.connection, |session| {
+            let group = &mut get_pipeline(&mut session.pipeline).group;
+            let changes = Arc::new(std::mem::replace(group, WriteSet::new(group.file_size)));
+            let view = session.view_mut();
+            let base = view.clone();
+            view.file_size = changes.file_size;
+            view.layers.push_back(changes.clone());
+            Group { base, changes, jobs }
+        });
+        hold.in_flight_count += 1;
+        self.counters.groups.fetch_add(1, Ordering::Relaxed);
+        assert!(hold.groups.try_send(group).is_ok(), "the committer has room for every group");
+    }
+
+    /// Waits for every group, so that the next holder of the lock starts from a durable state.
+    fn release_lock(&self, mut hold: LockHold) {
+        match self.retire_groups(&mut hold) {
+            Ok(()) if hold.jobs.is_empty() => {}
+            Ok(()) => self.send_group(&mut hold),
+            Err(cause) => {
+                let error = describe_dependent_failure(&cause);
+                hold.jobs.drain(..).for_each(|job| job.send_reply(Err(error.clone())));
+            }
+        }
+        drop(hold.groups);
+        self.store.block_on(hold.committer).expect("the committer does not panic");
+        with_session(self.connection, |session| {
+            session.pipeline = None;
+            session.forget_version();
+        });
+    }
+
+    fn run_job(&self, hold: &mut LockHold, mut job: Job) {
+        if Deadline::now() >= job.deadline {
+            return job.send_reply(Err(self.create_timeout_error("writer-queue")));
+        }
+        let may_fetch = job.restart_count >= MAX_RESTART_COUNT;
+        if may_fetch {
+            self.counters.blocking_runs.fetch_add(1, Ordering::Relaxed);
+        }
+        self.with_pipeline(|pipeline| pipeline.may_fetch = may_fetch);
+        let result = self.run_transaction(&mut job);
+        if !self.connection.is_autocommit() {
+            // A failure here has ended the transaction as well, and the VFS has dropped its changes.
+            let _ = self.execute_statement("ROLLBACK");
+        }
+        let failure = self.with_pipeline(|pipeline| {
+            pipeline.may_commit = false;
+            pipeline.failure.take()
+        });
+        match (failure, result) {
+            (Some(VfsError::Miss(page)), _) => return self.restart_job(job, page),
+            (Some(failure), _) => job.work.set_error(failure.into()),
+            (None, Err(error)) => job.work.set_error(error.into()),
+            (None, Ok(())) => {}
+        }
+        hold.jobs.push(job);
+    }
+
+    fn run_transaction(&self, job: &mut Job) -> rusqlite::Result<()> {
+        self.execute_statement("BEGIN")?;
+        let has_succeeded = job.work.run_function(self.connection);
+        // The function may have ignored the error of a failed read.
+        let may_commit = self.with_pipeline(|pipeline| {
+            pipeline.may_commit = has_succeeded && pipeline.failure.is_none();
+            pipeline.may_commit
+        });
+        if may_commit { self.execute_statement("COMMIT") } else { Ok(()) }
+    }
+
+    /// Queues `job` again once `page` is cached. The queue goes on meanwhile.
+    fn restart_job(&self, mut job: Job, page: PageId) {
+        job.restart_count += 1;
+        self.counters.restarts.fetch_add(1, Ordering::Relaxed);
+        let (cache, sender) = (self.store.compute().cache().clone(), self.sender.clone());
+        self.store.runtime().spawn(async move {
+            let timeout = job.deadline.saturating_duration_since(Deadline::now());
+            match fetch_page(cache.snapshot(), (page, 0), &mut [0], timeout).await {
+                // A stopped queue drops the job, whose caller is gone too.
+                Ok(_) | Err(Error::TooOld { .. }) => drop(sender.send(Message::Run(job))),
+                Err(error) => job.send_reply(Err(error)),
+            }
+        });
+    }
+
+    fn execute_statement(&self, sql: &str) -> rusqlite::Result<()> {
+        self.connection.prepare_cached(sql)?.execute([]).map(drop)
+    }
+
+    fn with_pipeline<T>(&self, access: impl FnOnce(&mut Pipeline) -> T + Send) -> T {
+        with_session(self.connection, |session| access(get_pipeline(&mut session.pipeline)))
+    }
+
+    fn send_message(&self, message: Message) {
+        self.sender.send(message).expect("the writer holds the receiver");
+    }
+
+    fn create_timeout_error(&self, waiting_on: &str) -> Error {
+        let have_lsn = self.store.compute().cache().visible_lsn();
+        Error::Timeout { waiting_on: waiting_on.into(), need_lsn: Lsn(0), have_lsn }
+    }
+}
+
+fn get_pipeline(pipeline: &mut Option<Pipeline>) -> &mut Pipeline {
+    pipeline.as_mut().expect("the queue holds the write lock")
+}

@@ -1,0 +1,316 @@
+//! One connection's transactions. A read transaction is a snapshot, and a write transaction is one
+//! atomic commit.
+
+use porthold_core::{Error, Lsn, MAX_RECORD_BYTES, PAGE_SIZE};
+use porthold_embed::{CommitChain, PageGuard, Transaction};
+
+use crate::difference::{encode_blocks, encode_version};
+use crate::error::{VfsError, VfsResult};
+use crate::layout::{BLOCK_BYTES, get_block_page};
+use crate::options::ConnectionOptions;
+use crate::store::{Store, Version, create_commit_deadline};
+use crate::view::View;
+use crate::write_lock::{Ticket, WriteGuard};
+use crate::write_set::{SECTOR_BYTES, WriteSet, split_into_blocks};
+
+/// Appended blocks are sent to the log whenever a transaction has buffered this many more.
+const SPILL_BLOCK_COUNT: usize = 1024;
+/// The most blocks in one commit, with room for the record's headers.
+const MAX_BLOCK_COUNT: usize = MAX_RECORD_BYTES / PAGE_SIZE / 16 * 15;
+/// The write and read format versions in SQLite's header: 1 for a rollback journal, 2 for WAL.
+const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
+
+pub(crate) struct Session<'a> {
+    pub store: &'a Store,
+    pub options: ConnectionOptions,
+    /// The current or last transaction's view.
+    view: View,
+    /// The last commit in `view`, or `None` before the first transaction.
+    commit_lsn: Option<Lsn>,
+    /// Whether SQLite's own page cache may differ from `view`.
+    is_page_cache_stale: bool,
+    is_reading: bool,
+    /// Present during a write transaction.
+    changes: Option<WriteSet>,
+    /// Present during a write transaction, except in a writer queue.
+    writer: Option<Writer>,
+    /// Kept from a failed attempt at the write lock until one succeeds.
+    ticket: Option<Ticket>,
+    /// Whether a write transaction is refused if the file has any content, as an import is.
+    pub requires_empty_file: bool,
+    /// Present while a writer queue holds the write lock for this connection.
+    pub pipeline: Option<Pipeline>,
+}
+
+struct Writer {
+    _guard: WriteGuard,
+    /// `None` after a failed commit, which may yet change the blocks that differences are taken from.
+    chain: Option<CommitChain>,
+    /// The file's size for everyone else. Spilled blocks lie between it and the view's size.
+    committed_size: u64,
+    next_spill_block_count: usize,
+}
+
+/// The writer queue's control over its connection.
+pub(crate) struct Pipeline {
+    /// The transactions that SQLite has committed on top of the view.
+    pub group: WriteSet,
+    /// Only the queue's own `COMMIT` may commit: a transaction's function can run again.
+    pub may_commit: bool,
+    /// Whether a miss blocks. Otherwise it fails the statement.
+    pub may_fetch: bool,
+    /// The first failure of a file operation in the current transaction.
+    pub failure: Option<VfsError>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(store: &'a Store, options: ConnectionOptions) -> Self {
+        Self {
+            store,
+            options,
+            view: View::default(),
+            commit_lsn: None,
+            is_page_cache_stale: false,
+            is_reading: false,
+            changes: None,
+            writer: None,
+            ticket: None,
+            requires_empty_file: false,
+            pipeline: None,
+        }
+    }
+
+    /// Returns the LSN of the open transaction's snapshot.
+    pub fn get_snapshot_lsn(&self) -> Option<Lsn> {
+        self.is_reading.then_some(self.view.lsn)
+    }
+
+    pub fn get_ticket(&self) -> Option<Ticket> {
+        self.ticket
+    }
+
+    pub fn get_file_size(&self) -> u64 {
+        self.list_own_layers().next().map_or(self.view.file_size, |layer| layer.file_size)
+    }
+
+    /// Returns the view, for the writer queue to maintain.
+    pub fn view_mut(&mut self) -> &mut View {
+        &mut self.view
+    }
+
+    /// Makes SQLite drop its page cache, and the next transaction reload the view.
+    pub fn forget_version(&mut self) {
+        (self.view, self.commit_lsn) = (View::default(), None);
+    }
+
+    /// Returns, once, whether SQLite must drop its page cache.
+    pub fn take_page_cache_staleness(&mut self) -> bool {
+        std::mem::take(&mut self.is_page_cache_stale)
+    }
+
+    pub fn set_version(&mut self, Version { view, commit_lsn }: Version) {
+        self.is_page_cache_stale |= self.commit_lsn != Some(commit_lsn);
+        (self.view, self.commit_lsn) = (view, Some(commit_lsn));
+    }
+
+    fn list_own_layers(&self) -> impl Iterator<Item = &WriteSet> {
+        self.changes.iter().chain(self.pipeline.as_ref().map(|pipeline| &pipeline.group))
+    }
+
+    pub fn begin_read(&mut self) -> VfsResult<()> {
+        if self.pipeline.is_none() {
+            let ConnectionOptions { position, timeout, .. } = self.options;
+            let snapshot = self.store.take_snapshot(position, timeout)?;
+            if self.commit_lsn.is_none() || snapshot.lsn() != self.view.lsn {
+                self.set_version(self.store.read_version(snapshot, timeout)?);
+            }
+        }
+        self.is_reading = true;
+        Ok(())
+    }
+
+    pub fn end_read(&mut self) {
+        self.end_write();
+        self.is_reading = false;
+    }
+
+    /// Fills `output` and returns whether it lies within the file. The rest is zeroed.
+    pub fn read_bytes(&self, offset: u64, output: &mut [u8]) -> VfsResult<bool> {
+        // SQLite reads the header once without a lock, and again with one.
+        let file_size = if self.is_reading { self.get_file_size() } else { 0 };
+        let length = file_size.saturating_sub(offset).min(output.len() as u64) as usize;
+        output[length..].fill(0);
+        let may_fetch = self.pipeline.as_ref().is_none_or(|pipeline| pipeline.may_fetch);
+        let read_snapshot = |page, offset, output: &mut [u8]| {
+            let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn)?;
+            if may_fetch {
+                self.store.read_page(snapshot, (page, offset), output, self.options.timeout)?;
+            } else {
+                snapshot.try_read(page, offset, output).ok_or(VfsError::Miss(page))?;
+            }
+            Ok::<_, VfsError>(())
+        };
+        for (index, offset, range) in split_into_blocks(offset, length) {
+            let layers = self.list_own_layers();
+            self.view.read_block(layers, index, offset, &mut output[range], read_snapshot)?;
+        }
+        Ok(length == output.len())
+    }
+
+    /// Returns the cached block that holds `length` bytes from `offset`, if no copy is needed.
+    #[inline]
+    pub fn try_pin_block(&self, offset: u64, length: usize) -> Option<PageGuard<'a>> {
+        let is_in_one_block = offset % BLOCK_BYTES + length as u64 <= BLOCK_BYTES;
+        if !is_in_one_block
+            || offset + length as u64 > self.view.file_size
+            || self.list_own_layers().next().is_some()
+        {
+            return None;
+        }
+        let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn).ok()?;
+        snapshot.try_read_page(get_block_page(offset / BLOCK_BYTES))
+    }
+
+    pub fn begin_write(&mut self) -> VfsResult<()> {
+        if self.pipeline.is_none() {
+            let lock = &self.store.write_lock;
+            let ticket = *self.ticket.get_or_insert_with(|| lock.issue_ticket());
+            let guard = lock.try_acquire(ticket).ok_or(VfsError::Locked)?;
+            let (chain, version) = self.store.begin_chain(self.options.timeout)?;
+            if self.commit_lsn != Some(version.commit_lsn) {
+                return Err(VfsError::StaleSnapshot);
+            }
+            self.ticket = None;
+            if self.requires_empty_file && version.view.file_size > 0 {
+                return Err(VfsError::Refused("the database is not empty".into()));
+            }
+            self.set_version(version);
+            self.writer = Some(Writer {
+                _guard: guard,
+                chain: Some(chain),
+                committed_size: self.view.file_size,
+                next_spill_block_count: SPILL_BLOCK_COUNT,
+            });
+        }
+        self.changes = Some(WriteSet::new(self.get_file_size()));
+        Ok(())
+    }
+
+    /// Discards whatever is not committed, and releases the write lock.
+    pub fn end_write(&mut self) {
+        self.changes = None;
+        if let Some(writer) = self.writer.take() {
+            self.view.file_size = writer.committed_size;
+        }
+    }
+
+    pub fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> VfsResult<()> {
+        let changes = self.prepare_change([offset, offset + bytes.len() as u64])?;
+        changes.write_bytes(offset, bytes);
+        // The backup API copies the header of a WAL-mode file, which would then need shared memory.
+        if offset == 0 && bytes[FORMAT_VERSION_RANGE] == [2, 2] {
+            let header = changes.blocks.get_mut(&0).expect("the block was written");
+            header.bytes[FORMAT_VERSION_RANGE].fill(1);
+            self.is_page_cache_stale = true;
+        }
+        self.spill_blocks()?;
+        let block_count: usize = self.list_own_layers().map(|layer| layer.blocks.len()).sum();
+        if block_count > MAX_BLOCK_COUNT {
+            return Err(VfsError::TooLarge(format!(
+                "the transaction overwrites more than {} bytes",
+                MAX_BLOCK_COUNT * PAGE_SIZE
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn set_file_size(&mut self, file_size: u64) -> VfsResult<()> {
+        self.prepare_change([file_size; 2])?.set_file_size(file_size);
+        Ok(())
+    }
+
+    fn prepare_change(&mut self, [start, end]: [u64; 2]) -> VfsResult<&mut WriteSet> {
+        let max_size = self.store.get_max_file_size();
+        if end > max_size {
+            return Err(VfsError::TooLarge(format!(
+                "a file of {end} bytes does not fit the cluster's {max_size} bytes"
+            )));
+        } else if !(start | end).is_multiple_of(SECTOR_BYTES as u64) {
+            return Err(VfsError::Refused(format!(
+                "the range {start}..{end} is not aligned to {SECTOR_BYTES} bytes"
+            )));
+        }
+        self.changes.as_mut().ok_or_else(|| {
+            VfsError::Refused("a write without a lock: locking_mode must be NORMAL".into())
+        })
+    }
+
+    /// Commits the buffered blocks that lie past the end of the file. No snapshot can read them
+    /// until the superblock changes, so a transaction of any size that only appends stays atomic.
+    fn spill_blocks(&mut self) -> VfsResult<()> {
+        let (Some(writer), Some(changes)) = (&mut self.writer, &mut self.changes) else {
+            return Ok(());
+        };
+        if changes.blocks.len() < writer.next_spill_block_count {
+            return Ok(());
+        }
+        let mut appended = changes.split_off(writer.committed_size);
+        writer.next_spill_block_count = changes.blocks.len() + SPILL_BLOCK_COUNT;
+        if changes.file_size <= writer.committed_size {
+            return Ok(());
+        }
+        let transaction = encode_blocks(self.store, &self.view, self.view.lsn, &appended);
+        match commit_durably(self.store, self.options, writer, transaction, &appended) {
+            Ok(lsn) => (self.view.lsn, self.view.file_size) = (lsn, appended.file_size),
+            Err(error) => {
+                changes.absorb_changes(&mut appended);
+                // Whatever became of these blocks, the transaction did not commit.
+                let text = format!("cannot send part of a large transaction: {error}");
+                return Err(Error::Unavailable(text).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the write transaction. Outside a writer queue, it returns once the commit is durable,
+    /// and holds the write lock until then, so that no connection sees a commit before that.
+    pub fn commit_changes(&mut self) -> VfsResult<()> {
+        let result = self.try_commit_changes();
+        self.end_write();
+        result.inspect_err(|_| self.is_page_cache_stale = true)
+    }
+
+    fn try_commit_changes(&mut self) -> VfsResult<()> {
+        let Some(changes) = &mut self.changes else { return Ok(()) };
+        if let Some(pipeline) = &mut self.pipeline {
+            if !pipeline.may_commit {
+                return Err(VfsError::Refused("a queued transaction must not commit".into()));
+            }
+            pipeline.group.absorb_changes(changes);
+            return Ok(());
+        }
+        let writer = self.writer.as_mut().expect("a write transaction has a writer or a pipeline");
+        if !changes.is_unchanged(writer.committed_size) {
+            let transaction = encode_version(self.store, &self.view, self.view.lsn, changes);
+            let lsn = commit_durably(self.store, self.options, writer, transaction, changes)?;
+            (self.view.lsn, self.commit_lsn) = (lsn, Some(lsn));
+            writer.committed_size = changes.file_size;
+        }
+        Ok(())
+    }
+}
+
+fn commit_durably(
+    store: &Store,
+    options: ConnectionOptions,
+    writer: &mut Writer,
+    transaction: Transaction,
+    changes: &WriteSet,
+) -> Result<Lsn, Error> {
+    let deadline = create_commit_deadline(options.timeout, changes.blocks.len());
+    let mut chain = (writer.chain.take())
+        .ok_or_else(|| Error::Unavailable("an earlier part of the transaction failed".into()))?;
+    let lsn = store.block_on(async { chain.submit(transaction, deadline).await?.wait().await })?;
+    writer.chain = Some(chain);
+    Ok(lsn)
+}

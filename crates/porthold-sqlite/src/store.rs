@@ -1,0 +1,169 @@
+//! One SQLite file on one compute: the state that all its connections share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_core::{Deadline, Error, Lsn, PageId, Result};
+use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOptions, Snapshot};
+
+use crate::error::{VfsError, VfsResult};
+use crate::ffi::ForkGuard;
+use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock};
+use crate::view::View;
+use crate::write_lock::WriteLock;
+
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A commit may take one second longer for each this many bytes.
+const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
+
+pub(crate) struct Store {
+    name: String,
+    compute: BlockingCompute,
+    pub write_lock: Arc<WriteLock>,
+    /// The number of open handles that asked for the primary role. Held across a change of role.
+    pub primary_count: Mutex<usize>,
+    _fork_guard: ForkGuard,
+}
+
+/// The file at one LSN.
+pub(crate) struct Version {
+    pub view: View,
+    /// The LSN of the last commit that changed the file.
+    pub commit_lsn: Lsn,
+}
+
+impl Store {
+    /// `fork_guard` must be older than the threads of `compute`.
+    pub fn new(name: &str, compute: BlockingCompute, fork_guard: ForkGuard) -> Result<Self> {
+        if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains('\0') {
+            return Err(Error::Invalid(format!(
+                "the database name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, none of them 0"
+            )));
+        }
+        Ok(Self {
+            name: name.into(),
+            compute,
+            write_lock: Arc::default(),
+            primary_count: Mutex::new(0),
+            _fork_guard: fork_guard,
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn compute(&self) -> &Compute {
+        self.compute.compute()
+    }
+
+    pub fn runtime(&self) -> &tokio::runtime::Handle {
+        self.compute.runtime()
+    }
+
+    pub fn get_max_file_size(&self) -> u64 {
+        (self.compute().config().page_count - 1).saturating_mul(BLOCK_BYTES)
+    }
+
+    /// Runs `future` on the caller's thread. Unlike Tokio's `block_on`, it does not panic when
+    /// SQLite is called from async code.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        let _context = self.runtime().enter();
+        pollster::block_on(tokio::task::unconstrained(future))
+    }
+
+    pub fn take_snapshot(&self, position: Position, timeout: Duration) -> Result<Snapshot<'_>> {
+        match self.compute().try_snapshot(position)? {
+            Some(snapshot) => Ok(snapshot),
+            None => self.block_on(self.compute().snapshot(position, Deadline::now() + timeout)),
+        }
+    }
+
+    /// Returns the snapshot at `lsn`, without waiting for commits that may never be made.
+    pub fn take_past_snapshot(&self, lsn: Lsn, timeout: Duration) -> Result<Snapshot<'_>> {
+        if lsn > self.compute().cache().visible_lsn() {
+            let end_lsn = self.take_snapshot(Position::Latest, timeout)?.lsn();
+            if lsn > end_lsn {
+                return Err(Error::Invalid(format!("lsn={lsn} is past the log's end {end_lsn}")));
+            }
+        }
+        self.take_snapshot(Position::At(lsn), timeout)
+    }
+
+    /// Reads part of a page, and blocks on a miss.
+    pub fn read_page(
+        &self,
+        snapshot: Snapshot<'_>,
+        (page, offset): (PageId, usize),
+        output: &mut [u8],
+        timeout: Duration,
+    ) -> Result<Lsn> {
+        match snapshot.try_read(page, offset, output) {
+            Some(page_lsn) => Ok(page_lsn),
+            None => self.block_on(fetch_page(snapshot, (page, offset), output, timeout)),
+        }
+    }
+
+    pub fn read_version(&self, snapshot: Snapshot<'_>, timeout: Duration) -> Result<Version> {
+        let mut superblock = [0; _];
+        let commit_lsn =
+            self.read_page(snapshot, (SUPERBLOCK_PAGE, 0), &mut superblock, timeout)?;
+        let file_size = decode_superblock(&superblock, &self.name)?;
+        Ok(Version { view: View { lsn: snapshot.lsn(), file_size, ..View::default() }, commit_lsn })
+    }
+
+    /// Returns a chain and the version that it builds on. The caller holds the write lock.
+    ///
+    /// An earlier commit whose outcome is unknown is settled first: it precedes the chain's start.
+    pub fn begin_chain(&self, timeout: Duration) -> Result<(CommitChain, Version)> {
+        let chain = self.compute().begin_chain()?;
+        let snapshot = self.take_snapshot(Position::Min(chain.get_start_lsn()), timeout)?;
+        Ok((chain, self.read_version(snapshot, timeout)?))
+    }
+
+    /// Refuses `name` unless it is this file's.
+    pub fn check_name(&self, name: &str) -> VfsResult<()> {
+        if name == self.name {
+            return Ok(());
+        }
+        Err(VfsError::Refused(format!(
+            "the cluster is open as the database {:?}, not {name:?}, and holds only one",
+            self.name
+        )))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        // The last handle may be dropped by a task of the runtime, which must not block.
+        if tokio::runtime::Handle::try_current().is_err() {
+            self.compute.shut_down();
+        }
+    }
+}
+
+pub(crate) fn create_commit_deadline(timeout: Duration, block_count: usize) -> Deadline {
+    let transfer_seconds = block_count as u64 * BLOCK_BYTES / COMMIT_BYTES_PER_SECOND;
+    Deadline::now() + timeout + Duration::from_secs(transfer_seconds)
+}
+
+/// Reads part of a page. SQLite cannot retry a read, so refusals are retried here until `timeout`.
+pub(crate) async fn fetch_page(
+    snapshot: Snapshot<'_>,
+    (page, offset): (PageId, usize),
+    output: &mut [u8],
+    timeout: Duration,
+) -> Result<Lsn> {
+    let deadline = Deadline::now() + timeout;
+    loop {
+        match snapshot.read(page, offset, output, ReadOptions::new(deadline)).await {
+            Err(Error::Overloaded { .. } | Error::Unavailable(_) | Error::Timeout { .. })
+                if Deadline::now() + RETRY_DELAY < deadline =>
+            {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}

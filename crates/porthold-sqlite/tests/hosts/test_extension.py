@@ -1,0 +1,174 @@
+"""Tests the loadable extension in the stock shell and in Python, on a real cluster.
+
+Usage: python3 test_extension.py BUILD_DIRECTORY, after `cargo build --workspace`.
+"""
+
+import ctypes
+import json
+import os
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+BUILD_DIRECTORY = Path(sys.argv.pop(1)).resolve()
+LIBRARY = str(BUILD_DIRECTORY / "libporthold_sqlite")
+TIMEOUT_SECONDS = 120
+
+
+def load_extension():
+    """Loads the extension through ctypes, which also works without `enable_load_extension`."""
+    import _sqlite3
+
+    host = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+    handle = ctypes.c_void_p()
+    host.sqlite3_open(b":memory:", ctypes.byref(handle))
+    host.sqlite3_enable_load_extension(handle, 1)
+    assert host.sqlite3_load_extension(handle, LIBRARY.encode(), None, None) == 0
+
+
+def query_value(connection, sql, *parameters):
+    return connection.execute(sql, parameters).fetchone()[0]
+
+
+class ExtensionTest(unittest.TestCase):
+    def setUp(self):
+        self.scratch_directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.cluster_directory = self.scratch_directory / "cluster"
+        self.run_porthold("up", "--replicas", "0", "--no-primary", "--detach")
+        self.addCleanup(self.run_porthold, "down")
+
+    def run_porthold(self, command, *arguments, check=True):
+        return subprocess.run(
+            [BUILD_DIRECTORY / "porthold", command, "--dir", self.cluster_directory, *arguments],
+            check=check, capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
+        )
+
+    def get_uri(self, role):
+        return f"file:bank?vfs=porthold&dir={self.cluster_directory}&role={role}"
+
+    def connect(self, role):
+        connection = sqlite3.connect(
+            self.get_uri(role), uri=True, timeout=TIMEOUT_SECONDS, check_same_thread=False
+        )
+        self.addCleanup(connection.close)
+        return connection
+
+    def start_shell(self, uri):
+        shell = subprocess.Popen(
+            ["sqlite3", "-batch"], cwd=self.scratch_directory, text=True,
+            env={**os.environ, "LD_LIBRARY_PATH": str(BUILD_DIRECTORY)},
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+        )
+        shell.stdin.write(f".load libporthold_sqlite\n.open {uri}\n")
+        return shell
+
+    def run_shell(self, uri, script):
+        return self.start_shell(uri).communicate(script, TIMEOUT_SECONDS)[0].strip()
+
+    def test_shell_commits_survive_a_restart_of_the_cluster(self):
+        script = "CREATE TABLE t (x); INSERT INTO t VALUES (20), (22);"
+        self.assertEqual(self.run_shell(self.get_uri("primary"), script), "")
+        self.run_porthold("down")
+        self.run_porthold("up", "--detach")
+        script = "SELECT sum(x) FROM t; PRAGMA integrity_check;"
+        self.assertEqual(self.run_shell(self.get_uri("replica"), script), "42\nok")
+        self.assertIn("readonly", self.run_shell(self.get_uri("replica"), "DELETE FROM t;"))
+        self.assertEqual(os.listdir(self.scratch_directory), ["cluster"])
+
+        refusal = self.run_porthold("fault", "lag", "--bytes", "1MiB", check=False)
+        self.assertIn("SQLite database", refusal.stderr)
+        nodes = json.loads(self.run_porthold("status", "--json").stdout)["nodes"]
+        uri = f"file:bank?vfs=porthold&address={nodes[0]['admin_address']}&role=replica"
+        self.assertEqual(self.run_shell(uri, "SELECT sum(x) FROM t;"), "42")
+
+    def test_second_primary_is_refused_unless_it_takes_over(self):
+        primary, replica = self.connect("primary"), self.connect("replica")
+        primary.execute("CREATE TABLE t (x)")
+        self.assertIn("already has a primary", self.run_shell(self.get_uri("primary"), ""))
+        script = "INSERT INTO t VALUES (1); SELECT porthold_token();"
+        token = self.run_shell(self.get_uri("primary&takeover=1"), script)
+        with self.assertRaises(sqlite3.OperationalError), primary:
+            primary.execute("INSERT INTO t VALUES (10)")
+        query_value(replica, "SELECT porthold_wait(?)", token)
+        self.assertEqual(query_value(replica, "SELECT sum(x) FROM t"), 1)
+
+    def test_primary_opens_once_the_last_one_is_closed_or_killed(self):
+        replica = self.connect("replica")
+        with self.connect("primary") as primary:
+            primary.execute("CREATE TABLE t (x)")
+        primary.close()
+        shell = self.start_shell(self.get_uri("primary"))
+        shell.stdin.write("INSERT INTO t VALUES (1); BEGIN; INSERT INTO t VALUES (10); SELECT 7;\n")
+        shell.stdin.flush()
+        first_line = shell.stdout.readline()
+        shell.kill()
+        shell.communicate()
+        self.assertEqual(first_line, "7\n")
+        with self.connect("primary") as primary:
+            primary.execute("INSERT INTO t VALUES (100)")
+        self.assertEqual(query_value(replica, "SELECT sum(x) FROM t"), 101)
+
+    def test_threads_share_the_write_lock(self):
+        self.connect("primary").executescript("CREATE TABLE t (x); INSERT INTO t VALUES (0);")
+
+        def add_increments(connection):
+            for _ in range(20):
+                with connection:
+                    connection.execute("UPDATE t SET x = x + 1 RETURNING x").fetchall()
+
+        threads = [
+            threading.Thread(target=add_increments, args=[self.connect("primary")]) for _ in range(16)
+        ]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+        self.assertEqual(self.run_shell(self.get_uri("replica"), "SELECT x FROM t;"), "320")
+
+    def test_imports_and_exports_a_file(self):
+        source_path, export_path = (self.scratch_directory / name for name in ["in.db", "out.db"])
+        source = sqlite3.connect(source_path)
+        self.addCleanup(source.close)
+        source.executescript("PRAGMA journal_mode=WAL; CREATE TABLE t AS SELECT randomblob(2e7) x;")
+        primary = self.connect("primary")
+        token = query_value(primary, "SELECT porthold_import(?)", str(source_path))
+        primary.executescript("DELETE FROM t; VACUUM;")
+        self.run_shell(self.get_uri("replica"), f"SELECT porthold_export('{export_path}', {token});")
+        exported = sqlite3.connect(export_path)
+        self.addCleanup(exported.close)
+        self.assertTrue(query_value(exported, "SELECT x FROM t") == query_value(source, "SELECT x FROM t"))
+
+    def test_refuses_unsafe_uses(self):
+        primary = self.connect("primary")
+        primary.executescript("CREATE TABLE t (x)")
+        with self.assertRaisesRegex(sqlite3.OperationalError, "journal_mode=OFF"):
+            primary.execute("PRAGMA journal_mode=of")
+        with self.assertRaisesRegex(sqlite3.OperationalError, 'not "shop"'):
+            sqlite3.connect(self.get_uri("primary").replace("bank", "shop", 1), uri=True)
+        primary.execute("ATTACH ? AS local", [str(self.scratch_directory / "local.db")])
+        for script, reason in [
+            ("INSERT INTO t VALUES (1) RETURNING x", "RETURNING"),
+            ("BEGIN; INSERT INTO t VALUES (1); CREATE TABLE local.u (x); COMMIT", "several databases"),
+        ]:
+            with self.assertRaises(sqlite3.OperationalError):
+                primary.executescript(script)
+            self.assertIn(reason, query_value(primary, "SELECT porthold_last_error()"))
+
+        if (child := os.fork()) == 0:
+            try:
+                primary.executescript("INSERT INTO t VALUES (1)")
+            except sqlite3.OperationalError:
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(query_value(primary, "SELECT count(*) FROM t"), 0)
+
+
+if __name__ == "__main__":
+    load_extension()
+    unittest.main()

@@ -1,0 +1,143 @@
+//! Import, export and large transactions.
+
+use rusqlite::Connection;
+use rusqlite::backup::Backup;
+use rusqlite::ffi::{SQLITE_FULL, SQLITE_READONLY};
+
+use crate::fixture::*;
+
+/// Inserts 20 MB, more than two spills.
+const LARGE_INSERT: &str = "INSERT INTO accounts
+    WITH RECURSIVE ids(id) AS (SELECT 1000 UNION ALL SELECT id + 1 FROM ids LIMIT 2000)
+    SELECT id, 1, randomblob(10000) FROM ids";
+
+fn call_function(
+    connection: &Connection,
+    call: &str,
+    path: &std::path::Path,
+) -> Result<i64, String> {
+    let result = connection.query_row(&format!("SELECT {call}"), [path.to_str()], |row| row.get(0));
+    result.map_err(|error| error.to_string())
+}
+
+#[test]
+fn imports_a_wal_file_of_any_page_size() {
+    for page_size in [512, 4096, 65_536] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("source.db");
+        // The connection stays open, so the rows are only in the WAL.
+        let source = Connection::open(&path).unwrap();
+        source.pragma_update(None, "page_size", page_size).unwrap();
+        source.pragma_update(None, "journal_mode", "WAL").unwrap();
+        let sql = "CREATE TABLE accounts (balance, padding);
+            INSERT INTO accounts VALUES (5, randomblob(100000)), (7, NULL)";
+        source.execute_batch(sql).unwrap();
+
+        let cluster = Cluster::new();
+        let mut connection = cluster.start_primary().connect();
+        call_function(&connection, "porthold_import(?)", &path).unwrap();
+        connection.execute_batch("INSERT INTO accounts VALUES (1, NULL)").unwrap();
+        assert_eq!(get_total(&cluster.start_replica().connect()), 13);
+        let error = call_function(&connection, "porthold_import(?)", &path).unwrap_err();
+        assert_contains(error, "the database is not empty");
+
+        Backup::new(&source, &mut connection).unwrap().step(-1).unwrap();
+        for connection in [connection, cluster.start_replica().connect()] {
+            assert_eq!(get_total(&connection), 12);
+            assert_eq!(query_value::<String>(&connection, "PRAGMA journal_mode"), "delete");
+            check_integrity(&connection);
+        }
+    }
+}
+
+#[test]
+fn failed_import_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("source.db");
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().connect();
+    let import = || call_function(&connection, "porthold_import(?)", &path).unwrap_err();
+    assert_contains(import(), "unable to open");
+    std::fs::write(&path, [7; 8192]).unwrap();
+    assert_contains(import(), "not a database");
+    assert_eq!(query_value::<i64>(&connection, "PRAGMA page_count"), 0);
+}
+
+#[test]
+fn exports_and_opens_any_retained_lsn() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("export.db");
+    let cluster = Cluster::new();
+    let (primary, replica) = (cluster.start_primary(), cluster.start_replica());
+    let writer = primary.create_accounts(500);
+    let token = get_token(&writer);
+    writer.execute_batch("DELETE FROM accounts WHERE id >= 3; VACUUM").unwrap();
+
+    let (reader, call) = (replica.connect(), format!("porthold_export(?, {token})"));
+    assert_eq!(call_function(&reader, &call, &path), Ok(token.0 as i64));
+    assert_contains(call_function(&reader, &call, &path).unwrap_err(), "already exists");
+    let historical = replica.try_connect(&format!("&lsn={token}")).unwrap();
+    assert_fails(&historical, "DELETE FROM accounts", SQLITE_READONLY);
+    let vacuum_path = directory.path().join("vacuum.db");
+    historical.execute("VACUUM INTO ?", [vacuum_path.to_str()]).unwrap();
+    let [exported, vacuumed] = [path, vacuum_path].map(|path| Connection::open(path).unwrap());
+    for connection in [exported, vacuumed, historical] {
+        assert_eq!(get_total(&connection), 50_000);
+        check_integrity(&connection);
+    }
+
+    let path = directory.path().join("latest.db");
+    let error = call_function(&reader, "porthold_export(?, 999999999)", &path).unwrap_err();
+    assert_contains(error, "past the log's end");
+    call_function(&reader, "porthold_export(?)", &path).unwrap();
+    assert_eq!(get_total(&Connection::open(path).unwrap()), 300);
+}
+
+#[test]
+fn vacuum_into_imports_a_local_file() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let source = Connection::open_in_memory().unwrap();
+    source.execute_batch("CREATE TABLE accounts AS SELECT 9 AS balance").unwrap();
+    source.execute("VACUUM INTO ?", [primary.database.get_uri()]).unwrap();
+    assert_eq!(get_total(&primary.connect()), 9);
+}
+
+#[test]
+fn large_transaction_is_atomic_although_it_spills() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, reader) = (primary.create_accounts(11), primary.connect());
+    for (ending, expected_total) in [("ROLLBACK", 1_100), ("COMMIT", 5_111)] {
+        let start_lsn = cluster.log.end_lsn();
+        writer.execute_batch(&format!("BEGIN; {LARGE_INSERT}")).unwrap();
+        writer.execute_batch("UPDATE accounts SET balance = balance + 1").unwrap();
+        assert!(cluster.log.end_lsn().0 - start_lsn.0 > 16_000_000, "the blocks are in the log");
+        // This is the state that a crash of the primary would leave.
+        for connection in [&reader, &cluster.start_replica().connect()] {
+            assert_eq!(get_total(connection), 1_100);
+            check_integrity(connection);
+        }
+        writer.execute_batch(ending).unwrap();
+        for connection in [&writer, &reader, &cluster.start_replica().connect()] {
+            assert_eq!(get_total(connection), expected_total);
+            check_integrity(connection);
+        }
+    }
+    writer
+        .execute_batch("DELETE FROM accounts WHERE id % 2; PRAGMA page_size=16384; VACUUM")
+        .unwrap();
+    assert_eq!((get_total(&reader), query_value(&reader, "PRAGMA page_size")), (2_606, 16_384));
+    check_integrity(&reader);
+}
+
+#[test]
+fn full_cluster_fails_the_transaction() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_node("bank", LARGE_CACHE_BYTES, |config| config.page_count = 1500);
+    let connection = primary.promote().create_accounts(10);
+    assert_fails(&connection, LARGE_INSERT, SQLITE_FULL);
+    assert_last_error("does not fit");
+    assert_eq!(get_total(&connection), 1_000);
+    check_integrity(&connection);
+}

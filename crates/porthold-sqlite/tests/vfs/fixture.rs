@@ -1,0 +1,148 @@
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use porthold_core::{Deadline, Lsn};
+use porthold_embed::{BlockingCompute, Compute, ComputeConfig};
+use porthold_memory::{MemoryLog, MemoryPages};
+use porthold_sqlite::Database;
+use rusqlite::Connection;
+use rusqlite::types::FromSql;
+
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const LARGE_CACHE_BYTES: u64 = 16 << 20;
+
+pub struct Cluster {
+    pub log: MemoryLog,
+    pages: MemoryPages,
+}
+
+/// A compute, with its own connections to the services.
+pub struct Node {
+    pub database: Database,
+    pub log: MemoryLog,
+    pub pages: MemoryPages,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Cluster {
+    /// Every page but the superblock starts as random bytes, which the VFS must never read.
+    pub fn new() -> Self {
+        let log = MemoryLog::default();
+        let pages = MemoryPages::new(&log, Some(1));
+        log.commit_discard(0, 1);
+        Self { log, pages }
+    }
+
+    pub fn start_primary(&self) -> Node {
+        self.start_node("bank", LARGE_CACHE_BYTES, |_| {}).promote()
+    }
+
+    pub fn start_replica(&self) -> Node {
+        self.start_node("bank", LARGE_CACHE_BYTES, |_| {})
+    }
+
+    pub fn start_node(
+        &self,
+        name: &str,
+        cache_bytes: u64,
+        configure: impl FnOnce(&mut ComputeConfig),
+    ) -> Node {
+        let (log, pages) = (self.log.connect(), self.pages.connect());
+        let mut config = ComputeConfig::new(&format!("node-{}", rand::random::<u64>()), 1 << 20);
+        config.cache.capacity_bytes = cache_bytes;
+        config.cache.log_memory_bytes = 4 << 20;
+        config.remembered_commit_ids = 1024;
+        configure(&mut config);
+        let start = async {
+            let compute = Compute::start(config, Arc::new(log.clone()), Arc::new(pages.clone()))?;
+            compute.wait_until_ready(Deadline::now() + TIMEOUT).await?;
+            Ok(compute)
+        };
+        let compute = BlockingCompute::start(TIMEOUT, start).unwrap();
+        let runtime = compute.runtime().clone();
+        Node { database: Database::new(name, compute).unwrap(), log, pages, runtime }
+    }
+}
+
+impl Node {
+    pub fn promote(self) -> Self {
+        self.block_on(self.database.compute().promote(Deadline::now() + TIMEOUT)).unwrap();
+        self
+    }
+
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.runtime.block_on(future)
+    }
+
+    pub fn connect(&self) -> Connection {
+        self.try_connect("").unwrap()
+    }
+
+    pub fn try_connect(&self, parameters: &str) -> rusqlite::Result<Connection> {
+        let timeout = if parameters.contains("timeout_ms") { "" } else { "&timeout_ms=60000" };
+        let uri = format!("{}{timeout}{parameters}", self.database.get_uri());
+        let connection = Connection::open(uri)?;
+        connection.busy_timeout(TIMEOUT)?;
+        Ok(connection)
+    }
+
+    /// Returns a connection to a database whose table `accounts` has `count` balances of 100.
+    pub fn create_accounts(&self, count: u32) -> Connection {
+        let connection = self.connect();
+        connection
+            .execute_batch(&format!(
+                "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER, padding BLOB);
+                 INSERT INTO accounts
+                 WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {count})
+                 SELECT id, 100, randomblob(400) FROM ids"
+            ))
+            .unwrap();
+        connection
+    }
+}
+
+pub fn query_value<T: FromSql>(connection: &Connection, sql: &str) -> T {
+    connection.query_row(sql, [], |row| row.get(0)).unwrap()
+}
+
+pub fn get_total(connection: &Connection) -> i64 {
+    query_value(connection, "SELECT sum(balance) FROM accounts")
+}
+
+pub fn get_token(connection: &Connection) -> Lsn {
+    Lsn(query_value::<i64>(connection, "SELECT porthold_token()") as u64)
+}
+
+pub fn wait_for_token(connection: &Connection, token: Lsn) {
+    query_value::<i64>(connection, &format!("SELECT porthold_wait({token})"));
+}
+
+pub fn check_integrity(connection: &Connection) {
+    assert_eq!(query_value::<String>(connection, "PRAGMA integrity_check"), "ok");
+}
+
+/// Asserts that `sql` fails with the extended result code `code`.
+#[track_caller]
+pub fn assert_fails(connection: &Connection, sql: &str, code: i32) {
+    let error = connection.execute_batch(sql).unwrap_err();
+    assert_eq!(error.sqlite_error().map(|error| error.extended_code.get()), Some(code), "{error}");
+}
+
+#[track_caller]
+pub fn assert_contains(text: impl ToString, expected: &str) {
+    let text = text.to_string();
+    assert!(text.contains(expected), "{text:?} does not contain {expected:?}");
+}
+
+#[track_caller]
+pub fn assert_last_error(expected: &str) {
+    assert_contains(porthold_sqlite::get_last_error().unwrap_or_default(), expected);
+}
+
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}

@@ -1,0 +1,8 @@
+//! The VFS and the writer queue, on in-memory services.
+
+mod differential;
+mod files;
+mod fixture;
+mod queue;
+mod refusals;
+mod transactions;

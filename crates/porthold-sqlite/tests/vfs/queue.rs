@@ -1,0 +1,159 @@
+use std::sync::mpsc;
+use std::thread;
+
+use futures::future::join_all;
+use porthold_core::Error as ClusterError;
+use porthold_sqlite::{Error, WriterQueue};
+use rusqlite::Connection;
+
+use crate::fixture::*;
+
+/// Adds to a balance and returns the result.
+fn deposit(connection: &Connection, id: u32, amount: i64) -> rusqlite::Result<i64> {
+    let sql = "UPDATE accounts SET balance = balance + ?2 WHERE id = ?1 RETURNING balance";
+    connection.prepare_cached(sql)?.query_row((id, amount), |row| row.get(0))
+}
+
+#[test]
+fn commits_in_groups_beside_other_writers_with_a_small_cache() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_node("bank", 1 << 20, |_| {}).promote();
+    let (writer, reader) = (primary.create_accounts(25_000), cluster.start_replica().connect());
+    let queue = WriterQueue::start(primary.connect()).unwrap();
+    let run_client = async |client: u32| {
+        for index in 0..10 {
+            let payer = (client * 10 + index) * 7919 % 25_000;
+            let payment = move |connection: &Connection| {
+                deposit(connection, payer, -1)?;
+                deposit(connection, 0, 1)
+            };
+            queue.execute(payment).await.unwrap();
+        }
+    };
+    thread::scope(|scope| {
+        let clients = scope.spawn(|| primary.block_on(join_all((1..=512).map(run_client))));
+        let payment = "UPDATE accounts SET balance = balance + iif(id = 0, 1, -1) WHERE id < 2";
+        (0..20).for_each(|_| writer.execute_batch(payment).unwrap());
+        while !clients.is_finished() {
+            assert_eq!(get_total(&reader), 2_500_000);
+        }
+    });
+    wait_for_token(&reader, get_token(&writer));
+    assert_eq!(query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0"), 5_240);
+    assert_eq!(get_total(&reader), 2_500_000);
+    check_integrity(&reader);
+    let counters = queue.get_counters();
+    assert!(counters.restart_count > 0 && counters.group_count < 5_120, "{counters:?}");
+}
+
+#[test]
+fn miss_does_not_hold_the_write_lock() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(1_000);
+    let primary = cluster.start_primary();
+    let queue = WriterQueue::start(primary.connect()).unwrap();
+    queue.execute_blocking(|connection| deposit(connection, 0, 1)).unwrap();
+    primary.pages.gates().requests.hold_all();
+    thread::scope(|scope| {
+        // The function ignores the error of the miss, after a change that must be made only once.
+        let blocked = scope.spawn(|| {
+            queue.execute_blocking(|connection| {
+                deposit(connection, 1, 10)?;
+                Ok(deposit(connection, 900, 10).ok())
+            })
+        });
+        wait_until(|| primary.pages.gates().requests.get_held_count() > 0);
+        let committed = queue.execute_blocking(|connection| deposit(connection, 1, 1)).unwrap();
+        assert_eq!(committed.value, 101);
+        primary.pages.gates().requests.open();
+        assert_eq!(blocked.join().unwrap().unwrap().value, Some(110));
+    });
+    assert_eq!(get_total(&primary.connect()), 100_022);
+}
+
+#[test]
+fn transaction_larger_than_the_cache_completes() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_node("bank", 256 << 10, |_| {}).promote();
+    let reader = primary.create_accounts(10_000);
+    let queue = WriterQueue::start(primary.connect()).unwrap();
+    let sql = "UPDATE accounts SET balance = balance + 1";
+    assert_eq!(
+        queue.execute_blocking(|connection| connection.execute(sql, [])).unwrap().value,
+        10_000
+    );
+    assert_eq!((get_total(&reader), queue.get_counters().blocking_count), (1_010_000, 1));
+}
+
+#[test]
+fn failed_transaction_affects_no_other() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let schema = "CREATE TABLE cards (id REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)";
+    reader.execute_batch(schema).unwrap();
+    let connection = primary.connect();
+    connection.pragma_update(None, "foreign_keys", true).unwrap();
+    let queue = WriterQueue::start(connection).unwrap();
+    let statements = [
+        ("SELECT 1", true),
+        ("INSERT INTO accounts (id) VALUES (1)", false),
+        ("INSERT OR ROLLBACK INTO accounts (id) VALUES (1)", false),
+        ("INSERT INTO cards VALUES (99)", false),
+        ("COMMIT", false),
+        ("ROLLBACK; DELETE FROM accounts", false),
+        ("INSERT INTO cards VALUES (1)", true),
+    ];
+    let results = primary.block_on(join_all(statements.map(|(sql, _)| {
+        queue
+            .execute(move |connection| deposit(connection, 1, 1).and(connection.execute_batch(sql)))
+    })));
+    for ((sql, is_expected_to_commit), result) in statements.iter().zip(results) {
+        assert_eq!(result.is_ok(), *is_expected_to_commit, "{sql}: {result:?}");
+    }
+    thread::scope(|scope| {
+        let panicking = |connection: &Connection| deposit(connection, 1, 1).map(|_| panic!("test"));
+        assert!(scope.spawn(move || queue.execute_blocking::<(), _>(panicking)).join().is_err());
+    });
+    assert_eq!(get_total(&reader), 1_002);
+}
+
+#[test]
+fn results_that_depend_on_a_lost_commit_are_never_returned() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let reader = old.create_accounts(10);
+    assert_eq!(get_total(&old.connect()), 1_000);
+    let queue = WriterQueue::start(old.connect()).unwrap();
+    old.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    let new = thread::scope(|scope| {
+        let first = scope.spawn(|| queue.execute_blocking(|connection| deposit(connection, 1, 5)));
+        let append = old.block_on(old.log.gates().append.requests.wait_for_held());
+        let (sender, totals) = mpsc::channel();
+        let second = scope.spawn(|| {
+            queue.execute_blocking(move |connection| {
+                sender.send(get_total(connection)).unwrap();
+                Ok(0)
+            })
+        });
+        assert_eq!(totals.recv(), Ok(1_005), "a later transaction builds on the first");
+        assert_eq!(get_total(&reader), 1_000, "a read does not");
+
+        let new = cluster.start_primary();
+        deposit(&new.try_connect("&autocommit_returning=1").unwrap(), 2, 7).unwrap();
+        append.release();
+        let result = first.join().unwrap();
+        assert!(matches!(result, Err(Error::Cluster(ClusterError::Unknown(_)))), "{result:?}");
+        assert!(matches!(second.join().unwrap(), Err(Error::Cluster(_))));
+        new
+    });
+    old.log.gates().append.requests.open();
+    let result = queue.execute_blocking(|connection| deposit(connection, 1, 1));
+    assert!(matches!(result, Err(Error::Cluster(ClusterError::ReadOnly { .. }))), "{result:?}");
+
+    // SQLite's own cache held the lost commit, under the change counter that the new one reused.
+    drop(new);
+    let _old = old.promote();
+    let total = queue.execute_blocking(|connection| Ok(get_total(connection))).unwrap();
+    assert_eq!(total.value, 1_007);
+}

@@ -1,0 +1,160 @@
+//! Uses of SQLite that would give wrong results.
+
+use rusqlite::ffi::*;
+use rusqlite::{Connection, OpenFlags};
+
+use crate::fixture::*;
+
+const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+
+/// Returns an in-memory connection with the database attached, so that pragmas bypass its VFS.
+fn attach_database(node: &Node) -> Connection {
+    let connection = Connection::open_in_memory().unwrap();
+    connection.execute("ATTACH ? AS bank", [node.database.get_uri()]).unwrap();
+    connection
+}
+
+#[test]
+fn refuses_unsafe_pragmas_with_a_reason() {
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(1);
+    for value in ["OFF", "of", "'o'"] {
+        let error = connection.pragma_update(None, "journal_mode", value.trim_matches('\''));
+        assert_contains(error.unwrap_err(), "journal_mode=OFF would commit");
+    }
+    let error = connection.execute_batch("PRAGMA Locking_Mode = Exclusive").unwrap_err();
+    assert_contains(error, "locking_mode=EXCLUSIVE would keep");
+    assert_eq!(query_value::<String>(&connection, "PRAGMA journal_mode=WAL"), "delete");
+    assert_eq!(query_value::<String>(&connection, "PRAGMA journal_mode=MEMORY"), "memory");
+}
+
+#[test]
+fn refuses_a_commit_with_an_inherited_journal_mode_off() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = (primary.create_accounts(10), attach_database(&primary));
+    query_value::<String>(&connection, "PRAGMA journal_mode=OFF");
+    assert_eq!(query_value::<String>(&connection, "PRAGMA bank.journal_mode"), "off");
+    let sql = format!("SAVEPOINT a; {DEPOSIT}; ROLLBACK TO a; RELEASE a");
+    assert_fails(&connection, &sql, SQLITE_PERM);
+    assert_last_error("journal_mode=OFF");
+    assert_eq!([get_total(&reader), get_total(&connection)], [1_000; 2]);
+}
+
+#[test]
+fn inherited_exclusive_locking_leaves_no_reader_stale() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = (primary.create_accounts(10), attach_database(&primary));
+    query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
+    connection.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(get_total(&reader), 1_001);
+    assert_fails(&connection, DEPOSIT, SQLITE_IOERR_WRITE);
+    assert_last_error("locking_mode must be NORMAL");
+    reader.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(get_total(&reader), 1_002);
+}
+
+#[test]
+fn refuses_a_transaction_over_two_databases() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("local.db");
+    let clusters = [Cluster::new(), Cluster::new()];
+    let [primary, other] = clusters.each_ref().map(Cluster::start_primary);
+    let (_, local) = (primary.create_accounts(2), Connection::open(&path).unwrap());
+    for connection in [&local, &other.connect()] {
+        connection.execute_batch("CREATE TABLE notes (text)").unwrap();
+    }
+    let [uri, other_uri] = [&primary, &other].map(|node| node.database.get_uri());
+    let path = path.to_str().unwrap();
+    for [main, attached] in [[&*uri, path], [path, &uri], [&uri, &other_uri]] {
+        // With `MEMORY`, SQLite commits one file after the other without a super-journal.
+        for journal_mode in ["DELETE", "MEMORY"] {
+            let connection = Connection::open(main).unwrap();
+            connection.execute("ATTACH ? AS other", [attached]).unwrap();
+            query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
+            let sql = format!("BEGIN; {DEPOSIT}; INSERT INTO notes VALUES (1); COMMIT");
+            assert_fails(&connection, &sql, SQLITE_PERM);
+            assert_last_error("several databases");
+            assert_eq!(get_total(&connection), 200);
+            assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
+        }
+    }
+
+    let connection = primary.connect();
+    connection.execute("ATTACH ? AS local", [path]).unwrap();
+    let sql = "INSERT INTO notes SELECT balance FROM accounts; CREATE TEMP TABLE copy (text);
+        BEGIN; UPDATE accounts SET balance = (SELECT 3 * text FROM notes);
+        INSERT INTO copy VALUES (1); COMMIT";
+    connection.execute_batch(sql).unwrap();
+    assert_eq!(get_total(&connection), 600);
+}
+
+#[test]
+fn refuses_returning_outside_a_transaction() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    let sql = format!("{DEPOSIT} RETURNING balance");
+    assert_fails(&connection, &sql, SQLITE_PERM);
+    assert_last_error("between BEGIN and COMMIT");
+
+    connection.execute_batch("BEGIN").unwrap();
+    assert_eq!(query_value::<i64>(&connection, &sql), 101);
+    connection.execute_batch("COMMIT; UPDATE accounts SET padding = 'returning'").unwrap();
+    let permissive = primary.try_connect("&autocommit_returning=1").unwrap();
+    assert_eq!(query_value::<i64>(&permissive, &sql), 102);
+}
+
+#[test]
+fn refuses_bad_uris_with_a_reason() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    primary.create_accounts(1);
+    for (parameters, expected) in [
+        ("&nolock=1", "nolock=1 is not supported"),
+        ("&role=primary&role=replica", "role is repeated"),
+        ("&rol=primary", "rol=primary is unknown"),
+        ("&role=writer", "role=writer is not one of primary, replica"),
+        ("&takeover=1", "takeover=1 requires role=primary"),
+        ("&dir=data", "exactly one of"),
+        ("&timeout_ms=0", "timeout_ms=0 is not a positive number"),
+        ("&lsn=999999999", "past the log's end"),
+    ] {
+        let error = primary.try_connect(parameters).unwrap_err();
+        assert_eq!(error.sqlite_error_code(), Some(ErrorCode::CannotOpen));
+        assert_contains(error, expected);
+    }
+    primary.try_connect("&immutable=1").unwrap_err();
+    assert_last_error("immutable=1 is not supported");
+    assert_fails(&primary.try_connect("&role=replica").unwrap(), DEPOSIT, SQLITE_READONLY);
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("bank");
+    let error = Connection::open_with_flags_and_vfs(&path, OpenFlags::default(), "porthold");
+    assert_contains(error.unwrap_err(), "must be a URI");
+    let uri = format!("file:bank?vfs=porthold&dir={}", directory.path().display());
+    assert_contains(porthold_sqlite::Database::open(&uri).unwrap_err(), "cluster.toml");
+}
+
+#[test]
+fn refuses_a_cluster_with_other_contents() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(1);
+    let node = cluster.start_node("shop", LARGE_CACHE_BYTES, |_| {});
+    assert_contains(node.try_connect("").unwrap_err(), "holds the database \"bank\", not \"shop\"");
+
+    let cluster = Cluster::new();
+    cluster.log.commit_writes(&[(0, 0, b"other engine")]);
+    assert_contains(cluster.start_primary().try_connect("").unwrap_err(), "not SQLite's");
+}
+
+#[test]
+fn shared_cache_mode_keeps_clusters_apart() {
+    let clusters = [Cluster::new(), Cluster::new()];
+    let nodes = clusters.each_ref().map(Cluster::start_primary);
+    nodes[0].create_accounts(1);
+    nodes[1].create_accounts(2);
+    let connections = nodes.each_ref().map(|node| node.try_connect("&cache=shared").unwrap());
+    assert_eq!(connections.each_ref().map(get_total), [100, 200]);
+}

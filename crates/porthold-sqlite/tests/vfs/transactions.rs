@@ -1,0 +1,199 @@
+use std::thread;
+use std::time::Duration;
+
+use porthold_core::Error;
+use rusqlite::ffi::*;
+
+use crate::fixture::*;
+
+const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+
+#[test]
+fn read_transaction_keeps_its_snapshot_and_blocks_no_writer() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, reader) = (primary.create_accounts(100), primary.connect());
+    reader.execute_batch("BEGIN; SELECT count(*) FROM sqlite_schema").unwrap();
+    writer.execute_batch("DELETE FROM accounts WHERE id >= 10; VACUUM").unwrap();
+    primary.database.compute().cache().clear();
+    assert_eq!(get_total(&reader), 10_000);
+    check_integrity(&reader);
+
+    assert_fails(&reader, DEPOSIT, SQLITE_BUSY_SNAPSHOT);
+    reader.execute_batch("ROLLBACK").unwrap();
+    assert_eq!(get_total(&reader), 1_000);
+}
+
+#[test]
+fn commit_is_invisible_and_unacknowledged_until_durable() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, other) = (primary.create_accounts(10), primary.connect());
+    other.busy_timeout(Duration::ZERO).unwrap();
+    primary.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    let commit = thread::spawn(move || writer.execute_batch(DEPOSIT));
+    let append = primary.block_on(primary.log.gates().append.requests.wait_for_held());
+
+    assert_eq!(get_total(&other), 1_000);
+    assert_fails(&other, "BEGIN IMMEDIATE", SQLITE_BUSY);
+    assert!(!commit.is_finished());
+    append.release();
+    commit.join().unwrap().unwrap();
+    assert_eq!(get_total(&other), 1_001);
+}
+
+#[test]
+fn small_update_logs_only_differences() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(100);
+    assert_eq!(get_total(&primary.connect()), 10_000);
+    let start_lsn = get_token(&connection);
+    connection.execute_batch(DEPOSIT).unwrap();
+    let record_bytes = get_token(&connection).0 - start_lsn.0;
+    assert!((100..400).contains(&record_bytes), "record_bytes={record_bytes}");
+}
+
+#[test]
+fn concurrent_connections_lose_no_update() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    thread::scope(|scope| {
+        for _ in 0..16 {
+            let writer = primary.connect();
+            scope.spawn(move || (0..25).for_each(|_| writer.execute_batch(DEPOSIT).unwrap()));
+        }
+    });
+    assert_eq!(get_total(&connection), 1_400);
+}
+
+#[test]
+fn replica_includes_a_token_after_waiting_for_it() {
+    let cluster = Cluster::new();
+    let (primary, replica) = (cluster.start_primary(), cluster.start_replica());
+    let writer = primary.create_accounts(10);
+    let reader = replica.connect();
+    assert_eq!(get_total(&reader), 1_000, "a new connection sees every acknowledged commit");
+    assert_fails(&reader, DEPOSIT, SQLITE_READONLY);
+
+    let linearizable = replica.try_connect("&consistency=latest&timeout_ms=2000").unwrap();
+    replica.log.gates().stream.hold_all();
+    writer.execute_batch(DEPOSIT).unwrap();
+    let token = get_token(&writer);
+    assert_eq!(get_total(&reader), 1_000);
+    assert_fails(&linearizable, "SELECT * FROM accounts", SQLITE_IOERR_LOCK);
+    let error = reader.execute_batch(&format!("SELECT porthold_wait({token}, 10)")).unwrap_err();
+    assert_contains(error, "TIMEOUT waiting_on=replay");
+
+    reader.execute_batch("BEGIN; SELECT count(*) FROM accounts").unwrap();
+    replica.log.gates().stream.open();
+    let error = reader.execute_batch(&format!("SELECT porthold_wait({token})")).unwrap_err();
+    assert_contains(error, "snapshot is fixed");
+    reader.execute_batch("COMMIT").unwrap();
+    wait_for_token(&reader, token);
+    assert_eq!([get_total(&reader), get_total(&linearizable)], [1_001; 2]);
+
+    for argument in ["NULL", "-1", "'text'", "1.5"] {
+        let error = reader.execute_batch(&format!("SELECT porthold_wait({argument})")).unwrap_err();
+        assert_contains(error, "is not a non-negative integer");
+    }
+}
+
+#[test]
+fn deposed_primary_forgets_its_lost_commit() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let connection = old.create_accounts(10);
+    old.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    let commit = thread::spawn(move || {
+        assert_fails(&connection, DEPOSIT, SQLITE_IOERR_FSYNC);
+        assert_last_error("UNKNOWN");
+        connection
+    });
+    let append = old.block_on(old.log.gates().append.requests.wait_for_held());
+
+    // The new primary's commit has the same change counter as the lost one.
+    let new = cluster.start_primary();
+    let successor = new.connect();
+    successor.execute_batch("UPDATE accounts SET balance = 107 WHERE id = 2").unwrap();
+    append.release();
+    let connection = commit.join().unwrap();
+    wait_for_token(&connection, get_token(&successor));
+    assert_eq!(get_total(&connection), 1_007);
+    assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
+}
+
+#[test]
+fn next_write_builds_on_a_commit_whose_outcome_was_unknown() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    let short_timeout = primary.try_connect("&timeout_ms=2000").unwrap();
+    primary.log.gates().append.replies.hold_if(|batch| batch.bytes.len() > 100);
+    assert_fails(&short_timeout, DEPOSIT, SQLITE_IOERR_FSYNC);
+    assert_eq!(get_total(&short_timeout), 1_000);
+    assert_fails(&short_timeout, DEPOSIT, SQLITE_IOERR_LOCK);
+
+    primary.log.gates().append.replies.open();
+    connection.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(get_total(&short_timeout), 1_002);
+}
+
+#[test]
+fn read_fails_while_the_page_service_is_down() {
+    let cluster = Cluster::new();
+    let _writer = cluster.start_primary().create_accounts(100);
+    let replica = cluster.start_replica();
+    let reader = replica.try_connect("&timeout_ms=2000").unwrap();
+    assert_eq!(query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0"), 100);
+    replica.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
+    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
+    replica.pages.gates().requests.open();
+    assert_eq!(get_total(&reader), 10_000);
+}
+
+#[test]
+fn read_transaction_past_retention_fails() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_node("bank", LARGE_CACHE_BYTES, |config| {
+        config.retention = Duration::from_millis(1);
+        config.retention_interval = Duration::from_millis(5);
+    });
+    let primary = primary.promote();
+    let (writer, reader) = (primary.create_accounts(100), primary.connect());
+    reader.execute_batch("BEGIN; SELECT count(*) FROM sqlite_schema").unwrap();
+    let snapshot_lsn = get_token(&reader);
+    writer.execute_batch(DEPOSIT).unwrap();
+    wait_until(|| primary.database.compute().cache().horizon() > snapshot_lsn);
+    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
+    assert_last_error("TOOOLD");
+}
+
+#[test]
+fn open_cursor_sees_its_connections_commits() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(100);
+    let mut select = connection.prepare("SELECT id, balance FROM accounts").unwrap();
+    let mut rows = select.query([]).unwrap();
+    while let Some(row) = rows.next().unwrap() {
+        let (id, balance): (i64, i64) = row.try_into().unwrap();
+        assert_eq!(balance, 100 + id);
+        let update = "UPDATE accounts SET balance = ?1 + 1 WHERE id = ?2 + 1";
+        connection.execute(update, [balance, id]).unwrap();
+    }
+}
+
+#[test]
+fn works_in_async_code() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(async {
+        primary.create_accounts(2_000);
+        primary.database.compute().cache().clear();
+        assert_eq!(get_total(&primary.connect()), 200_000);
+        drop(primary);
+    });
+}
