@@ -1,6 +1,7 @@
 //! The commit path: read outside the sequencer, decide inside it, reply once durable.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use porthold_cache::{ReadOptions, Slice};
 use porthold_core::{Deadline, Epoch, Error, Lsn, Priority, Result};
@@ -14,6 +15,9 @@ use crate::sequencer::{Decision, PreparedCommit, Verdict};
 use crate::shared::Shared;
 use crate::transaction::{CheckedTransaction, Operation};
 use crate::{Compute, Transaction};
+
+/// How long past its deadline a commit whose read failed waits for the lookup of its id.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(2);
 
 impl Compute {
     /// Commits `transaction` and returns its LSN once it is durable and visible here.
@@ -65,12 +69,10 @@ impl Drop for Readers<'_> {
     }
 }
 
-/// A commit that has read its pages. Dropping it changes nothing.
+/// A commit that has read its pages, or failed to. Dropping it changes nothing.
 pub(crate) struct Attempt<'a> {
     readers: Readers<'a>,
     commit: PreparedCommit,
-    /// The decision on an earlier attempt, which stands in for pages that could not be read.
-    earlier: Option<(Epoch, Decision)>,
 }
 
 impl<'a> Attempt<'a> {
@@ -84,26 +86,23 @@ impl<'a> Attempt<'a> {
     ) -> Result<Self> {
         let transaction = CheckedTransaction::new(transaction, shared.config.page_count)?;
         let spans = transaction.operations.iter().filter_map(Operation::get_read_span);
-        let slices: SmallVec<[_; 8]> =
+        let mut slices: SmallVec<[_; 8]> =
             spans.map(|(page, offset, length)| Slice { page, offset, length }).collect();
+        // A check usually precedes a change of the same bytes, and a miss is paid for each slice.
+        slices.dedup();
         let commit = PreparedCommit {
             transaction,
             deadline,
             has_capacity: chain_epoch.is_some(),
+            read_error: None,
             pages: PageList::new(),
             bytes: smallvec![0; slices.iter().map(|slice| slice.length).sum()],
             page_lsns: smallvec![Lsn(0); slices.len()],
         };
         let readers = Readers { shared, epoch: chain_epoch, pages: PageList::new() };
-        let mut attempt = Self { readers, commit, earlier: None };
-        if !slices.is_empty()
-            && let Err(error) = attempt.read_slices(&slices).await
-        {
-            // A resend settles its outcome even while the page service is down.
-            attempt.earlier = Some(shared.run_sequenced(chain_epoch, |sequencer| {
-                let decision = sequencer.find_earlier_attempt(&attempt.commit.transaction)?;
-                Ok((sequencer.epoch, decision.ok_or(error)?))
-            })?);
+        let mut attempt = Self { readers, commit };
+        if !slices.is_empty() {
+            attempt.commit.read_error = attempt.read_slices(&slices).await.err();
         }
         Ok(attempt)
     }
@@ -134,34 +133,32 @@ impl<'a> Attempt<'a> {
 
     /// Evaluates the commit now, on this thread.
     pub fn sequence(self) -> Result<PendingCommit> {
-        let Self { mut readers, mut commit, earlier } = self;
+        let Self { mut readers, mut commit } = self;
         let (shared, deadline) = (readers.shared, commit.deadline);
-        let (epoch, decision) = match earlier {
-            Some(earlier) => earlier,
-            None => shared.run_sequenced(readers.epoch, |sequencer| {
-                commit.pages = std::mem::take(&mut readers.pages);
-                Ok((sequencer.epoch, sequencer.sequence_commit(commit, &shared.counters)?))
-            })?,
-        };
+        let (epoch, decision) = shared.run_sequenced(readers.epoch, |sequencer| {
+            commit.pages = std::mem::take(&mut readers.pages);
+            Ok((sequencer.epoch, sequencer.sequence_commit(commit, &shared.counters)?))
+        })?;
         Ok(PendingCommit::new(shared, epoch, decision, deadline))
     }
 
     /// Fixes the commit's position in the serial order, and leaves its evaluation to the driver.
     pub fn queue(self) -> Result<QueuedCommit<'a>> {
-        let Self { mut readers, mut commit, earlier } = self;
-        let (shared, deadline) = (readers.shared, commit.deadline);
-        let (sender, reply) = oneshot::channel();
-        let epoch = if let Some((epoch, decision)) = earlier {
-            let _ = sender.send(Reply::Decided(decision));
-            epoch
-        } else if Deadline::now() >= deadline {
+        let Self { mut readers, mut commit } = self;
+        let (shared, now, read_error) =
+            (readers.shared, Deadline::now(), commit.read_error.clone());
+        let deadline = match read_error {
+            Some(_) => commit.deadline.max(now + LOOKUP_TIMEOUT),
             // Once queued, it could only be answered with `Unknown`.
-            return Err(shared.create_timeout_error("sequencer", Lsn(0)));
-        } else {
-            commit.pages = std::mem::take(&mut readers.pages);
-            shared.queue_request(readers.epoch, Request::Commit(commit, sender))?
+            None if now >= commit.deadline => {
+                return Err(shared.create_timeout_error("sequencer", Lsn(0)));
+            }
+            None => commit.deadline,
         };
-        Ok(QueuedCommit { shared, epoch, deadline, reply })
+        let (sender, reply) = oneshot::channel();
+        commit.pages = std::mem::take(&mut readers.pages);
+        let epoch = shared.queue_request(readers.epoch, Request::Commit(commit, sender))?;
+        Ok(QueuedCommit { shared, epoch, deadline, read_error, reply })
     }
 }
 
@@ -170,12 +167,14 @@ pub(crate) struct QueuedCommit<'a> {
     shared: &'a Arc<Shared>,
     epoch: Epoch,
     deadline: Deadline,
+    /// Set if the commit cannot run, and was queued only to find an earlier attempt.
+    read_error: Option<Error>,
     reply: oneshot::Receiver<Reply>,
 }
 
 impl QueuedCommit<'_> {
     pub async fn wait(self) -> Result<Lsn> {
-        let Self { shared, epoch, deadline, reply } = self;
+        let Self { shared, epoch, deadline, read_error, reply } = self;
         match timeout_at(deadline, reply).await {
             Ok(Ok(Reply::Durable(lsn))) => Ok(lsn),
             Ok(Ok(Reply::Decided(decision))) => {
@@ -184,7 +183,7 @@ impl QueuedCommit<'_> {
             Ok(Ok(Reply::Refused(error))) => Err(error),
             Ok(Ok(Reply::NotPrimary)) => Err(shared.create_read_only_error()),
             Ok(Err(_)) => Err(Unconfirmed::WriterClosed.into()),
-            Err(_) => Err(Unconfirmed::Timeout.into()),
+            Err(_) => Err(read_error.unwrap_or_else(|| Unconfirmed::Timeout.into())),
         }
     }
 }

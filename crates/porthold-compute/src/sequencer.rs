@@ -39,11 +39,15 @@ pub(crate) enum Verdict {
 }
 
 /// A transaction with the slices that it reads, in operation order, as of one durable LSN.
+/// Consecutive reads of the same bytes share a slice.
 pub(crate) struct PreparedCommit {
     pub transaction: CheckedTransaction,
     pub deadline: Deadline,
     /// Whether the caller has waited for capacity in the queue, and so is not refused for it.
     pub has_capacity: bool,
+    /// Why the slices could not be read. A resend is still answered, so that it settles its outcome
+    /// while the page service is down.
+    pub read_error: Option<Error>,
     /// The page of each slice. They were added as readers before the LSN was chosen.
     pub pages: PageList,
     pub bytes: SmallVec<[u8; 64]>,
@@ -116,10 +120,7 @@ impl Sequencer {
     }
 
     /// Returns the decision for a transaction whose id is, or may be, in the log already.
-    pub fn find_earlier_attempt(
-        &self,
-        transaction: &CheckedTransaction,
-    ) -> Result<Option<Decision>> {
+    fn find_earlier_attempt(&self, transaction: &CheckedTransaction) -> Result<Option<Decision>> {
         if let Some(CommitIdEntry { digest, lsn, .. }) = self.ids.find_entry(transaction.id) {
             let verdict = if digest == transaction.digest {
                 Verdict::Duplicate
@@ -197,6 +198,9 @@ impl Sequencer {
         if let Some(decision) = self.find_earlier_attempt(&commit.transaction)? {
             return Ok(decision);
         }
+        if let Some(error) = commit.read_error.take() {
+            return Err(error);
+        }
         if self.writer.is_overloaded() || (self.queue.is_full() && !commit.has_capacity) {
             return Err(OVERLOADED);
         }
@@ -215,13 +219,16 @@ impl Sequencer {
     fn evaluate_operations(&mut self, commit: &mut PreparedCommit) -> Result<(), usize> {
         let mut base_bytes = &mut commit.bytes[..];
         let mut base_lsns = commit.page_lsns.iter();
+        let (mut current, mut page_lsn, mut last_span): (&mut [u8], _, _) = (&mut [], Lsn(0), None);
         for (index, operation) in commit.transaction.operations.iter().enumerate() {
-            let (mut current, mut page_lsn): (&mut [u8], _) = (&mut [], Lsn(0));
-            if let Some((page, offset, length)) = operation.get_read_span() {
-                current = base_bytes.split_off_mut(..length).expect("the slice was read");
-                let pending = self.overlay.get_entry(page);
-                pending.patch.view().apply_to_slice(offset, current);
-                page_lsn = Lsn(pending.version).max(*base_lsns.next().expect("the slice was read"));
+            if let Some(span @ (page, offset, length)) = operation.get_read_span() {
+                if last_span.replace(span) != Some(span) {
+                    current = base_bytes.split_off_mut(..length).expect("the slice was read");
+                    let pending = self.overlay.get_entry(page);
+                    pending.patch.view().apply_to_slice(offset, current);
+                    let base_lsn = *base_lsns.next().expect("the slice was read");
+                    page_lsn = base_lsn.max(Lsn(pending.version));
+                }
                 self.working_set.get_entry(page).patch.view().apply_to_slice(offset, current);
             }
             let get_number =

@@ -62,8 +62,12 @@ impl Model {
 }
 
 fn generate_operation(random: &mut StdRng, seen_lsn: Lsn) -> Operation {
-    let page = PageId(random.random_range(0..MODEL_PAGE_COUNT));
-    let offset = random.random_range(0..=MODEL_PAGE_BYTES - 8);
+    let (page, offset) = if random.random_bool(0.3) {
+        (PageId(0), 0)
+    } else {
+        let page = PageId(random.random_range(0..MODEL_PAGE_COUNT));
+        (page, random.random_range(0..=MODEL_PAGE_BYTES - 8))
+    };
     match random.random_range(0..20) {
         0..5 => {
             let bytes = (0..random.random_range(1..=8)).map(|_| random.random::<u8>()).collect();
