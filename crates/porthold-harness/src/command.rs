@@ -117,6 +117,10 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
         .transpose()?;
     scenario.validate_for_config(&config, trace.as_deref())?;
     LoadPlan::new(&scenario, trace.as_ref(), &config, arguments.share.unwrap_or(Share::WHOLE), 0)?;
+    let end_us = scenario.compute_end_us(trace.as_deref());
+    for fault in scenario.faults.iter().filter(|fault| fault.at.as_micros() >= end_us.into()) {
+        notes.push(format!("the fault at {:?} is skipped: the workload ends before it", fault.at));
+    }
     if arguments.search {
         validate_search(&scenario)?;
     }

@@ -293,7 +293,7 @@ impl Bench {
         metrics: &Mutex<Metrics>,
         end_us: u64,
     ) -> std::convert::Infallible {
-        let mut previous_counts = [0; 4];
+        let (mut previous_counts, mut previous_us) = ([0; 4], 0);
         loop {
             tokio::time::sleep(Duration::from_millis(5)).await;
             let mut metrics = metrics.lock().await;
@@ -304,7 +304,7 @@ impl Bench {
                 continue;
             }
             let counts = load.progress.get_counts();
-            let seconds = (sample_us - metrics.sampled_us) as f64 / 1e6;
+            let seconds = (now_us - previous_us) as f64 / 1e6;
             let compute_rate =
                 |index: usize| (counts[index] - previous_counts[index]) as f64 / seconds;
             self.progress.show_status(format_args!(
@@ -317,7 +317,7 @@ impl Bench {
                 counts[1],
                 counts[3],
             ));
-            previous_counts = counts;
+            (previous_counts, previous_us) = (counts, now_us);
             metrics.sample_nodes(&self.cluster, &load.clock, sample_us).await;
         }
     }

@@ -19,7 +19,7 @@ impl Report {
                 }
                 body {
                     h1 { (self.name) }
-                    p.verdict.bad[!(self.valid && self.meets_latency_limit)] { (self.describe_verdict()) }
+                    p.verdict.bad[!self.is_passed()] { (self.describe_verdict()) }
                     (self.render_figures())
                     h2 { "Promises" }
                     (self.render_promises())
@@ -41,10 +41,10 @@ impl Report {
     fn render_figures(&self) -> Markup {
         let figures = [
             (format!("{:.0}", self.queries.per_second_per_replica), "queries/s per replica"),
-            (format!("{:.2} ms", self.queries.p99_ms), "query p99"),
+            (format!("{:.2}", self.queries.p99_ms), "query p99, ms"),
             (format!("{:.0}", self.commits.per_second), "commits/s"),
-            (format!("{:.2} ms", self.commits.p99_ms), "commit p99"),
-            (format!("{:.2} ms", self.queries.snapshot_age_p99_ms), "snapshot age p99"),
+            (format!("{:.2}", self.commits.p99_ms), "commit p99, ms"),
+            (format!("{:.2}", self.queries.snapshot_age_p99_ms), "snapshot age p99, ms"),
             (format!("{:.2}", self.cache.fetches_per_query), "fetches a query"),
         ];
         html! { .figures { @for (value, label) in figures { div { b { (value) } (label) } } } }

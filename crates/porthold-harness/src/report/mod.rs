@@ -137,7 +137,7 @@ pub struct Interval {
     pub commits: Tally,
     pub snapshot_age: Distribution,
     /// Fetches a second by all computes, over the interval's whole seconds.
-    pub fetches_per_second: f64,
+    pub fetches_per_second: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -222,9 +222,31 @@ impl Report {
         self.violations != Violations::default() || self.resume_error.is_some()
     }
 
+    /// Returns the ways in which the run did not measure or check what its scenario describes.
+    fn list_check_gaps(&self) -> Vec<String> {
+        let mut gaps = Vec::new();
+        if self.queries.measured.scheduled + self.commits.measured.scheduled == 0 {
+            gaps.push("no request was scheduled after the warm-up".into());
+        }
+        if self.commits.unsettled > 0 {
+            gaps.push(format!("the outcome of {} commits is unknown", self.commits.unsettled));
+        }
+        if let Some(ReadBack { error: Some(error), .. }) = &self.read_back {
+            gaps.push(format!("the read-back failed: {error}"));
+        }
+        // A random fault may fail because of another one, as a promotion does without a log.
+        let scripted_faults = self.faults.iter().filter(|_| self.scenario.chaos.is_none());
+        gaps.extend(
+            scripted_faults
+                .filter(|fault| fault.error.is_some())
+                .map(|fault| format!("the fault at {fault}")),
+        );
+        gaps
+    }
+
     /// Sets `valid` and `invalid_reasons` from the other fields.
     pub fn update_validity(&mut self) {
-        let Commits { measured: commits, p99_ms, unsettled, .. } = &self.commits;
+        let Commits { measured: commits, p99_ms, .. } = &self.commits;
         let age_ms = self.queries.snapshot_age_p99_ms;
         let (commit_limit_ms, age_limit_ms) = (COMMIT_LIMIT_US / 1000, FRESH_AGE_US / 1000);
         let conditions = [
@@ -241,21 +263,11 @@ impl Report {
                 age_ms > age_limit_ms as f64,
                 format!("snapshot age p99 is {age_ms:.1} ms, over {age_limit_ms} ms"),
             ),
-            (*unsettled > 0, format!("the outcome of {unsettled} commits is unknown")),
         ];
-        let read_back_error =
-            self.read_back.as_ref().and_then(|read_back| read_back.error.as_ref());
         self.invalid_reasons = (conditions.into_iter())
             .filter_map(|(is_broken, reason)| is_broken.then_some(reason))
             .chain(self.resume_error.clone())
-            .chain(read_back_error.map(|error| format!("the read-back failed: {error}")))
-            .chain(
-                self.faults
-                    .iter()
-                    .filter(|_| self.scenario.chaos.is_none())
-                    .filter(|fault| fault.error.is_some())
-                    .map(|fault| format!("the fault at {fault}")),
-            )
+            .chain(self.list_check_gaps())
             .collect();
         self.valid = self.invalid_reasons.is_empty();
     }
@@ -339,7 +351,7 @@ fn list_intervals(groups: Vec<(u64, Group)>, observations: &Observations) -> Vec
             classes: group.classes,
             commits: group.commits,
             snapshot_age: group.snapshot_age,
-            fetches_per_second: compute_ratio(fetch_count, seconds.count() as f64),
+            fetches_per_second: (!seconds.is_empty()).then(|| fetch_count / seconds.count() as f64),
         }
     };
     groups.into_iter().zip(ends_us).map(describe_interval).collect()

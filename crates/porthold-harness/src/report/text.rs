@@ -12,7 +12,7 @@ use crate::check::{Tally, Violations};
 const SATURATED_LATENESS_MS: f64 = 2.0;
 
 fn write_row(formatter: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
-    writeln!(formatter, "{label:<12}{text}")
+    writeln!(formatter, "{label:<11} {text}")
 }
 
 /// Returns the serialized name of an enum's variant.
@@ -36,7 +36,21 @@ fn describe_tally(tally: &Tally, seconds: f64) -> String {
 }
 
 impl Report {
+    /// Under `chaos`, only the promises and resuming count, since faults fail requests by design.
+    pub(super) fn is_passed(&self) -> bool {
+        match self.scenario.chaos {
+            Some(_) => !self.has_violation() && self.list_check_gaps().is_empty(),
+            None => self.valid && self.meets_latency_limit,
+        }
+    }
+
     pub(super) fn describe_verdict(&self) -> String {
+        if self.scenario.chaos.is_some() && self.is_passed() {
+            let count = self.faults.len();
+            return format!(
+                "no promise was broken, and the cluster resumed, through {count} fault actions"
+            );
+        }
         let validity = if self.valid {
             "valid".into()
         } else {
@@ -77,7 +91,7 @@ impl Report {
         write_row(formatter, "cache", text)?;
         for interval in self.intervals.iter().filter(|_| self.intervals.len() > 1) {
             let seconds = interval.until_s - interval.from_s;
-            let label = format!("{:.0}-{:.0} s", interval.from_s, interval.until_s);
+            let label = format!("{:.1}-{:.1} s", interval.from_s, interval.until_s);
             write_row(
                 formatter,
                 &label,
@@ -95,7 +109,9 @@ impl Report {
                 "",
                 format!("commits {}", describe_tally(&interval.commits, seconds)),
             )?;
-            write_row(formatter, "", format!("fetches {:.0}/s", interval.fetches_per_second))?;
+            if let Some(rate) = interval.fetches_per_second {
+                write_row(formatter, "", format!("fetches {rate:.0}/s"))?;
+            }
         }
         Ok(())
     }
@@ -135,7 +151,7 @@ impl Report {
             generator.thread_count,
             compute_ratio(generator.cpu_seconds, self.warmup_s + self.measured_s),
             if lateness_ms > SATURATED_LATENESS_MS {
-                " (SATURATED: latencies include this)"
+                " (SATURATED or short of cores; latencies include this)"
             } else {
                 ""
             }

@@ -1,6 +1,7 @@
 //! End-to-end tests of the `porthold` command, on real processes.
 
 mod backup;
+mod bench;
 mod deployment;
 mod embedding;
 mod faults;

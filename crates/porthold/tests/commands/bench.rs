@@ -1,0 +1,118 @@
+//! `bench` on real processes. The rates are low and nothing depends on speed.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::fixture::Workspace;
+
+const CLUSTER: &str = "[cluster]\nreplicas = 2\ncache_size = '8MiB'\nlog_memory = '8MiB'\n\
+    fetch_delay = ['1ms', '2ms']\n";
+const PAYMENTS: &str = "[workload]\ngenerator = 'payments'\nconnections = 8\ntimeout = '60s'\n\
+    commits_per_second = 100\nqueries_per_second = 100\nduration = '2s'\n";
+
+fn create_workspace(scenario: &str) -> Workspace {
+    let workspace = Workspace::new();
+    fs::write(workspace.locate("scenario.toml"), scenario).unwrap();
+    workspace
+}
+
+/// Returns `report.json`, after asserting that every request succeeded and was correct.
+#[track_caller]
+fn read_clean_report(workspace: &Workspace) -> Value {
+    let report: Value =
+        serde_json::from_slice(&fs::read(workspace.locate("report.json")).unwrap()).unwrap();
+    assert_eq!(report["violation_examples"], json!([]));
+    assert_eq!(report["queries"]["verified"], report["queries"]["scheduled"]);
+    assert_eq!(report["commits"]["acknowledged"], report["commits"]["scheduled"]);
+    assert_eq!(report["read_back"]["checked_pages"], report["read_back"]["selected_pages"]);
+    assert_ne!(report["read_back"]["checked_pages"], 0);
+    report
+}
+
+#[test]
+fn replays_a_trace_through_faults_and_leaves_no_file_behind() {
+    let workspace = create_workspace(&format!(
+        "name = '<script>1</script>'\n{CLUSTER}\
+         [workload]\ntrace = 'trace.csv'\nconnections = 8\ntimeout = '60s'\nwarmup = '1s'\n\
+         [[fault]]\nat = '500ms'\naction = 'lag'\nbytes = '1MiB'\n\
+         [[fault]]\nat = '1s'\naction = 'lag'\nbytes = '0B'\n\
+         [[fault]]\nat = '1200ms'\naction = 'restart'\nnodes = ['replica-*']\ncold = true\n\
+         [[fault]]\nat = '2s'\naction = 'promote'\nnodes = ['replica-1']\n"
+    ));
+    let mut trace = "time_us,session,node,op,pages\n".to_owned();
+    for index in 0..300 {
+        let (time_us, session, replica) = (index * 10_000, index % 7, index % 2);
+        trace += &format!("{time_us},{session},primary,commit,0 {index}\n");
+        trace += &format!("{time_us},{session},replica-{replica},query,0;+50;{index} 5-9\n");
+    }
+    fs::write(workspace.locate("trace.csv"), trace).unwrap();
+    fs::create_dir(workspace.locate("temporary")).unwrap();
+    let mut command =
+        workspace.build_command("bench scenario.toml --json report.json --html report.html");
+    assert!(command.env("TMPDIR", workspace.locate("temporary")).status().unwrap().success());
+
+    let report = read_clean_report(&workspace);
+    let timeline = report["timeline"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(timeline.iter().map(|second| &second["verified"])), [100, 100, 100]);
+    assert_eq!(report["queries"]["measured"]["scheduled"], 200);
+    assert!(report["commits"]["filler"].as_u64().unwrap() > 2_000);
+    assert!(report["faults"].as_array().unwrap().iter().all(|fault| fault["error"].is_null()));
+    let page = fs::read_to_string(workspace.locate("report.html")).unwrap();
+    assert!(page.contains("<h1>&lt;script&gt;1&lt;/script&gt;</h1>") && !page.contains("<script"));
+    assert_eq!(fs::read_dir(workspace.locate("temporary")).unwrap().count(), 0);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn opens_more_connections_than_the_open_file_limit() {
+    let workspace = create_workspace(&format!("{CLUSTER}{PAYMENTS}"));
+    let script =
+        "ulimit -n 400 && exec \"$0\" bench scenario.toml --set connections=200 --json report.json";
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_porthold")]).current_dir(workspace.locate(""));
+    assert!(command.status().unwrap().success());
+    assert_eq!(read_clean_report(&workspace)["generator"]["thread_count"], 4);
+}
+
+#[test]
+fn checks_consecutive_and_shared_runs_on_a_running_cluster_and_exits_1_on_a_wrong_answer() {
+    let workspace = Workspace::start_cluster("--dir data --replicas 2");
+    fs::write(workspace.locate("scenario.toml"), PAYMENTS).unwrap();
+    let bench = "bench scenario.toml --cluster data/cluster.toml --json report.json";
+    workspace.run(bench);
+    read_clean_report(&workspace);
+
+    // A random loopback host keeps the port from colliding.
+    let coordinator = format!("127.{}.{}.1:7000", rand::random_range(1..255), rand::random::<u8>());
+    let mut follower = workspace.spawn(&format!("{bench} --share 1/2 --coordinator {coordinator}"));
+    workspace.run(&format!("{bench} --share 0/2 --coordinator {coordinator}"));
+    assert!(follower.0.wait().unwrap().success());
+    assert!(read_clean_report(&workspace)["queries"]["verified"].as_u64().unwrap() > 320);
+
+    // To the model, another client's commit on the root page is a page that changed by itself.
+    let cluster = porthold_cluster::Cluster::attach(workspace.locate("data/cluster.toml")).unwrap();
+    let address = &cluster.config().nodes[0].address;
+    crate::fixture::call(address, cluster.credentials(), "TXN.COMMIT other ADD 0 0 1").unwrap();
+    let output = workspace.build_command(bench).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("wrong read: replica-"));
+    workspace.run("down --dir data");
+}
+
+#[test]
+fn refuses_bad_input_before_starting_anything() {
+    let workspace = create_workspace(&format!("{CLUSTER}[workload]\ntrace = 'trace.csv'\n"));
+    workspace.assert_refused("bench paymnets", "built-in scenarios: payments, ");
+    workspace.assert_refused("bench scenario.toml", "trace.csv");
+    fs::write(
+        workspace.locate("trace.csv"),
+        "time_us,session,node,op,pages\n0,1,replica-2,query,1",
+    )
+    .unwrap();
+    workspace.assert_refused("bench scenario.toml --dir data", "line 2: node \"replica-2\"");
+    workspace.assert_refused("bench --set cache_size=lots", "lots");
+    workspace.assert_refused("bench --json missing/report.json", "missing/report.json");
+    assert!(!workspace.locate("data").exists());
+}
