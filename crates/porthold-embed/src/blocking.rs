@@ -9,18 +9,20 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// Replay, the log's and the page service's connections, and fetches each keep at most about one
 /// thread busy. Hits run on the callers' threads.
 const MAX_WORKER_THREADS: usize = 4;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A [`Compute`] with its own background threads, and calls that block the caller's thread.
 ///
 /// Share one among all threads of a process. A call that has to wait panics if it is made from
-/// async code. The threads do not survive `fork`, so a child must not use or close its copy.
+/// async code. The threads do not survive `fork`, so a child must not use or drop its copy.
 pub struct BlockingCompute {
     compute: Compute,
     timeout: Duration,
     runtime: BackgroundRuntime,
 }
 
-/// A runtime whose drop neither blocks nor panics in async code.
+/// A runtime whose drop joins its threads, so that a later `fork` finds no lock held. In async code,
+/// where blocking would panic, it does not wait.
 pub(crate) struct BackgroundRuntime {
     pub handle: Handle,
     runtime: Option<Runtime>,
@@ -44,7 +46,8 @@ impl BackgroundRuntime {
 impl Drop for BackgroundRuntime {
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+            let timeout = if Handle::try_current().is_ok() { Duration::ZERO } else { JOIN_TIMEOUT };
+            runtime.shutdown_timeout(timeout);
         }
     }
 }
