@@ -55,6 +55,33 @@ An engine uses them from one thread, where the lock is not contended.
 
 The first version is the parent of the commit "Evaluate commits in groups on the driver task".
 
+### The lock came back on an error path
+
+Moving evaluation behind the page read lost the early lookup of a resent id. To let a resend settle while
+the page service is down, a failed read then looked up its id under the sequencer's lock, on the caller's
+thread. That looked like a rare path. In the first end-to-end run at 30,000 commits/s it was the common
+one: the cache refused reads, every refusal took the lock and drained the inbox, and 28% of the primary's
+sampled context switches were there. The driver sent 10 to 60 appends a second, and the overload sustained
+itself. A failed read now goes through the inbox like any commit. A check followed by a change of the same
+bytes now also shares one read. Neither change was timed alone, and the benchmark above has no misses.
+
+## Appends in flight
+
+An embedded primary on a local cluster, 30,000 commits/s open loop for 4 s, three alternating runs. Other
+jobs kept the 32 cores at a load average of 50 to 80, so the latencies are not the product's.
+
+| `max_appends_in_flight` | Appends/s | p50 ms | p99 ms |
+|---|---|---|---|
+| 2 | 186, 315, 329 | 14.3, 10.4, 10.2 | 576, 31, 54 |
+| 8 | 986, 915, 944 | 10.2, 11.7, 11.6 | 31, 42, 51 |
+| 32 | 2,644, 2,648, 3,216 | 13.8, 14.2, 11.3 | 45, 60, 108 |
+
+Nothing separates 2 from 8, and 32 is no better. The default is 8, at which a commit waits on average a
+sixteenth of a round trip for a free append. At 100,000 commits/s the same setup fell behind: a p50 of
+1.2 s in two runs, and `OVERLOADED` in the third. That needs a quiet machine before it means anything.
+
+One commit of 1.07 GB took 39 s there, and the process, which also ran a replica, peaked at 4.3 GiB.
+
 ## A rejection must confirm the epoch
 
 The log fences appends, and a conflict appends nothing. A client resends a payment to a deposed primary,
