@@ -63,6 +63,7 @@ pub(crate) struct Connection<'a> {
     session: Session<'a>,
     limits: &'a Limits,
     waker: Waker,
+    is_scheduled: bool,
     parser: RequestParser,
     input: ByteQueue,
     /// Replies that the socket has not accepted. No request starts until it is empty.
@@ -88,6 +89,7 @@ impl<'a> Connection<'a> {
             session,
             limits,
             waker,
+            is_scheduled: false,
             parser: RequestParser::default(),
             input: ByteQueue::default(),
             unsent: ByteQueue::default(),
@@ -99,8 +101,12 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub(crate) fn handle_event(&mut self, event: &Event) {
-        self.socket.handle_event(event);
+    /// Records `event`, and returns false if a turn is already scheduled.
+    pub(crate) fn schedule_turn(&mut self, event: Option<&Event>) -> bool {
+        if let Some(event) = event {
+            self.socket.handle_event(event);
+        }
+        !std::mem::replace(&mut self.is_scheduled, true)
     }
 
     /// Executes no further request, and closes once the running ones are answered.
@@ -143,6 +149,7 @@ impl<'a> Connection<'a> {
         receive_buffer: &mut [u8],
         scratch: &mut Scratch,
     ) -> io::Result<bool> {
+        self.is_scheduled = false;
         scratch.output.clear();
         if !self.unsent.is_empty() {
             let length = self.socket.send(self.unsent.as_slice())?;

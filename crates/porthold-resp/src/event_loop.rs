@@ -4,11 +4,12 @@
 //! and work stealing moves each socket's kernel state between cores on every request. See
 //! `journal/client-port-runtime.md`.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Events, Interest, Token};
@@ -25,8 +26,9 @@ use crate::port::{LoopState, PortState};
 use crate::session::{Scratch, Session};
 use crate::socket::Socket;
 
-/// Socket events between two yields to the runtime's other tasks: about 0.3 ms of work.
-const EVENTS_PER_ROUND: usize = 32;
+/// How long the loop runs before it yields to the runtime's other tasks, such as replay.
+const TIME_SLICE: Duration = Duration::from_micros(200);
+const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
 
@@ -83,7 +85,10 @@ struct EventLoop<'a> {
     selector: Selector,
     connections: Slab<Connection<'a>>,
     ready: Arc<Mutex<ReadyQueue>>,
-    ready_keys: Vec<usize>,
+    /// Swapped with the keys of `ready`, so that neither allocates.
+    woken_keys: Vec<usize>,
+    /// The connections that have not had their turn in this round, each once, oldest first.
+    round: VecDeque<usize>,
     events: Events,
     receive_buffer: Vec<u8>,
     scratch: Scratch,
@@ -103,8 +108,9 @@ pub(crate) async fn run_event_loop(
         selector,
         connections: Slab::new(),
         ready: Arc::default(),
-        ready_keys: Vec::new(),
-        events: Events::with_capacity(EVENTS_PER_ROUND),
+        woken_keys: Vec::new(),
+        round: VecDeque::new(),
+        events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
     };
@@ -127,7 +133,7 @@ pub(crate) async fn run_event_loop(
         while stall_timer.poll_tick(context).is_ready() {
             event_loop.close_stalled_connections(stall_interval);
         }
-        event_loop.run_round(context);
+        event_loop.run_time_slice(context);
         if is_stopping && event_loop.connections.iter().all(|(_, open)| open.is_lingering()) {
             return Poll::Ready(());
         }
@@ -137,43 +143,53 @@ pub(crate) async fn run_event_loop(
 }
 
 impl EventLoop<'_> {
-    /// Serves one batch of events and the woken connections, and arranges the next wake-up.
-    fn run_round(&mut self, context: &mut Context<'_>) {
-        // Readiness is cleared first, so that an event after the poll below sets it again.
-        if let Poll::Ready(Ok(mut guard)) = self.selector.0.poll_read_ready(context) {
-            guard.clear_ready();
+    /// Serves connections until the round or the time slice ends, and arranges the next wake-up.
+    fn run_time_slice(&mut self, context: &mut Context<'_>) {
+        let end = Instant::now() + TIME_SLICE;
+        self.ready.lock().sleeper = None;
+        if self.round.is_empty() {
+            self.start_round(context);
         }
-        // The only possible error is EINTR, which needs events to be absent.
-        let _ = self.selector.0.get_mut().poll(&mut self.events, Some(Duration::ZERO));
-        {
-            let mut ready = self.ready.lock();
-            ready.sleeper = None;
-            std::mem::swap(&mut ready.keys, &mut self.ready_keys);
-        }
-        let mut event_count = 0;
-        for event in &self.events {
-            event_count += 1;
-            if let Some(connection) = self.connections.get_mut(event.token().0) {
-                connection.handle_event(event);
-                self.ready_keys.push(event.token().0);
+        while let Some(key) = self.round.pop_front() {
+            self.run_turn(key);
+            if Instant::now() >= end {
+                break;
             }
         }
-        // A connection gets one turn in a round. A key that was reused causes a harmless turn.
-        self.ready_keys.sort_unstable();
-        self.ready_keys.dedup();
-        while let Some(key) = self.ready_keys.pop() {
-            self.run_turn(key);
-        }
-
+        let can_sleep =
+            self.round.is_empty() && self.selector.0.poll_read_ready(context).is_pending();
         let mut ready = self.ready.lock();
-        if event_count < EVENTS_PER_ROUND
-            && ready.keys.is_empty()
-            && self.selector.0.poll_read_ready(context).is_pending()
-        {
+        if can_sleep && ready.keys.is_empty() {
             ready.sleeper = Some(context.waker().clone());
         } else {
             // Unlike waking itself, this lets the runtime poll its sockets and timers first.
             let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+        }
+    }
+
+    /// Schedules the connections that were woken, and then those with socket events.
+    fn start_round(&mut self, context: &mut Context<'_>) {
+        std::mem::swap(&mut self.ready.lock().keys, &mut self.woken_keys);
+        self.events.clear();
+        if let Poll::Ready(Ok(mut guard)) = self.selector.0.poll_read_ready_mut(context) {
+            let result = guard.get_inner_mut().poll(&mut self.events, Some(Duration::ZERO));
+            // Tokio keeps any readiness that arrived after the guard was made.
+            if result.is_ok() && self.events.iter().count() < EVENTS_PER_POLL {
+                guard.clear_ready();
+            }
+        }
+        let woken = self.woken_keys.drain(..).map(|key| (key, None));
+        for (key, event) in
+            woken.chain(self.events.iter().map(|event| (event.token().0, Some(event))))
+        {
+            // The key of a closed connection may have been reused, which causes a harmless turn.
+            if self
+                .connections
+                .get_mut(key)
+                .is_some_and(|connection| connection.schedule_turn(event))
+            {
+                self.round.push_back(key);
+            }
         }
     }
 

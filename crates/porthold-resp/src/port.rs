@@ -104,7 +104,7 @@ impl ClientPort {
             let (sender, arrivals) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
             let (state, selector) = (state.clone(), Selector::new()?);
             senders.push(sender);
-            // The loop yields after each round. Tokio's budget would make the commands that it
+            // The loop yields after each time slice. Tokio's budget would make the commands that it
             // polls after the first 128 return early and be polled again.
             tasks.spawn(tokio::task::unconstrained(async move {
                 run_event_loop(&state, &state.loops[index], selector, arrivals).await;

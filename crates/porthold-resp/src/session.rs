@@ -331,7 +331,10 @@ impl<'a> Session<'a> {
         request.encode_reply(data, output);
     }
 
-    fn put_error(&self, error: &Error, output: &mut Vec<u8>) {
+    fn put_error(&mut self, error: &Error, output: &mut Vec<u8>) {
+        if let Error::Conflict { lsn, .. } = *error {
+            self.session_lsn = self.session_lsn.max(lsn);
+        }
         self.counters.count_error(error);
         output.put_error(error);
     }

@@ -3,5 +3,6 @@
 mod commands;
 mod fixture;
 mod limits;
+mod model;
 mod pipelining;
 mod security;
