@@ -62,7 +62,8 @@ pub async fn start_node_with_options(
         storage: Default::default(),
         consensus: Default::default(),
         index: Default::default(),
-        stream_lsn: Default::default(),
+        committed_lsn: Default::default(),
+        subscribers: Default::default(),
         term: manifest.term.into(),
         applied_index: Default::default(),
         current_at: Default::default(),
@@ -123,7 +124,12 @@ async fn run_node(
     shared.spawn_periodic("log-spare", interval, prepare_spare_segment);
     index::start_indexing(shared);
     let progress = service::publish_page_read_progress(shared, page_reads);
-    tokio::try_join!(consensus::run_driver(shared, disk), progress).map(drop)
+    tokio::try_join!(
+        consensus::run_driver(shared, disk),
+        progress,
+        service::wake_subscribers(shared)
+    )
+    .map(drop)
 }
 
 impl Node for LogNode {
@@ -140,7 +146,7 @@ impl Node for LogNode {
             ("log_is_leader", view.is_some_and(|view| view.leadership.is_some()).into()),
             ("log_is_current", shared.is_current().into()),
             ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
-            ("log_subscribers", shared.stream_lsn.receiver_count().saturating_sub(1) as u64),
+            ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_index_bytes", shared.index.count_memory_bytes() as u64),
             ("log_indexed_lsn", shared.index.get_end_lsn().0),
         ];

@@ -35,8 +35,9 @@ pub(crate) struct Shared {
     /// Set once recovery has finished.
     pub consensus: OnceLock<ConsensusHandle>,
     pub index: PageIndex,
-    /// The committed LSN, as announced to subscribers.
-    pub stream_lsn: watch::Sender<Lsn>,
+    pub committed_lsn: watch::Sender<Lsn>,
+    /// Wakes the subscriptions after commits, at a limited rate. Each holds one receiver.
+    pub subscribers: watch::Sender<()>,
     /// The Raft term in memory, which may be ahead of the manifest's.
     pub term: AtomicU64,
     /// The Raft library may still ask for any entry above this one.

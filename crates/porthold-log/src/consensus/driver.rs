@@ -389,7 +389,9 @@ impl Driver<'_> {
             *self.shared.current_at.lock() = Some(instant);
         }
         let end_lsn = Lsn(committed.end_lsn);
-        self.shared.stream_lsn.send_if_modified(|lsn| std::mem::replace(lsn, end_lsn) != end_lsn);
+        self.shared
+            .committed_lsn
+            .send_if_modified(|lsn| std::mem::replace(lsn, end_lsn) != end_lsn);
         let is_overloaded = self.shared.is_disk_low.load(Ordering::Relaxed)
             || self
                 .peers

@@ -26,8 +26,9 @@ const EXTEND_INTERVAL: Duration = Duration::from_millis(20);
 const MERGE_INTERVAL: Duration = Duration::from_millis(50);
 /// A read may index this much log itself. Further behind, the node is left to catch up.
 const MAX_READ_INDEX_BYTES: u64 = 16 << 20;
-/// A run is merged with those after it once they cover this many times as much log.
-const MERGE_RATIO: u64 = 4;
+/// A run is merged with those after it once they cover this many times as much log. A higher
+/// ratio indexes each change fewer times, and leaves more filters to probe.
+const MERGE_RATIO: u64 = 24;
 /// The most folded patches that a read applies on the connection's task.
 const MAX_INLINE_STEPS: usize = 64;
 

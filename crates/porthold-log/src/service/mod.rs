@@ -26,6 +26,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
 use self::replies::{FragmentStream, StreamResult, spawn_handler};
+pub(crate) use self::subscribe::wake_subscribers;
 use self::write::WriterPresence;
 use crate::shared::Shared;
 

@@ -31,12 +31,12 @@ pub(crate) fn create_page_read_server(shared: &Arc<Shared>) -> ReadServer {
 
 /// Tells `server` which LSNs this node can answer for, until the node stops.
 pub(crate) async fn publish_page_read_progress(shared: &Shared, server: &ReadServer) -> Result<()> {
-    let mut stream_lsn = shared.stream_lsn.subscribe();
+    let mut commits = shared.committed_lsn.subscribe();
     loop {
-        let committed_lsn = *stream_lsn.borrow_and_update();
+        let committed_lsn = *commits.borrow_and_update();
         let applied_lsn = committed_lsn.min(shared.index.get_reachable_lsn());
         server.set_progress(Some(Progress { applied_lsn, durable_lsn: applied_lsn }));
-        tokio::time::timeout(PROGRESS_INTERVAL, stream_lsn.changed()).await.ok();
+        tokio::time::timeout(PROGRESS_INTERVAL, commits.changed()).await.ok();
     }
 }
 

@@ -1,10 +1,12 @@
 //! Streams committed records from any node.
 
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use porthold_core::{Error, LogBatch, Lsn, Result};
+use porthold_rpc::Timer;
 use porthold_rpc::wire::LogInterval;
 use tokio::time::timeout;
 
@@ -15,6 +17,26 @@ const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// The first heartbeat after records comes early, so that a busy subscriber can tell an idle log
 /// from a lost node within milliseconds.
 const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
+/// The least time between two wakeups, for each subscriber. A message costs about this much
+/// processor time, so fan-out takes at most about one core, and a lone subscriber never waits.
+const WAKEUP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
+const MAX_WAKEUP_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Tells the subscriptions of new commits until the node stops.
+pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
+    let mut timer = Timer::new()
+        .map_err(|error| Error::Unavailable(format!("cannot create a timer: {error}")))?;
+    let mut commits = shared.committed_lsn.subscribe();
+    let mut next_wakeup = Instant::now();
+    while commits.changed().await.is_ok() {
+        poll_fn(|context| timer.poll_until(context, next_wakeup)).await;
+        commits.mark_unchanged();
+        shared.subscribers.send_replace(());
+        let interval = WAKEUP_INTERVAL_PER_SUBSCRIBER * shared.subscribers.receiver_count() as u32;
+        next_wakeup = Instant::now() + interval.min(MAX_WAKEUP_INTERVAL);
+    }
+    Ok(())
+}
 
 fn report_behind(shared: &Shared) -> Error {
     Error::Unavailable(format!("{} is behind the leader or has none", shared.name))
@@ -22,8 +44,8 @@ fn report_behind(shared: &Shared) -> Error {
 
 /// Waits briefly for the commit of an LSN that the caller knows to be durable.
 pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
-    let mut stream_lsn = shared.stream_lsn.subscribe();
-    match timeout(HEARTBEAT_INTERVAL, stream_lsn.wait_for(|end_lsn| *end_lsn >= lsn)).await {
+    let mut committed_lsn = shared.committed_lsn.subscribe();
+    match timeout(HEARTBEAT_INTERVAL, committed_lsn.wait_for(|end_lsn| *end_lsn >= lsn)).await {
         Ok(Ok(_)) => Ok(()),
         _ => Err(report_behind(shared)),
     }
@@ -35,13 +57,13 @@ pub(super) async fn serve_subscription(
     replies: Replies,
 ) -> Result<()> {
     let storage = shared.get_storage()?;
-    let mut stream_lsn = shared.stream_lsn.subscribe();
+    let mut wakeups = shared.subscribers.subscribe();
     let send_batch = |Lsn(after_lsn), bytes: Bytes| {
         replies.send(LogInterval { after_lsn, through_lsn: after_lsn + bytes.len() as u64 }, bytes)
     };
     let mut heartbeat_delay = None;
     loop {
-        stream_lsn.mark_unchanged();
+        wakeups.mark_unchanged();
         let plan = storage.plan_log_read(position, MAX_BATCH_BYTES)?;
         // Only a node that is level with the leader may say that there is nothing new.
         if plan.is_none() && !shared.is_current() {
@@ -53,7 +75,7 @@ pub(super) async fn serve_subscription(
         }
         let delay = *heartbeat_delay.get_or_insert(HEARTBEAT_INTERVAL);
         let Some(plan) = plan else {
-            if timeout(delay, stream_lsn.changed()).await.is_err() {
+            if timeout(delay, wakeups.changed()).await.is_err() {
                 send_batch(position, Bytes::new()).await?;
                 heartbeat_delay = Some(HEARTBEAT_INTERVAL);
             }

@@ -94,8 +94,6 @@ struct Session {
     term: u64,
     epoch: u64,
     epoch_lsn: u64,
-    /// The log's end when the stream opened.
-    initial_end_lsn: u64,
 }
 
 pub(super) async fn serve_writer(
@@ -135,28 +133,27 @@ async fn open_session(
     }
     match view.get_writer() {
         _ if !is_in_term(&view) => Err(report_not_leader()),
-        Some(writer) if writer.claim.as_ref() == Some(&claim) => Ok(Session {
-            term,
-            epoch: claim.epoch,
-            epoch_lsn: writer.epoch_lsn,
-            initial_end_lsn: view.committed.end_lsn,
-        }),
+        Some(writer) if writer.claim.as_ref() == Some(&claim) => {
+            Ok(Session { term, epoch: claim.epoch, epoch_lsn: writer.epoch_lsn })
+        }
         _ => Err(Error::Fenced { epoch: Epoch(view.get_epoch()) }),
     }
 }
 
 async fn receive_appends(
     shared: &Arc<Shared>,
-    Session { term, epoch, epoch_lsn, initial_end_lsn }: Session,
+    Session { term, epoch, epoch_lsn }: Session,
     mut packets: PacketReader<LogWrite>,
     mut guard: StreamGuard<'_>,
 ) -> Result<()> {
-    let mut end_lsn = initial_end_lsn;
+    let mut end_lsn = epoch_lsn;
     loop {
         guard.record_activity(false);
         let packet = packets.read_fragment().await?;
         let Some((header, bytes)) = packet.filter(|(_, bytes)| !bytes.is_empty()) else { continue };
         guard.record_activity(true);
+        // The writer skips what is acknowledged, which an earlier stream may have just delivered.
+        end_lsn = end_lsn.max(shared.committed_lsn.borrow().0);
         if !(epoch_lsn..=end_lsn).contains(&header.start_lsn) {
             return Err(Error::Invalid(format!(
                 "append has start_lsn={}, but the log ends at {end_lsn}",

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use porthold_config::DelayRange;
@@ -10,6 +11,9 @@ use porthold_core::{
     CommitId, DatabaseId, Epoch, Error, LogBatch, LogService, LogStatus, Lsn, PAGE_SIZE, PageId,
     Pin, Retention, encode_commit, encode_epoch,
 };
+use porthold_rpc::log_codec::{PacketReader, encode_database, split_packet};
+use porthold_rpc::wire::log_client::LogClient as LogStub;
+use porthold_rpc::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
 use porthold_rpc::{LogClient, Transport};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,6 +75,41 @@ async fn one_claim_wins_each_epoch_and_fences_the_previous_writer() {
         (0..8).map(|_| log.open_writer(Epoch(2), create_identity("rival"), create_deadline()));
     let errors: Vec<_> = join_all(claims).await.into_iter().filter_map(Result::err).collect();
     assert_eq!(errors, vec![Error::Fenced { epoch: Epoch(3) }; 7]);
+}
+
+/// Invariant 8, for a writer whose old stream delivers its records after it has opened a new one.
+#[tokio::test]
+async fn two_streams_of_one_writer_append_each_record_once() {
+    let cluster = TestCluster::start().await;
+    let address = &cluster.create_config(CLIENT).nodes[cluster.find_leader().await].address;
+    let database = cluster.config.database;
+    let encode_packet = |claim, start_lsn, bytes| {
+        split_packet(encode_database(database), (LogWrite { claim, start_lsn }, bytes))
+            .next()
+            .unwrap()
+    };
+    let mut streams = Vec::new();
+    for _ in 0..2 {
+        let (sender, fragments) = futures::channel::mpsc::unbounded();
+        let claim = LogWriterClaim { epoch: 1, ..LogWriterClaim::default() };
+        sender.unbounded_send(encode_packet(Some(claim), 0, Bytes::new())).unwrap();
+        let mut stub = LogStub::new(Transport::default().connect(address).unwrap());
+        let replies = stub.write(fragments).await.unwrap().into_inner();
+        let mut replies = PacketReader::<LogAcknowledgement>::new(database, replies);
+        assert_eq!(replies.read_packet(TIMEOUT).await.unwrap().0.durable_lsn, 17);
+        streams.push((sender, replies));
+    }
+    // The second stream skips a record, then each repeats one of the other's.
+    for (stream, start_lsn, end_lsn) in
+        [(0, 17, 54), (1, 54, 91), (0, 54, 91), (1, 17, 91), (0, 91, 128)]
+    {
+        let (sender, replies) = &mut streams[stream];
+        let bytes = create_empty_commit(Lsn(start_lsn)).bytes;
+        sender.unbounded_send(encode_packet(None, start_lsn, bytes)).unwrap();
+        while replies.read_packet(TIMEOUT).await.unwrap().0.durable_lsn < end_lsn {}
+    }
+    let status = cluster.connect("test").read_status(create_deadline()).await;
+    assert_eq!(status.unwrap().end_lsn, Lsn(128));
 }
 
 #[tokio::test]
