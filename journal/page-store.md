@@ -53,6 +53,10 @@ a cleaner that is as much work as a merge.
   whether an older run has a later entry, so the rule is local to each layer and is reapplied by merges.
 - With a vector for each page, `malloc` and `free` were 12% of a node's profile. The arena raised
   catch-up from 1.28 to 1.78 million changes a second.
+- Large batches first ran on Tokio's blocking pool, and a copy's memory grew far past its three
+  memtables: glibc keeps freed memory in the arena of each thread that allocated it. One ingest thread
+  cut the peak during a 1 GiB catch-up from about 595 to 370 MB a copy. That is the example's peak
+  resident size less its log, halved, in one run each at load average 90, so it includes queued replies.
 
 ## Costs
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_core::{Error, LogBatch, Lsn, Result};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::state::{Shared, run_blocking};
-use crate::store::Store;
+use crate::state::Shared;
+use crate::store::{Applied, Store};
 
 /// A batch up to this size takes about 100 us, and is applied without a hand-over to a thread.
 const MAX_INLINE_BATCH_BYTES: usize = 32 << 10;
@@ -31,9 +32,15 @@ pub(crate) enum IngestMode {
     HoldLag(u64),
 }
 
+/// A batch, the LSN to stop at, and where the outcome goes.
+type IngestJob = (LogBatch, Lsn, oneshot::Sender<Result<Applied>>);
+
 pub(crate) struct Follower {
     shared: Arc<Shared>,
     store: Arc<Store>,
+    /// Large batches go to one thread, which ends with this sender. glibc keeps freed memory in the
+    /// arena of the thread that allocated it, so each thread of a pool would retain memtables.
+    ingest_jobs: mpsc::Sender<IngestJob>,
     /// The highest end of the log that was read to hold a lag.
     log_end_lsn: Lsn,
     /// Horizons that were applied, and when their grace period ends. Ascending.
@@ -42,7 +49,14 @@ pub(crate) struct Follower {
 
 impl Follower {
     pub fn new(shared: Arc<Shared>, store: Arc<Store>) -> Self {
-        Self { shared, store, log_end_lsn: Lsn(0), pending_horizons: VecDeque::new() }
+        let (ingest_jobs, mut jobs) = mpsc::channel::<IngestJob>(1);
+        let ingested_store = store.clone();
+        std::thread::spawn(move || {
+            while let Some((batch, limit_lsn, outcome)) = jobs.blocking_recv() {
+                outcome.send(ingested_store.apply_batch(&batch, limit_lsn)).ok();
+            }
+        });
+        Self { shared, store, ingest_jobs, log_end_lsn: Lsn(0), pending_horizons: VecDeque::new() }
     }
 
     /// Follows the log until it no longer has the next record, then returns the log's start.
@@ -99,8 +113,7 @@ impl Follower {
             tokio::task::consume_budget().await;
             self.store.apply_batch(batch, limit_lsn)
         } else {
-            let (store, batch) = (self.store.clone(), batch.clone());
-            run_blocking(move || store.apply_batch(&batch, limit_lsn)).await
+            self.apply_on_thread(batch.clone(), limit_lsn).await
         };
         self.shared.publish_progress();
         if self.store.has_frozen_memtable() {
@@ -113,6 +126,12 @@ impl Follower {
             self.defer_horizon(horizon);
         }
         Ok(())
+    }
+
+    async fn apply_on_thread(&self, batch: LogBatch, limit_lsn: Lsn) -> Result<Applied> {
+        let (sender, outcome) = oneshot::channel();
+        self.ingest_jobs.send((batch, limit_lsn, sender)).await.ok();
+        outcome.await.expect("the ingest thread ends only by a panic")
     }
 
     async fn wait_for_higher_limit(&mut self) {
