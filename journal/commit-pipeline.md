@@ -65,6 +65,11 @@ sampled context switches were there. The driver sent 10 to 60 appends a second, 
 itself. A failed read now goes through the inbox like any commit. A check followed by a change of the same
 bytes now also shares one read. Neither change was timed alone, and the benchmark above has no misses.
 
+The driver also yielded after every 512 changes and took one acknowledgement at a time. On a saturated
+runtime each yield waits for every other task, which caps the driver at about 128 commits for each round of
+the scheduler. It now yields every 8,192 changes and takes all acknowledgements that are ready. This was found
+by reading, after an overloaded run that committed nothing, and its gain is not measured.
+
 ## Appends in flight
 
 An embedded primary on a local cluster, 30,000 commits/s open loop for 4 s, three alternating runs. Other

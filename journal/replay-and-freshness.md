@@ -6,7 +6,7 @@ AMD EPYC VM that other jobs kept at a load average of 18 to 24.
 ## Replay
 
 One routine applies a replica's stream and the primary's own acknowledged batches. It validates about 512
-changes, applies them, publishes the last whole record and yields. After any error the visible LSN is
+changes, applies them and publishes the last whole record. After any error the visible LSN is
 still a record's end. A stream error resubscribes. A third error at one LSN, a truncated position or a
 partly applied record skips to the log's end instead, which costs cached pages and never correctness.
 

@@ -101,7 +101,7 @@ async fn write_log(
     let mut retention_timer = interval(shared.config.retention_interval);
     retention_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut resign_at = None;
-    let mut retired_batch = None;
+    let mut retired_batches: Vec<Batch> = Vec::new();
     let mut is_log_stalled = false;
     loop {
         let (batches, has_free_append) = {
@@ -114,9 +114,7 @@ async fn write_log(
             appends.push_back(writer.append(batch.clone()).map(|result| result.map(|()| batch)));
         }
         // Replies come after sending, so that the log does not wait for their wakeups.
-        if let Some(batch) = retired_batch.take() {
-            Batch::report_durable(batch);
-        }
+        retired_batches.drain(..).for_each(Batch::report_durable);
 
         let epoch = shared.monitor.get_last_epoch();
         if epoch > writer.epoch() {
@@ -146,9 +144,14 @@ async fn write_log(
             },
             () = async { sleep_until(resign_at.unwrap_or_else(Instant::now)).await },
                 if resign_at.is_some() => return Ok(()),
-            Some(result) = appends.next() => {
-                replayer.apply_batch(&result?).await?;
-                retired_batch = Some(lock_sequencer()?.retire_batch());
+            Some(first) = appends.next() => {
+                // Taking every acknowledgement keeps a busy driver from falling behind the log.
+                let mut next = Some(first);
+                while let Some(result) = next {
+                    replayer.apply_batch(&result?).await?;
+                    retired_batches.push(lock_sequencer()?.retire_batch());
+                    next = appends.next().now_or_never().flatten();
+                }
                 is_log_stalled = false;
             }
             () = shared.driver_wakeup.notified() => {}

@@ -14,8 +14,11 @@ use tokio::time::{Instant, sleep};
 use crate::retention::RetentionClock;
 use crate::shared::{RETRY_DELAY, Shared};
 
-/// Changes applied between two yields, which bounds the delay to readers on the same thread.
+/// Changes applied between two publications.
 const CHUNK_CHANGES: usize = 512;
+/// Chunks applied between two yields: a few milliseconds. On a saturated runtime each yield waits
+/// for every other task, so frequent yields would cap replay's rate.
+const CHUNKS_PER_YIELD: usize = 16;
 /// Consecutive failed subscriptions at one LSN after which replay skips the records instead.
 const MAX_FAILURE_COUNT: u32 = 3;
 
@@ -101,6 +104,7 @@ impl Replayer {
         }
         let mut changes = Vec::with_capacity((batch.bytes.len() / 32).min(2 * CHUNK_CHANGES));
         let mut records = batch.records().peekable();
+        let mut chunk_count = 0;
         while records.peek().is_some() {
             let (mut end_lsn, mut commit_lsn, mut commit_count) = (Lsn(0), self.commit_lsn, 0);
             let mut retention = None;
@@ -122,7 +126,8 @@ impl Replayer {
             self.publish(retention, |cache| cache.publish(end_lsn));
             self.commit_lsn = commit_lsn;
             self.shared.counters.applied_commits.fetch_add(commit_count, Ordering::Relaxed);
-            if records.peek().is_some() {
+            chunk_count += 1;
+            if chunk_count % CHUNKS_PER_YIELD == 0 {
                 yield_now().await;
             }
         }
