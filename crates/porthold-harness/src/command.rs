@@ -87,7 +87,9 @@ pub fn run_bench(arguments: BenchArguments) -> ExitCode {
         .map_err(|error| (EXIT_BAD_INPUT, error))
         .and_then(|inputs| run_inputs(inputs, &progress).map_err(|error| (EXIT_RUN_FAILED, error)));
     ExitCode::from(result.unwrap_or_else(|(exit_code, error)| {
-        progress.print_event(format_args!("error: {error:#}"));
+        // `ERR` is the client protocol's kind for bad input, and means nothing here.
+        let message = format!(": {error:#}").replace(": ERR ", ": ");
+        progress.print_event(format_args!("error{message}"));
         exit_code
     }))
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use porthold_config::NodeConfig;
 use rustc_hash::FxHashMap;
 
@@ -46,7 +46,13 @@ impl Trace {
     }
 
     fn parse(input: &[u8], compute_names: &[&str], page_count: u64) -> Result<Self> {
+        // Column names contain none of these, so the first one in the header is the delimiter.
+        let header = input
+            .split(|&byte| byte == b'\n')
+            .find(|line| !line.trim_ascii().is_empty() && !line.starts_with(b"#"));
+        let delimiter = header.into_iter().flatten().find(|byte| b",;\t".contains(byte));
         let mut reader = csv::ReaderBuilder::new()
+            .delimiter(delimiter.copied().unwrap_or(b','))
             .has_headers(false)
             .flexible(true)
             .trim(csv::Trim::All)
@@ -54,7 +60,7 @@ impl Trace {
         let mut parser = Parser { compute_names, page_count, ..Parser::default() };
         let mut record = csv::StringRecord::new();
         while reader.read_record(&mut record)? {
-            if record.iter().any(|field| !field.is_empty()) {
+            if record.iter().any(|field| !field.is_empty()) && !record[0].starts_with('#') {
                 parser.parse_record(&record).with_context(|| describe_position(input, &record))?;
             }
         }
@@ -135,7 +141,11 @@ impl Parser<'_> {
         }
         let [time, session, node, operation, pages] = fields;
 
-        let time_us = parse_integer(time, "time_us")?;
+        // Scripts and spreadsheets write whole numbers as `1200.0` or `1.2E+03`.
+        let time_us =
+            (time.parse().ok().filter(|time_us: &f64| *time_us >= 0.0 && time_us.fract() == 0.0))
+                .with_context(|| format!("time_us {time:?} is not a whole number"))?
+                as u64;
         ensure!(time_us <= MAX_TIME_US, "time_us {time_us} is over 7 days; times start from 0");
         let previous_us = self.trace.rows.last().map_or(0, |row| row.time_us);
         ensure!(time_us >= previous_us, "time_us {time_us} follows {previous_us}; sort by time");
@@ -181,7 +191,10 @@ impl Parser<'_> {
         for step in text.split(';').map(str::trim).filter(|step| !step.is_empty()) {
             if let Some(wait) = step.strip_prefix('+') {
                 ensure!(kind != RequestKind::Commit, "a commit cannot contain the wait {step:?}");
-                wait_us = parse_integer(wait.trim(), "wait")?
+                wait_us = parse_digits(wait.trim())
+                    .with_context(|| {
+                        format!("the wait {step:?} is not a whole number of milliseconds")
+                    })?
                     .saturating_mul(1000)
                     .saturating_add(wait_us);
                 ensure!(wait_us <= MAX_TIME_US, "the wait {step:?} is over 7 days");
@@ -242,10 +255,6 @@ fn parse_header(record: &csv::StringRecord) -> Result<[usize; 5]> {
 /// Unlike `str::parse`, rejects a leading `+`, which means a wait in this format.
 fn parse_digits(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
-}
-
-fn parse_integer(text: &str, name: &str) -> Result<u64> {
-    parse_digits(text).ok_or_else(|| anyhow!("{name} {text:?} is not a whole number"))
 }
 
 #[cfg(test)]

@@ -42,6 +42,8 @@ fn accepts_files_as_editors_and_spreadsheets_save_them() {
     let variants = [
         "\u{feff}time_us,session,node,op,pages\r\n1,3,primary,commit,5 6\r\n",
         "\n Time_us , Session, Node, Op, Pages\n,,,,\n  \n 1 , 3 , Primary , COMMIT , 5  6 ,\n\n",
+        "# a comment, with a comma\ntime_us;session;node;op;pages\n1.0;3;primary;commit;5 6\n",
+        "time_us\tsession\tnode\top\tpages\n1E+00\t3\tprimary\tcommit\t5 6\n",
         "op,pages,note,time_us,session,node\ncommit,\"5 6\",text,1,3,primary",
     ];
     for text in variants {
