@@ -118,7 +118,11 @@ impl Workspace {
 
     #[track_caller]
     pub fn wait_until_running(&self, target: &str) {
-        wait_until(|| self.list_nodes(target).iter().all(|node| node["state"] == "running"));
+        retry(|| {
+            let pending =
+                self.list_nodes(target).into_iter().find(|node| node["state"] != "running");
+            pending.map_or(Ok(()), |node| Err(node.to_string()))
+        });
     }
 
     /// Sends `command` once to node `name` of the default cluster.
