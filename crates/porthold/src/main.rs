@@ -14,6 +14,10 @@ use crate::arguments::{Directory, Target};
 use crate::commands::{backup, credentials, fault, init, manage, status, top, up};
 use crate::process::run_async;
 
+// See `journal/allocator.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// An LSN-tagged page cache for database compute nodes with remote storage.
 #[derive(Parser)]
 #[command(version)]
