@@ -53,25 +53,38 @@ pub fn validate_search(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-/// Returns the next rate to try, or `None` when the search has converged.
-fn choose_rate(trials: &[Trial]) -> Option<u64> {
-    let list_rates = |holds| {
-        trials
-            .iter()
-            .filter(move |trial| trial.holds == holds)
-            .map(|trial| trial.queries_per_second as f64)
-    };
-    let failed = list_rates(false).reduce(f64::min);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Try(u64),
+    /// The last trial was the second at which this rate held.
+    Confirmed(u64),
+    Exhausted,
+}
+
+/// Decides from each trial's rate and whether it held.
+fn choose_step(outcomes: &[(u64, bool)]) -> Step {
+    let list_rates =
+        |holds| outcomes.iter().filter(move |outcome| outcome.1 == holds).map(|outcome| outcome.0);
+    let failed = list_rates(false).min();
     // A rate that held once and then failed does not count as held.
-    let held =
-        list_rates(true).filter(|&rate| failed.is_none_or(|failed| rate < failed)).reduce(f64::max);
+    let held = list_rates(true).filter(|&rate| failed.is_none_or(|failed| rate < failed)).max();
     let rate = match (held, failed) {
-        (Some(held), Some(failed)) if failed <= held * RESOLUTION => return None,
-        (Some(held), Some(failed)) => (held * failed).sqrt(),
-        (Some(held), None) => held * STEP_FACTOR,
-        (None, failed) => failed? / STEP_FACTOR,
+        (Some(held), Some(failed)) if failed as f64 <= held as f64 * RESOLUTION => {
+            let trial_count = list_rates(true).filter(|&rate| rate == held).count();
+            if trial_count > 1 && outcomes.last() == Some(&(held, true)) {
+                return Step::Confirmed(held);
+            }
+            held
+        }
+        (Some(held), Some(failed)) => (held * failed).isqrt(),
+        (Some(held), None) => (held as f64 * STEP_FACTOR) as u64,
+        (None, failed) => (failed.unwrap_or(0) as f64 / STEP_FACTOR) as u64,
     };
-    Some(rate as u64).filter(|&rate| rate >= MIN_RATE)
+    if rate < MIN_RATE || outcomes.len() >= MAX_TRIAL_COUNT {
+        Step::Exhausted
+    } else {
+        Step::Try(rate)
+    }
 }
 
 /// Runs `scenario`, then trials at other rates, and returns a last run at the best rate.
@@ -79,7 +92,6 @@ pub async fn search_rate(bench: &mut Bench, original: &Scenario) -> Result<Repor
     let (mut scenario, mut trials) = (original.clone(), Vec::new());
     let mut rate =
         scenario.workload.list_phases().last().map_or(0, |(_, rates)| rates.queries).max(MIN_RATE);
-    let mut is_confirmation = false;
     loop {
         scenario.workload.queries_per_second = Some(rate);
         let mut report = bench.run_scenario(&scenario, RunKind::Trial).await?;
@@ -93,25 +105,14 @@ pub async fn search_rate(bench: &mut Bench, original: &Scenario) -> Result<Repor
             lateness_p99_ms: report.generator.lateness.compute_quantile_ms(0.99),
         };
         bench.progress.print_event(&trial);
-        let is_confirmed = is_confirmation && trial.holds;
         trials.push(trial);
-        let next_rate = choose_rate(&trials);
-        let lowest_failed =
-            trials.iter().filter(|trial| !trial.holds).map(|trial| trial.queries_per_second).min();
-        let best_rate =
-            (trials.iter().filter(|trial| trial.holds).map(|trial| trial.queries_per_second))
-                .filter(|&rate| lowest_failed.is_none_or(|failed| rate < failed))
-                .max();
-        is_confirmation = next_rate.is_none();
-        match next_rate.or(best_rate) {
-            Some(next_rate)
-                if !is_confirmed && !report.has_violation() && trials.len() < MAX_TRIAL_COUNT =>
-            {
-                rate = next_rate;
-            }
-            _ => {
-                report.search =
-                    Some(Search { queries_per_second: is_confirmed.then_some(rate), trials });
+        let outcomes =
+            Vec::from_iter(trials.iter().map(|trial| (trial.queries_per_second, trial.holds)));
+        match choose_step(&outcomes) {
+            Step::Try(next_rate) if !report.has_violation() => rate = next_rate,
+            step => {
+                let queries_per_second = (step == Step::Confirmed(rate)).then_some(rate);
+                report.search = Some(Search { queries_per_second, trials });
                 verify_stored_commits(bench, original.clone(), &mut report).await?;
                 return Ok(report);
             }
@@ -158,5 +159,36 @@ impl std::fmt::Display for Trial {
             self.snapshot_age_p99_ms,
             self.lateness_p99_ms
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Searches from 50,000 queries/s. `holds` gets each trial's rate and the earlier outcomes.
+    fn run_search(holds: impl Fn(u64, &[(u64, bool)]) -> bool) -> Step {
+        let (mut outcomes, mut step) = (Vec::new(), Step::Try(50_000));
+        while let Step::Try(rate) = step {
+            outcomes.push((rate, holds(rate, &outcomes)));
+            step = choose_step(&outcomes);
+        }
+        step
+    }
+
+    #[test]
+    fn converges_within_five_percent_from_either_side() {
+        for capacity in [7_000, 50_000, 130_000] {
+            let step = run_search(|rate, _| rate <= capacity);
+            let expected = capacity * 100 / 105..=capacity;
+            assert!(matches!(step, Step::Confirmed(rate) if expected.contains(&rate)), "{step:?}");
+        }
+        assert_eq!(run_search(|_, _| false), Step::Exhausted);
+    }
+
+    #[test]
+    fn rejects_a_rate_that_holds_only_once() {
+        let step = run_search(|rate, outcomes| rate <= 45_000 || outcomes.is_empty());
+        assert!(matches!(step, Step::Confirmed(42_857..=45_000)), "{step:?}");
     }
 }

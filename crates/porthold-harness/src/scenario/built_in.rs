@@ -19,8 +19,8 @@ pub fn list_names() -> String {
 
 /// Returns a short `payments` scenario that leaves headroom on `core_count` cores.
 pub fn generate_default(core_count: usize) -> String {
-    let commit_rate = (1_000 * core_count.saturating_sub(2)).clamp(200, 30_000);
-    let query_rate = (500 * core_count.saturating_sub(2)).clamp(200, 15_000);
+    let commit_rate = (250 * core_count.saturating_sub(2)).clamp(200, 7_500);
+    let query_rate = (200 * core_count.saturating_sub(2)).clamp(200, 6_000);
     let cache_mib = (32 * core_count).clamp(128, 1024);
     let connection_count = (32 * core_count).min(512);
     format!(
