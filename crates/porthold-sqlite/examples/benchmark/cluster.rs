@@ -1,0 +1,127 @@
+//! The local cluster, and the SQLite processes on it.
+
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use porthold_cluster::{Cluster, Fault, FaultAction, Filler, RunningCluster, StartOptions};
+use porthold_config::{ClusterSpec, DelayRange};
+use rusqlite::Connection;
+
+use crate::workload::create_accounts;
+
+/// Three log nodes and two page nodes that add 1 to 5 ms to each fetch.
+pub struct Bank {
+    _running: RunningCluster,
+    cluster: Cluster,
+    runtime: tokio::runtime::Runtime,
+    directory: tempfile::TempDir,
+    /// The local file that was imported.
+    pub source_path: PathBuf,
+}
+
+impl Bank {
+    pub fn start(account_count: i64) -> Result<Self> {
+        let executable = std::env::current_exe()?.with_file_name("../porthold");
+        ensure!(executable.exists(), "{} is not built", executable.display());
+        let mut spec = ClusterSpec { has_primary: false, replica_count: 0, ..Default::default() };
+        spec.injection.fetch_delay = DelayRange(Duration::from_millis(1), Duration::from_millis(5));
+        let directory = tempfile::tempdir()?;
+        let cluster = Cluster::create_local(directory.path().join("cluster"), &spec)?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let running =
+            runtime.block_on(cluster.start(StartOptions { executable, is_temporary: true }))?;
+        let source_path = directory.path().join("source.db");
+        create_accounts(&source_path, account_count)?;
+        let bank = Self { _running: running, cluster, runtime, directory, source_path };
+
+        let started_at = Instant::now();
+        let connection = Connection::open(bank.get_uri("role=primary"))?;
+        connection
+            .query_row("SELECT porthold_import(?)", [bank.source_path.to_str()], |_| Ok(()))?;
+        let megabytes = bank.source_path.metadata()?.len() / 1_000_000;
+        println!("imported {megabytes} MB in {:.1?}", started_at.elapsed());
+        Ok(bank)
+    }
+
+    pub fn directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn get_uri(&self, parameters: &str) -> String {
+        format!(
+            "file:bank?vfs=porthold&cluster={}&{parameters}",
+            self.cluster.cluster_file().display()
+        )
+    }
+
+    /// `bytes` is `None` or, to end a lag, `Some(0)`.
+    pub fn apply_fault(&self, action: FaultAction, node: &str, bytes: Option<u64>) -> Result<()> {
+        let bytes = bytes.map(bytesize::ByteSize);
+        let fault = Fault { action, nodes: vec![node.into()], is_cold: false, bytes };
+        Ok(self.runtime.block_on(self.cluster.apply_fault(
+            &fault,
+            &mut Filler::new(0, 1),
+            |_| {},
+        ))?)
+    }
+}
+
+/// A child that runs this program. It exits when its standard input closes.
+pub struct Worker {
+    child: Child,
+    reader: JoinHandle<Vec<Report>>,
+}
+
+/// A line of a worker's output: a kind, and numbers.
+pub struct Report {
+    pub received_at: Instant,
+    pub kind: String,
+    pub numbers: Vec<i64>,
+}
+
+impl Worker {
+    /// Returns once the child has printed its first line.
+    pub fn spawn(arguments: &[String]) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        let mut child =
+            command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut output = BufReader::new(child.stdout.take().expect("it is piped"));
+        ensure!(output.read_line(&mut String::new())? > 0, "{} did not start", arguments[0]);
+        let reader = std::thread::spawn(move || {
+            let (mut reports, mut line) = (Vec::new(), String::new());
+            // A kill can cut the last line short.
+            while output.read_line(&mut line).is_ok() && line.ends_with('\n') {
+                let mut words = line.split_ascii_whitespace();
+                let kind = words.next().unwrap_or_default().into();
+                let numbers = words.map(|word| word.parse().expect("it is a number")).collect();
+                reports.push(Report { received_at: Instant::now(), kind, numbers });
+                line.clear();
+            }
+            reports
+        });
+        Ok(Self { child, reader })
+    }
+
+    /// Sends SIGKILL and returns everything that the child reported.
+    pub fn kill(mut self) -> Result<Vec<Report>> {
+        let exit_status = self.child.try_wait()?;
+        ensure!(exit_status.is_none(), "a worker failed: {exit_status:?}");
+        self.child.kill()?;
+        self.child.wait()?;
+        Ok(self.reader.join().expect("the reader does not panic"))
+    }
+}
+
+/// Tells the parent that this worker has started, and ties this process to the parent's life.
+pub fn report_start() {
+    println!("started");
+    std::thread::spawn(|| {
+        let _ = std::io::stdin().read_line(&mut String::new());
+        std::process::exit(0);
+    });
+}

@@ -1,0 +1,39 @@
+//! SQL payments on a local cluster. `docs/sqlite.md` describes the workload and has the figures.
+//!
+//! ```text
+//! cargo build --release --workspace --bins --examples
+//! target/release/examples/benchmark payments [--faults]
+//! target/release/examples/benchmark compare
+//! ```
+
+mod cluster;
+mod compare;
+mod payments;
+mod primary;
+mod replica;
+mod workload;
+
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(about = "Benchmarks SQLite on a local Porthold cluster")]
+enum Command {
+    /// Runs payments and dashboard queries, and checks every answer.
+    Payments(payments::Arguments),
+    /// Times point reads and durable commits beside a local file.
+    Compare(compare::Arguments),
+    #[command(hide = true)]
+    Primary(primary::Arguments),
+    #[command(hide = true)]
+    Replica(replica::Arguments),
+}
+
+fn main() -> anyhow::Result<()> {
+    porthold_sqlite::register_vfs()?;
+    match Command::parse() {
+        Command::Payments(arguments) => payments::run_payments(&arguments),
+        Command::Compare(arguments) => compare::run_comparison(&arguments),
+        Command::Primary(arguments) => primary::run_primary(&arguments),
+        Command::Replica(arguments) => replica::run_replica(&arguments),
+    }
+}
