@@ -6,7 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_embed::ReadOptions;
 use tempfile::NamedTempFile;
 
 use crate::layout::{BLOCK_BYTES, get_block_page};
@@ -28,7 +29,8 @@ pub(crate) fn export_file(store: &Store, lsn: Lsn, path: &Path, timeout: Duratio
     store.block_on(async {
         let reads = (0..file_size.div_ceil(BLOCK_BYTES)).map(|index| async move {
             let mut block = vec![0; (file_size - index * BLOCK_BYTES).min(BLOCK_BYTES) as usize];
-            fetch_page(snapshot, (get_block_page(index), 0), &mut block, timeout).await?;
+            let options = ReadOptions::new(Deadline::now() + timeout);
+            fetch_page(snapshot, (get_block_page(index), 0), &mut block, options).await?;
             Ok::<_, Error>(block)
         });
         let mut blocks = stream::iter(reads).buffered(CONCURRENT_READS);

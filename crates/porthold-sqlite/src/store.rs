@@ -101,7 +101,10 @@ impl Store {
     ) -> Result<Lsn> {
         match snapshot.try_read(page, offset, output) {
             Some(page_lsn) => Ok(page_lsn),
-            None => self.block_on(fetch_page(snapshot, (page, offset), output, timeout)),
+            None => {
+                let options = ReadOptions::new(Deadline::now() + timeout);
+                self.block_on(fetch_page(snapshot, (page, offset), output, options))
+            }
         }
     }
 
@@ -148,18 +151,17 @@ pub(crate) fn create_commit_deadline(timeout: Duration, block_count: usize) -> D
     Deadline::now() + timeout + Duration::from_secs(transfer_seconds)
 }
 
-/// Reads part of a page. SQLite cannot retry a read, so refusals are retried here until `timeout`.
+/// Reads part of a page. SQLite cannot retry a read, so refusals are retried here until the deadline.
 pub(crate) async fn fetch_page(
     snapshot: Snapshot<'_>,
     (page, offset): (PageId, usize),
     output: &mut [u8],
-    timeout: Duration,
+    options: ReadOptions,
 ) -> Result<Lsn> {
-    let deadline = Deadline::now() + timeout;
     loop {
-        match snapshot.read(page, offset, output, ReadOptions::new(deadline)).await {
+        match snapshot.read(page, offset, output, options).await {
             Err(Error::Overloaded { .. } | Error::Unavailable(_) | Error::Timeout { .. })
-                if Deadline::now() + RETRY_DELAY < deadline =>
+                if Deadline::now() + RETRY_DELAY < options.deadline =>
             {
                 tokio::time::sleep(RETRY_DELAY).await;
             }

@@ -1,5 +1,6 @@
 //! Changes to the file that are not in the cache yet.
 
+use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
@@ -10,6 +11,13 @@ use crate::layout::BLOCK_BYTES;
 
 /// SQLite's smallest page. Every write and file size is a multiple of it.
 pub(crate) const SECTOR_BYTES: usize = 512;
+
+/// Enough for the groups that a writer queue retires together.
+const MAX_SPARE_BUFFER_COUNT: usize = 256;
+
+thread_local! {
+    static SPARE_BUFFERS: RefCell<Vec<Box<[u8]>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// A set of the sectors of one block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,7 +69,11 @@ pub(crate) struct Block {
 
 impl Block {
     fn new() -> Self {
-        Self { sectors: Sectors::default(), bytes: vec![0; PAGE_SIZE].into() }
+        let spare = SPARE_BUFFERS.try_with(|spares| spares.borrow_mut().pop()).ok().flatten();
+        Self {
+            sectors: Sectors::default(),
+            bytes: spare.unwrap_or_else(|| vec![0; PAGE_SIZE].into()),
+        }
     }
 
     fn write_bytes(&mut self, offset: usize, bytes: &[u8]) {
@@ -74,6 +86,18 @@ impl Block {
         for range in sectors.list_ranges() {
             self.write_bytes(range.start, &source.bytes[range]);
         }
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        // A connection may be closed while the thread's locals are destroyed.
+        let _ = SPARE_BUFFERS.try_with(|spares| {
+            let mut spares = spares.borrow_mut();
+            if spares.len() < MAX_SPARE_BUFFER_COUNT {
+                spares.push(std::mem::take(&mut self.bytes));
+            }
+        });
     }
 }
 

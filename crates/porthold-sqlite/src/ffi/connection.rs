@@ -110,8 +110,7 @@ impl RawConnection {
 
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
-const JOURNAL_OFF_REASON: &str =
-    "journal_mode=OFF would commit statements that were rolled back; use journal_mode=MEMORY";
+const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 
 /// Tells `RETURNING` from the pragmas that write and return rows.
 fn mentions_returning(sql: &CStr) -> bool {

@@ -52,7 +52,9 @@ static METHODS: sqlite3_io_methods = sqlite3_io_methods {
     xRead: Some(read_file),
     xWrite: Some(write_file),
     xTruncate: Some(truncate_file),
-    xSync: Some(sync_file),
+    // Not the commit point: SQLite skips it with `synchronous=OFF`, calls it in a rollback, and
+    // truncates the file afterwards.
+    xSync: Some(ignore_request),
     xFileSize: Some(get_file_size),
     xLock: Some(lock_file),
     xUnlock: Some(unlock_file),
@@ -242,9 +244,7 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int 
     }
 }
 
-/// Not the commit point: SQLite skips it with `synchronous=OFF`, calls it in a rollback, and
-/// truncates the file afterwards.
-unsafe extern "C" fn sync_file(_: *mut sqlite3_file, _: c_int) -> c_int {
+pub(super) extern "C" fn ignore_request(_: *mut sqlite3_file, _: c_int) -> c_int {
     SQLITE_OK
 }
 
@@ -348,12 +348,12 @@ unsafe extern "C" fn control_file(
     }
 }
 
-unsafe extern "C" fn get_sector_size(_: *mut sqlite3_file) -> c_int {
+pub(super) extern "C" fn get_sector_size(_: *mut sqlite3_file) -> c_int {
     SECTOR_BYTES as c_int
 }
 
 /// These spare SQLite from syncing its journal.
-unsafe extern "C" fn get_device_characteristics(_: *mut sqlite3_file) -> c_int {
+pub(super) extern "C" fn get_device_characteristics(_: *mut sqlite3_file) -> c_int {
     SQLITE_IOCAP_POWERSAFE_OVERWRITE | SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL
 }
 

@@ -8,6 +8,7 @@ mod file;
 mod fork;
 mod functions;
 mod import;
+mod journal;
 mod library;
 mod report;
 mod vfs;

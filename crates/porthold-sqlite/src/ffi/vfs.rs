@@ -8,14 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rusqlite::ffi::{
-    SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_OK, SQLITE_OPEN_CREATE, SQLITE_OPEN_DELETEONCLOSE,
-    SQLITE_OPEN_EXCLUSIVE, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_MAIN_JOURNAL, SQLITE_OPEN_READWRITE,
-    SQLITE_OPEN_SUPER_JOURNAL, SQLITE_OPEN_TEMP_JOURNAL, SQLITE_PERM, sqlite3_file, sqlite3_vfs,
+    SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_OK, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_MAIN_JOURNAL,
+    SQLITE_OPEN_SUPER_JOURNAL, SQLITE_PERM, sqlite3_file, sqlite3_vfs,
 };
 
 use super::api::{borrow_text, get_api};
 use super::connection::MULTIPLE_DATABASES_REASON;
 use super::file::{FileObject, open_database_file};
+use super::journal::{JournalObject, open_journal};
 use super::report::report_error;
 use crate::error::VfsError;
 use crate::write_lock::{Ticket, WriteLock};
@@ -45,7 +45,9 @@ pub(super) fn register_vfs_object() -> c_int {
         let Some(default) = (api.vfs_find)(std::ptr::null()).as_mut() else { return SQLITE_ERROR };
         let vfs = sqlite3_vfs {
             iVersion: default.iVersion.min(2),
-            szOsFile: default.szOsFile.max(size_of::<FileObject>() as c_int),
+            szOsFile: default
+                .szOsFile
+                .max(size_of::<FileObject>().max(size_of::<JournalObject>()) as c_int),
             pNext: std::ptr::null_mut(),
             zName: VFS_NAME.as_ptr(),
             pAppData: std::ptr::from_mut(default).cast(),
@@ -127,13 +129,9 @@ unsafe extern "C" fn open_file(
             return SQLITE_OK;
         }
         if flags & SQLITE_OPEN_MAIN_JOURNAL != 0 {
-            // The journal serves only rollbacks in this process: a crash commits nothing.
-            let flags = SQLITE_OPEN_TEMP_JOURNAL
-                | SQLITE_OPEN_READWRITE
-                | SQLITE_OPEN_CREATE
-                | SQLITE_OPEN_EXCLUSIVE
-                | SQLITE_OPEN_DELETEONCLOSE;
-            return call_default!(vfs.xOpen(std::ptr::null(), file, flags, output_flags));
+            open_journal(file);
+            output_flags.as_mut().into_iter().for_each(|output| *output = flags);
+            return SQLITE_OK;
         }
         (*file).pMethods = std::ptr::null();
     }

@@ -79,7 +79,6 @@ impl WriterQueue {
             let text = "a writer queue needs a writable connection with no open transaction";
             return Err(Error::Invalid(text.into()).into());
         }
-        connection.pragma_update(Some("main"), "journal_mode", "MEMORY")?;
         let (messages, receiver) = mpsc::channel();
         let counters = Arc::<Counters>::default();
         let arguments = (database.store().clone(), messages.clone(), counters.clone());

@@ -5,7 +5,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::{Deadline, Error, Lsn, PageId};
+use porthold_core::{Deadline, Error, Lsn, PageId, Priority};
+use porthold_embed::ReadOptions;
 use rusqlite::Connection;
 
 use super::Counters;
@@ -239,8 +240,8 @@ impl Writer<'_> {
         self.counters.restarts.fetch_add(1, Ordering::Relaxed);
         let (cache, sender) = (self.store.compute().cache().clone(), self.sender.clone());
         self.store.runtime().spawn(async move {
-            let timeout = job.deadline.saturating_duration_since(Deadline::now());
-            match fetch_page(cache.snapshot(), (page, 0), &mut [0], timeout).await {
+            let options = ReadOptions { deadline: job.deadline, priority: Priority::Commit };
+            match fetch_page(cache.snapshot(), (page, 0), &mut [0], options).await {
                 // A stopped queue drops the job, whose caller is gone too.
                 Ok(_) | Err(Error::TooOld { .. }) => drop(sender.send(Message::Run(job))),
                 Err(error) => job.send_reply(Err(error)),
