@@ -23,6 +23,7 @@
 //! # }
 //! ```
 
+mod backward_scan;
 mod database;
 mod difference;
 mod error;

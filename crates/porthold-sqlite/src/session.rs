@@ -1,9 +1,12 @@
 //! One connection's transactions. A read transaction is a snapshot, and a write transaction is one
 //! atomic commit.
 
-use porthold_core::{Error, Lsn, MAX_RECORD_BYTES, PAGE_SIZE};
+use std::cell::Cell;
+
+use porthold_core::{Error, Lsn, MAX_RECORD_BYTES, PAGE_SIZE, PageId};
 use porthold_embed::{CommitChain, PageGuard, Transaction};
 
+use crate::backward_scan::BackwardScan;
 use crate::difference::{encode_blocks, encode_version};
 use crate::error::{VfsError, VfsResult};
 use crate::layout::{BLOCK_BYTES, get_block_page};
@@ -30,6 +33,7 @@ pub(crate) struct Session<'a> {
     /// Whether SQLite's own page cache may differ from `view`.
     is_page_cache_stale: bool,
     is_reading: bool,
+    backward_scan: Cell<BackwardScan>,
     /// Present during a write transaction.
     changes: Option<WriteSet>,
     /// Present during a write transaction, except in a writer queue.
@@ -72,6 +76,7 @@ impl<'a> Session<'a> {
             commit_lsn: None,
             is_page_cache_stale: false,
             is_reading: false,
+            backward_scan: Cell::default(),
             changes: None,
             writer: None,
             ticket: None,
@@ -143,10 +148,12 @@ impl<'a> Session<'a> {
         let may_fetch = self.pipeline.as_ref().is_none_or(|pipeline| pipeline.may_fetch);
         let read_snapshot = |page, offset, output: &mut [u8]| {
             let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn)?;
-            if may_fetch {
+            if snapshot.try_read(page, offset, output).is_none() {
+                if !may_fetch {
+                    return Err(VfsError::Miss(page));
+                }
+                self.prefetch_backwards(page);
                 self.store.read_page(snapshot, (page, offset), output, self.options.timeout)?;
-            } else {
-                snapshot.try_read(page, offset, output).ok_or(VfsError::Miss(page))?;
             }
             Ok::<_, VfsError>(())
         };
@@ -155,6 +162,17 @@ impl<'a> Session<'a> {
             self.view.read_block(layers, index, offset, &mut output[range], read_snapshot)?;
         }
         Ok(length == output.len())
+    }
+
+    fn prefetch_backwards(&self, missed_page: PageId) {
+        let compute = self.store.compute();
+        let window_limit = compute.config().cache.capacity_bytes / BLOCK_BYTES / 16;
+        let mut scan = self.backward_scan.get();
+        let pages = scan.observe_miss(missed_page.0, window_limit);
+        self.backward_scan.set(scan);
+        if !pages.is_empty() {
+            compute.cache().prefetch(pages.rev().map(PageId));
+        }
     }
 
     /// Returns the cached block that holds `length` bytes from `offset`, if no copy is needed.

@@ -3,9 +3,10 @@
 //! One thread (`writer`) runs each transaction in SQLite, on top of the earlier ones that are not
 //! durable yet. A task (`committer`) turns each group of them into one commit, and replies once it
 //! is durable (invariant 7). A transaction that misses the cache is rolled back, and queued again
-//! when its page has arrived.
+//! when its page has arrived (`fetcher`).
 
 mod committer;
+mod fetcher;
 mod job;
 mod writer;
 

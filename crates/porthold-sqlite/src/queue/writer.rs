@@ -5,17 +5,18 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::{Deadline, Error, Lsn, PageId, Priority};
-use porthold_embed::ReadOptions;
+use porthold_core::{Deadline, Error, Lsn, PageId};
 use rusqlite::Connection;
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::Counters;
 use super::committer::{Committer, Group, Progress, describe_dependent_failure};
+use super::fetcher::spawn_fetcher;
 use super::job::Job;
 use crate::error::VfsError;
 use crate::ffi::with_session;
 use crate::session::Pipeline;
-use crate::store::{Store, fetch_page};
+use crate::store::Store;
 use crate::write_lock::WriteGuard;
 use crate::write_set::WriteSet;
 
@@ -40,6 +41,7 @@ struct Writer<'a> {
     store: &'a Arc<Store>,
     counters: &'a Counters,
     sender: mpsc::Sender<Message>,
+    misses: UnboundedSender<(Job, PageId)>,
     timeout: Duration,
 }
 
@@ -61,7 +63,8 @@ pub(super) fn run_writer(
     (sender, receiver): (mpsc::Sender<Message>, mpsc::Receiver<Message>),
     timeout: Duration,
 ) {
-    let writer = Writer { connection, store, counters, sender, timeout };
+    let misses = spawn_fetcher(store, sender.clone());
+    let writer = Writer { connection, store, counters, sender, misses, timeout };
     loop {
         match receiver.recv().expect("the writer holds a sender") {
             Message::Run(job) => match writer.acquire_lock(job.deadline) {
@@ -166,7 +169,9 @@ impl Writer<'_> {
         let jobs = std::mem::replace(&mut hold.jobs, Vec::with_capacity(GROUP_JOB_COUNT));
         let group = with_session(self.connection, |session| {
             let group = &mut get_pipeline(&mut session.pipeline).group;
-            let changes = Arc::new(std::mem::replace(group, WriteSet::new(group.file_size)));
+            let mut next_group = WriteSet::new(group.file_size);
+            next_group.blocks.reserve(group.blocks.len().min(4 * GROUP_JOB_COUNT));
+            let changes = Arc::new(std::mem::replace(group, next_group));
             let view = session.view_mut();
             let base = view.clone();
             view.file_size = changes.file_size;
@@ -234,19 +239,11 @@ impl Writer<'_> {
         if may_commit { self.execute_statement("COMMIT") } else { Ok(()) }
     }
 
-    /// Queues `job` again once `page` is cached. The queue goes on meanwhile.
+    /// Has `job` queued again once `page` is cached. The queue goes on meanwhile.
     fn restart_job(&self, mut job: Job, page: PageId) {
         job.restart_count += 1;
         self.counters.restarts.fetch_add(1, Ordering::Relaxed);
-        let (cache, sender) = (self.store.compute().cache().clone(), self.sender.clone());
-        self.store.runtime().spawn(async move {
-            let options = ReadOptions { deadline: job.deadline, priority: Priority::Commit };
-            match fetch_page(cache.snapshot(), (page, 0), &mut [0], options).await {
-                // A stopped queue drops the job, whose caller is gone too.
-                Ok(_) | Err(Error::TooOld { .. }) => drop(sender.send(Message::Run(job))),
-                Err(error) => job.send_reply(Err(error)),
-            }
-        });
+        assert!(self.misses.send((job, page)).is_ok(), "the fetcher outlives the writer");
     }
 
     fn execute_statement(&self, sql: &str) -> rusqlite::Result<()> {

@@ -197,3 +197,17 @@ fn works_in_async_code() {
         drop(primary);
     });
 }
+
+#[test]
+fn backward_scan_fetches_pages_concurrently() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(2_000);
+    let replica = cluster.start_replica();
+    let (reader, requests) = (replica.connect(), &replica.pages.gates().requests);
+    requests.hold_if(|request| (40..50).contains(&request.page.0));
+    let sql = "SELECT sum(balance) FROM (SELECT balance FROM accounts ORDER BY id DESC LIMIT 2000)";
+    let scan = thread::spawn(move || query_value::<i64>(&reader, sql));
+    wait_until(|| requests.get_held_count() > 1);
+    requests.open();
+    assert_eq!(scan.join().unwrap(), 200_000);
+}

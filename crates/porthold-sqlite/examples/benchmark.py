@@ -1,0 +1,100 @@
+"""Times point reads and durable commits from Python, through the VFS and on a local file.
+
+Usage: python3 benchmark.py BUILD_DIRECTORY, after `cargo build --release --workspace`.
+It needs a Python whose sqlite3 module has `enable_load_extension`.
+"""
+
+import random
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ACCOUNT_COUNT = 200_000
+ROUND_COUNT = 3
+ROUND_SECONDS = 1
+SCHEMA = f"""
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER, code INTEGER, profile BLOB);
+    CREATE TABLE ledger (payer INTEGER, payee INTEGER, amount INTEGER);
+    INSERT INTO accounts
+    WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ACCOUNT_COUNT})
+    SELECT id, 1000000000, 7 * id, randomblob(128) FROM ids;
+"""
+
+
+def read_account(connection):
+    account = random.getrandbits(32) % ACCOUNT_COUNT
+    row = connection.execute("SELECT code FROM accounts WHERE id = ?", [account]).fetchone()
+    assert row[0] == 7 * account
+
+
+def make_payment(connection):
+    payer, payee = random.sample(range(ACCOUNT_COUNT), 2)
+    with connection:
+        connection.execute("UPDATE accounts SET balance = balance - 5 WHERE id = ?", [payer])
+        connection.execute("UPDATE accounts SET balance = balance + 5 WHERE id = ?", [payee])
+        connection.execute("INSERT INTO ledger VALUES (?, ?, 5)", [payer, payee])
+
+
+def connect(uri):
+    connection = sqlite3.connect(uri, uri=True, timeout=60, check_same_thread=False)
+    connection.executescript("PRAGMA synchronous = FULL; PRAGMA mmap_size = 1000000000")
+    total = connection.execute("SELECT sum(balance) FROM accounts").fetchone()[0]
+    assert total == ACCOUNT_COUNT * 1_000_000_000
+    return connection
+
+
+def time_round(operation, connections):
+    def repeat_operation(connection):
+        count = 0
+        while time.monotonic() < started_at + ROUND_SECONDS:
+            operation(connection)
+            count += 1
+        return count
+
+    started_at = time.monotonic()
+    with ThreadPoolExecutor(len(connections)) as pool:
+        count = sum(pool.map(repeat_operation, connections))
+    return round(count / (time.monotonic() - started_at))
+
+
+def compare_databases(cluster_directory, local_path):
+    primary_uri = f"file:bank?vfs=porthold&dir={cluster_directory}&role=primary"
+    sqlite3.connect(local_path).executescript(SCHEMA)
+    primary = sqlite3.connect(primary_uri, uri=True)
+    primary.execute("SELECT porthold_import(?)", [str(local_path)])
+    replica_uri = primary_uri.replace("role=primary", "role=replica")
+    for name, operation, uri, thread_count in [
+        ("point reads", read_account, replica_uri, 1),
+        ("point reads, consistency=latest", read_account, f"{replica_uri}&consistency=latest", 1),
+        ("durable payments", make_payment, primary_uri, 1),
+        ("durable payments", make_payment, primary_uri, 32),
+    ]:
+        pools = [[connect(uri) for _ in range(thread_count)] for uri in (uri, f"file:{local_path}")]
+        rounds = [[time_round(operation, pool) for pool in pools] for _ in range(ROUND_COUNT)]
+        porthold_rates, local_rates = zip(*rounds)
+        print(f"{name}/s, {thread_count} thread(s): Porthold {porthold_rates}, local {local_rates}")
+
+
+def main():
+    build_directory = Path(sys.argv[1]).resolve()
+    loader = sqlite3.connect(":memory:")
+    loader.enable_load_extension(True)
+    loader.load_extension(str(build_directory / "libporthold_sqlite"))
+    with tempfile.TemporaryDirectory() as directory:
+        cluster_directory = Path(directory) / "cluster"
+        porthold, location = build_directory / "porthold", ["--dir", cluster_directory]
+        up = [porthold, "up", *location, "--replicas", "0", "--no-primary", "--detach"]
+        subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
+        try:
+            compare_databases(cluster_directory, Path(directory) / "local.db")
+        finally:
+            subprocess.run([porthold, "down", *location], check=True, stdout=subprocess.DEVNULL)
+
+
+if __name__ == "__main__":
+    main()
