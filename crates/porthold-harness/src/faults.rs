@@ -32,6 +32,10 @@ pub struct FaultEvent {
     pub error: Option<String>,
     #[serde(skip)]
     pub real_us: u64,
+    /// The real time at which it had taken effect. Until then, a restarted node's old process may
+    /// still answer.
+    #[serde(skip)]
+    pub applied_us: u64,
 }
 
 pub struct FaultInjector<'a> {
@@ -94,15 +98,17 @@ impl FaultInjector<'_> {
         } else {
             self.execute_action(fault).await
         };
+        let applied_us = clock.get_real_us();
         let event = FaultEvent {
             at_s: scenario_us as f64 / 1e6,
             action: fault.action,
             nodes: fault.nodes.clone(),
             cold: fault.cold,
             bytes: fault.bytes.map(|bytes| bytes.0),
-            duration_s: (clock.get_real_us() - real_us) as f64 / 1e6,
+            duration_s: (applied_us - real_us) as f64 / 1e6,
             error: result.err().map(|error| format!("{error:#}")),
             real_us,
+            applied_us,
         };
         self.progress.print_event(&event);
         self.events.lock().push(event);

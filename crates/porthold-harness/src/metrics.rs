@@ -60,8 +60,8 @@ impl Metrics {
     /// Attributes the activity since the last sample to the scenario time up to `scenario_us`, or
     /// discards it if the scenario's clock has not advanced.
     pub async fn sample_nodes(&mut self, cluster: &Cluster, clock: &Clock, scenario_us: u64) {
-        let reports = cluster.get_status().await;
-        self.add_reports(reports, clock.get_real_us(), scenario_us);
+        let real_us = clock.get_real_us();
+        self.add_reports(cluster.get_status().await, real_us, scenario_us);
     }
 
     fn add_reports(&mut self, mut reports: Vec<NodeReport>, real_us: u64, scenario_us: u64) {

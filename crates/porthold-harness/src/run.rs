@@ -339,7 +339,7 @@ impl Bench {
                 let nodes = config.match_nodes(&event.nodes)?;
                 for (index, compute) in computes.iter().enumerate() {
                     if compute.role == Role::Replica && nodes.contains(compute) {
-                        statistics.first_fresh_us.insert((index as u16, event.real_us), None);
+                        statistics.first_fresh_us.insert((index as u16, event.applied_us), None);
                     }
                 }
             }

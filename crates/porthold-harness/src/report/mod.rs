@@ -315,9 +315,10 @@ fn list_restarts(
     observations: &Observations,
 ) -> Vec<Restart> {
     let computes = list_computes(config);
-    let describe_start = |(&(index, start_us), &fresh_us): (&(u16, u64), &Option<u64>)| {
+    let describe_start = |(&(index, applied_us), &fresh_us): (&(u16, u64), &Option<u64>)| {
         let node = computes[usize::from(index)].name.clone();
-        let event = observations.events.iter().find(|event| event.real_us == start_us);
+        let event = observations.events.iter().find(|event| event.applied_us == applied_us);
+        let start_us = event.map_or(applied_us, |event| event.real_us);
         let sample = fresh_us.and_then(|fresh_us| {
             let samples = &observations.metrics.nodes.get(&node)?.start_samples;
             samples.iter().find(|(sample_us, _)| *sample_us >= fresh_us)
