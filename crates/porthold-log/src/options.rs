@@ -20,6 +20,8 @@ pub struct LogOptions {
     pub remembered_commit_ids: usize,
     /// With less free disk space than this, the writer is asked to refuse commits.
     pub min_free_disk_bytes: u64,
+    /// A follower stands for election after 1 to 1.5 times this long without a leader.
+    pub election_timeout: Duration,
     /// How often commit ids are saved, the log is truncated and the free space is checked.
     pub maintenance_interval: Duration,
 }
@@ -33,6 +35,7 @@ impl Default for LogOptions {
             max_index_bytes: 2 << 30,
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
             min_free_disk_bytes: 1 << 30,
+            election_timeout: Duration::from_millis(400),
             maintenance_interval: Duration::from_millis(250),
         }
     }

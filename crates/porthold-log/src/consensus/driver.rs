@@ -23,8 +23,6 @@ use crate::storage::{DiskWriter, Storage, WriteRequest};
 
 const TICK: Duration = Duration::from_millis(20);
 const HEARTBEAT_TICKS: usize = 2;
-/// An election starts after 400 to 600 ms without a leader.
-const ELECTION_TICKS: std::ops::Range<usize> = 20..30;
 const MAX_MESSAGES_IN_FLIGHT: usize = 64;
 /// Entries are refused while this many bytes wait for the disk, or for a majority.
 const MAX_BACKLOG_BYTES: u64 = 128 << 20;
@@ -84,12 +82,13 @@ struct Driver<'a> {
 /// Takes part in Raft until the disk fails. Call it only after [`recover`](super::recover).
 pub(crate) async fn run_driver(shared: &Arc<Shared>, disk: DiskWriter) -> Result<()> {
     let storage = shared.get_storage()?;
+    let election_ticks = shared.options.election_timeout.div_duration_f64(TICK).round() as usize;
     let config = raft::Config {
         id: shared.id,
         applied: storage.table.read().get_committed().index,
         heartbeat_tick: HEARTBEAT_TICKS,
-        election_tick: ELECTION_TICKS.start,
-        max_election_tick: ELECTION_TICKS.end,
+        election_tick: election_ticks,
+        max_election_tick: election_ticks * 3 / 2,
         max_size_per_msg: MAX_MESSAGE_BYTES,
         max_inflight_msgs: MAX_MESSAGES_IN_FLIGHT,
         check_quorum: true,
@@ -185,7 +184,7 @@ impl Driver<'_> {
         if state != StateRole::Follower && !self.can_lead() {
             self.raft.raft.become_follower(term, INVALID_ID);
         } else if self.shared.id == 1
-            && self.tick_count < ELECTION_TICKS.start
+            && self.tick_count < self.raft.raft.election_timeout()
             && self.tick_count % 3 == 1
             && self.raft.raft.leader_id == INVALID_ID
             && state != StateRole::Candidate
@@ -219,7 +218,7 @@ impl Driver<'_> {
             (Event::Message(packet), _) => return self.handle_message(packet),
             (Event::PeerClosed(id), _) if id == self.raft.raft.leader_id => {
                 // The leader has probably exited, so only the random part of the timeout remains.
-                self.raft.raft.election_elapsed = ELECTION_TICKS.start;
+                self.raft.raft.election_elapsed = self.raft.raft.election_timeout();
                 None
             }
             (Event::ReadIndex(reader), Some(leader)) => {

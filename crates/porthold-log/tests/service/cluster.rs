@@ -95,6 +95,11 @@ impl TestCluster {
         Self::start_with(|_| {}).await
     }
 
+    /// As [`Self::start`], for a test that relies on no election, however busy the machine is.
+    pub async fn start_with_stable_leader() -> Self {
+        Self::start_with(|cluster| cluster.options.election_timeout = TIMEOUT).await
+    }
+
     pub async fn start_with(configure: impl FnOnce(&mut Self)) -> Self {
         let mut cluster = Self::new();
         configure(&mut cluster);

@@ -122,7 +122,8 @@ async fn survives_torn_writes_on_every_node_at_once() {
         // Garbage after the last frame, and a next segment whose header never reached the disk.
         let segments = cluster.list_files(index, "segment");
         let mut bytes = std::fs::read(segments.last().unwrap()).unwrap();
-        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1);
+        // A frame can end with the 7 high, zero bytes of a term.
+        bytes.resize(bytes.iter().rposition(|byte| *byte != 0).unwrap() + 8, 0);
         bytes.extend_from_within(32..200);
         std::fs::write(segments.last().unwrap(), bytes).unwrap();
         let next =

@@ -80,7 +80,7 @@ async fn one_claim_wins_each_epoch_and_fences_the_previous_writer() {
 /// Invariant 8, for a writer whose old stream delivers its records after it has opened a new one.
 #[tokio::test]
 async fn two_streams_of_one_writer_append_each_record_once() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::start_with_stable_leader().await;
     let address = &cluster.create_config(CLIENT).nodes[cluster.find_leader().await].address;
     let database = cluster.config.database;
     let encode_packet = |claim, start_lsn, bytes| {
