@@ -4,7 +4,7 @@ use std::path::Path;
 
 use porthold_core::{DatabaseId, Error, LogService, Lsn};
 use porthold_log::parse_file;
-use porthold_rpc::NodeState;
+use porthold_rpc::{AdminCommand, NodeState};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
@@ -81,13 +81,14 @@ async fn an_old_disk_does_not_vote_until_it_has_heard_from_both_others() {
     let backup = cluster.save_disk(restored);
     cluster.start_node(restored).await;
     cluster.wait_until_running().await;
-    cluster.isolate_node(lagging);
+    // A cut link would deliver its buffered entries once it heals.
+    cluster.get_node(lagging).execute_command(AdminCommand::StopIngest).await.unwrap();
     history.write_commits(100).await;
     cluster.stop_node(leader).await;
     cluster.stop_node(restored).await;
     cluster.restore_disk(restored, &backup);
     cluster.start_node(restored).await;
-    cluster.heal_links();
+    cluster.get_node(lagging).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
     assert_refuses_service(&cluster, &[restored]).await;
 
     // The only copy of the last commits now answers, but can win no election by itself.

@@ -16,6 +16,11 @@ use crate::wire::LogInterval;
 /// A node follows its last records with a heartbeat within 10 ms, so this much silence after
 /// records starts a connection to another node. The first of the two to send anything is kept.
 const BUSY_SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
+/// Silence is more often an overloaded machine than a lost node, and new connections add to its
+/// load. So each timeout multiplies the next by 4, up to this factor, until none occurs for a while.
+const MAX_BACKOFF_FACTOR: u32 = 16;
+const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// How often a subscription on another node tries to return to its preferred node.
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(3);
@@ -32,13 +37,22 @@ struct Subscription {
     source: Option<Source>,
     rebalance: Option<AbortOnDropHandle<Option<Source>>>,
     rebalance_at: Instant,
+    backoff_factor: u32,
+    timed_out_at: Instant,
 }
 
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
     let rebalance_at = Instant::now() + REBALANCE_INTERVAL;
-    let subscription =
-        Subscription { nodes, position: start_lsn, source: None, rebalance: None, rebalance_at };
+    let subscription = Subscription {
+        nodes,
+        position: start_lsn,
+        source: None,
+        rebalance: None,
+        rebalance_at,
+        backoff_factor: 1,
+        timed_out_at: Instant::now(),
+    };
     stream::try_unfold(subscription, |mut subscription| async move {
         Ok(Some((subscription.read_batch().await?, subscription)))
     })
@@ -66,9 +80,16 @@ impl Subscription {
                 self.source = Some(find_source(nodes, nodes.preferred_index, position).await?);
                 continue;
             };
-            let (next_index, silence_timeout) = (source.index + 1, source.silence_timeout);
+            if self.timed_out_at.elapsed() > BACKOFF_RESET_INTERVAL {
+                self.backoff_factor = 1;
+            }
+            let next_index = source.index + 1;
+            let silence_timeout =
+                MAX_SILENCE_TIMEOUT.min(source.silence_timeout * self.backoff_factor);
             let replacement = async {
                 sleep(silence_timeout).await;
+                self.backoff_factor = MAX_BACKOFF_FACTOR.min(self.backoff_factor * 4);
+                self.timed_out_at = Instant::now();
                 Box::pin(find_source(nodes, next_index, position)).await
             };
             let fragment = tokio::select! {
