@@ -1,17 +1,21 @@
 //! `porthold up`.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use porthold_cluster::{Cluster, StartOptions};
+use porthold_cluster::{Cluster, NodeReport, ProcessState, StartOptions};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role, split_address};
 
 use super::output::print_line;
 use super::status::format_reports;
 use crate::arguments::{Directory, SpecArguments};
 use crate::process::{listen_for_termination, refuse};
+
+const SLOW_START_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct UpArguments {
@@ -36,6 +40,7 @@ pub async fn run_up(arguments: UpArguments) -> Result<()> {
     let started = tokio::select! {
         running = cluster.start(options) => Some(running?),
         () = &mut termination => None,
+        never = report_slow_start(&cluster) => match never {},
     };
     let Some(mut running) = started else {
         cluster.stop().await?;
@@ -54,6 +59,18 @@ pub async fn run_up(arguments: UpArguments) -> Result<()> {
     tokio::select! {
         result = running.wait() => Ok(result?),
         () = termination => Ok(running.stop().await?),
+    }
+}
+
+/// Names the nodes that a long start is waiting for.
+async fn report_slow_start(cluster: &Cluster) -> Infallible {
+    loop {
+        tokio::time::sleep(SLOW_START_INTERVAL).await;
+        for NodeReport { name, state, .. } in cluster.get_status().await {
+            if state != ProcessState::Running {
+                eprintln!("waiting for {name}, which is {state}");
+            }
+        }
     }
 }
 
