@@ -25,6 +25,15 @@ pub(super) struct Group {
     pub jobs: Vec<Job>,
 }
 
+/// The jobs of a group, and its outcome.
+pub(super) struct Replies(Vec<Job>, Result<Lsn, Error>);
+
+impl Replies {
+    pub fn send_all(self) {
+        self.0.into_iter().for_each(|job| job.send_reply(self.1.clone()));
+    }
+}
+
 /// What the writer thread has not yet learned from the committer.
 #[derive(Default)]
 pub(super) struct Progress {
@@ -32,6 +41,9 @@ pub(super) struct Progress {
     pub durable: Option<(usize, Lsn)>,
     /// The first failure. No group counts as durable after it.
     pub failure: Option<Error>,
+    /// The replies of groups that were the last in flight. The writer sends them, after it has
+    /// released the lock if it is idle: their clients may write on another connection next.
+    pub last_replies: Vec<Replies>,
 }
 
 pub(super) struct Committer {
@@ -45,7 +57,7 @@ pub(super) struct Committer {
 }
 
 impl Committer {
-    /// Returns once `groups` is closed and every job has its reply.
+    /// Returns once `groups` is closed and every group has an outcome.
     pub async fn commit_groups(mut self, mut groups: Receiver<Group>) {
         let mut pending_groups = FuturesOrdered::new();
         loop {
@@ -62,16 +74,18 @@ impl Committer {
                             self.base_lsn = pending.get_lsn().expect("the chain accepted it");
                             pending_groups.push_back(async { (jobs, pending.wait().await) });
                         }
-                        Err(error) => self.finish_group(jobs, Err(error)),
+                        Err(error) => self.finish_group(jobs, Err(error), pending_groups.is_empty()),
                     }
                 }
-                Some((jobs, result)) = pending_groups.next() => self.finish_group(jobs, result),
+                Some((jobs, result)) = pending_groups.next() => {
+                    self.finish_group(jobs, result, pending_groups.is_empty());
+                }
                 else => return,
             }
         }
     }
 
-    fn finish_group(&self, jobs: Vec<Job>, mut result: Result<Lsn, Error>) {
+    fn finish_group(&self, jobs: Vec<Job>, mut result: Result<Lsn, Error>, is_last: bool) {
         let mut progress = self.progress.lock();
         match (&mut result, &progress.failure) {
             (Ok(lsn), None) => {
@@ -84,10 +98,12 @@ impl Committer {
             }
             (_, Some(_)) => {}
         }
+        let mut replies = Some(Replies(jobs, result));
+        progress.last_replies.extend(replies.take_if(|_| is_last));
         drop(progress);
         // The writer outlives this task, unless it has panicked.
         let _ = self.writer.send(Message::CheckProgress);
-        jobs.into_iter().for_each(|job| job.send_reply(result.clone()));
+        replies.into_iter().for_each(Replies::send_all);
     }
 }
 

@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Counters;
-use super::committer::{Committer, Group, Progress, describe_dependent_failure};
+use super::committer::{Committer, Group, Progress, Replies, describe_dependent_failure};
 use super::fetcher::spawn_fetcher;
 use super::job::Job;
 use crate::error::VfsError;
@@ -54,6 +54,7 @@ struct LockHold {
     in_flight_count: usize,
     /// The jobs of the open group.
     jobs: Vec<Job>,
+    replies: Vec<Replies>,
 }
 
 pub(super) fn run_writer(
@@ -116,13 +117,22 @@ impl Writer<'_> {
         // One more for the group that `release_lock` sends.
         let (groups, receiver) = tokio::sync::mpsc::channel(MAX_GROUPS_IN_FLIGHT + 1);
         let committer = self.store.runtime().spawn(committer.commit_groups(receiver));
-        Ok(LockHold { guard, groups, committer, progress, in_flight_count: 0, jobs: Vec::new() })
+        Ok(LockHold {
+            guard,
+            groups,
+            committer,
+            progress,
+            in_flight_count: 0,
+            jobs: Vec::new(),
+            replies: Vec::new(),
+        })
     }
 
     /// Returns when the lock should be released, and says whether the queue has stopped.
     fn serve_messages(&self, hold: &mut LockHold, receiver: &mpsc::Receiver<Message>) -> bool {
         loop {
-            let message = receiver.try_recv().ok();
+            let message =
+                receiver.try_iter().find(|message| !matches!(message, Message::CheckProgress));
             if self.retire_groups(hold).is_err() {
                 // The message belongs to the next hold of the lock.
                 message.into_iter().for_each(|message| self.send_message(message));
@@ -134,12 +144,11 @@ impl Writer<'_> {
             if sends_group {
                 self.send_group(hold);
             }
-            let message = match message {
-                Some(message) => message,
-                None if hold.in_flight_count == 0 => return false,
-                None => receiver.recv().expect("the writer holds a sender"),
-            };
-            match message {
+            if message.is_none() && hold.in_flight_count == 0 {
+                return false;
+            }
+            hold.replies.drain(..).for_each(Replies::send_all);
+            match message.unwrap_or_else(|| receiver.recv().expect("the writer holds a sender")) {
                 Message::Run(job) => self.run_job(hold, job),
                 Message::CheckProgress => {}
                 Message::Stop => return true,
@@ -153,6 +162,7 @@ impl Writer<'_> {
     /// Moves the view's snapshot over the groups that have become durable.
     fn retire_groups(&self, hold: &mut LockHold) -> Result<(), Error> {
         let mut progress = hold.progress.lock();
+        hold.replies.append(&mut progress.last_replies);
         if let Some((count, lsn)) = progress.durable.take() {
             hold.in_flight_count -= count;
             // Not the visible LSN, which after a failover covers another primary's commits.
@@ -193,12 +203,18 @@ impl Writer<'_> {
                 hold.jobs.drain(..).for_each(|job| job.send_reply(Err(error.clone())));
             }
         }
+        if hold.in_flight_count > 0 {
+            hold.replies.drain(..).for_each(Replies::send_all);
+        }
         drop(hold.groups);
         self.store.block_on(hold.committer).expect("the committer does not panic");
         with_session(self.connection, |session| {
             session.pipeline = None;
             session.forget_version();
         });
+        drop(hold.guard);
+        hold.replies.append(&mut hold.progress.lock().last_replies);
+        hold.replies.into_iter().for_each(Replies::send_all);
     }
 
     fn run_job(&self, hold: &mut LockHold, mut job: Job) {

@@ -157,3 +157,17 @@ fn results_that_depend_on_a_lost_commit_are_never_returned() {
     let total = queue.execute_blocking(|connection| Ok(get_total(connection))).unwrap();
     assert_eq!(total.value, 1_007);
 }
+
+#[test]
+fn idle_queue_has_released_the_write_lock_when_it_replies() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, queue) =
+        (primary.create_accounts(10), WriterQueue::start(primary.connect()).unwrap());
+    writer.busy_timeout(std::time::Duration::ZERO).unwrap();
+    for _ in 0..500 {
+        queue.execute_blocking(|connection| deposit(connection, 1, 1)).unwrap();
+        writer.execute_batch("BEGIN IMMEDIATE; COMMIT").unwrap();
+    }
+    assert_eq!(get_total(&writer), 1_500);
+}
