@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Acquire;
 
 use crossbeam_utils::CachePadded;
@@ -13,7 +14,7 @@ use crate::config::check_memory_size;
 use crate::frames::{FramePool, FrameTable};
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::miss::{Admission, FlightTable, Prefetcher};
+use crate::miss::{Admission, FlightTable, Prefetcher, ScanDetector};
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, Snapshot};
 
@@ -43,11 +44,15 @@ pub(crate) struct Shared {
     pub(crate) state: CachePadded<Mutex<State>>,
     pub(crate) admission: CachePadded<Admission>,
     pub(crate) prefetcher: Prefetcher,
+    pub(crate) scans: CachePadded<Mutex<ScanDetector>>,
+    pub(crate) config: CacheConfig,
+    /// Cleared when the log turns out to have no per-page reads.
+    pub(crate) has_page_reads: AtomicBool,
     pub(crate) metrics: Metrics,
     pub(crate) services: CacheServices,
     pub(crate) runtime: Handle,
     /// Held for a whole resize. Taken before `state`.
-    capacity_bytes: Mutex<u64>,
+    resize_lock: Mutex<()>,
 }
 
 /// Everything that replay, misses and eviction change.
@@ -57,10 +62,13 @@ pub(crate) struct State {
     pub(crate) flights: FlightTable,
     /// The LSN of the last change that replay applied, or the last published LSN if that is higher.
     pub(crate) replayed_lsn: Lsn,
+    /// Identifies the catch-up work that belongs to the latest skip.
+    pub(crate) skip_count: u64,
 }
 
 impl Cache {
     /// Creates a cache whose visible LSN is the durable `start_lsn`. Replay continues from there.
+    /// If the log's end is not known yet, pass 0 and call [`Self::skip_to`] before anything else.
     ///
     /// Must be called inside a Tokio runtime, which supplies the clock and runs background tasks.
     ///
@@ -69,7 +77,7 @@ impl Cache {
     /// [`Error::Invalid`] if a setting is out of range.
     pub fn new(config: CacheConfig, start_lsn: Lsn, services: CacheServices) -> Result<Self> {
         config.validate()?;
-        let pool = FramePool::new(config.page_size, config.capacity_bytes)?;
+        let pool = FramePool::new(&config)?;
         let shared = Shared {
             frames: pool.table().clone(),
             horizon: AtomicU64::default(),
@@ -77,19 +85,28 @@ impl Cache {
             publication: CachePadded::default(),
             state: CachePadded::new(Mutex::new(State {
                 pool,
-                history: History::new(&config, start_lsn),
+                history: History::new(
+                    config.last_written,
+                    config.log_memory_bytes as usize,
+                    Lsn(0),
+                ),
                 flights: FlightTable::default(),
-                replayed_lsn: start_lsn,
+                replayed_lsn: Lsn(0),
+                skip_count: 0,
             })),
             admission: CachePadded::new(Admission::new(config.seed)),
             prefetcher: Prefetcher::default(),
+            scans: CachePadded::new(Mutex::new(ScanDetector::new())),
+            has_page_reads: AtomicBool::new(services.log.is_some()),
             metrics: Metrics::new(),
             services,
             runtime: Handle::current(),
-            capacity_bytes: Mutex::new(config.capacity_bytes),
+            resize_lock: Mutex::default(),
+            config,
         };
-        shared.visible_lsn.set(start_lsn.0);
-        Ok(Self(Arc::new(shared)))
+        let cache = Self(Arc::new(shared));
+        cache.skip_to(start_lsn);
+        Ok(cache)
     }
 
     /// Returns the size of a page.
@@ -152,15 +169,19 @@ impl Cache {
         Ok(snapshot)
     }
 
-    /// Loads `pages` in the background, at the lowest priority. It is a hint: pages are skipped
-    /// under overload.
-    pub fn prefetch(&self, pages: impl IntoIterator<Item = PageId>) {
-        self.0.prefetcher.enqueue(self, pages);
+    /// Returns up to `limit` resident pages, most used first. Blocks for a scan of the frames.
+    pub fn list_hot_pages(&self, limit: usize) -> Vec<PageId> {
+        let mut pages = Vec::with_capacity(self.0.state.lock().pool.allocated_count() as usize);
+        self.sweep_frames(0, |pool, frames| pages.extend(pool.list_pages(frames)));
+        // The sort is stable: in a cache that filled from cold, hotter pages have lower frames.
+        pages.sort_by_key(|&(usage, _)| std::cmp::Reverse(usage));
+        pages.into_iter().take(limit).map(|(_, page)| page).collect()
     }
 
     /// Drops every cached page. Reads in progress and guards are unaffected.
     pub fn clear(&self) {
-        self.sweep_frames(0, |pool, frames| pool.remove_pages(frames, |_| true));
+        self.0.state.lock().pool.abandon_survivors();
+        self.sweep_frames(0, FramePool::remove_pages);
     }
 
     /// Changes the capacity. When it shrinks, blocks until the excess memory is freed.
@@ -170,14 +191,14 @@ impl Cache {
     /// [`Error::Invalid`] if `capacity_bytes` exceeds the machine's memory.
     pub fn resize(&self, capacity_bytes: u64) -> Result<()> {
         check_memory_size("cache_size", capacity_bytes)?;
-        let mut current_bytes = self.0.capacity_bytes.lock();
+        let _resize_guard = self.0.resize_lock.lock();
         let frame_limit = {
             let pool = &mut self.0.state.lock().pool;
-            pool.set_capacity(capacity_bytes);
+            pool.set_capacity(capacity_bytes)?;
             pool.frame_limit()
         };
         self.sweep_frames(frame_limit, FramePool::release_frames);
-        *current_bytes = capacity_bytes;
+
         Ok(())
     }
 
@@ -210,6 +231,7 @@ impl Cache {
                 ("cache_resident_pages", pool.resident_count()),
                 ("cache_capacity_pages", pool.frame_limit().into()),
                 ("cache_evictions_total", pool.eviction_count()),
+                ("cache_corrupt_frames_total", pool.corrupt_count()),
             ]
         };
         output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));

@@ -1,15 +1,30 @@
 //! Cache configuration.
 
-use porthold_core::{Error, PAGE_SIZE, Result};
+use std::path::PathBuf;
+
+use porthold_core::{DatabaseId, Error, PAGE_SIZE, Result};
 
 /// The structure that bounds the LSN of each page's last change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LastWrittenKind {
-    /// An LRU map whose evictions raise one global floor.
+    /// An index of every page changed in the page service's lag window.
+    Window,
+    /// An LRU map whose evictions raise one global floor. It is the baseline for benchmarks, and
+    /// gains nothing else: about a second of lag makes every miss wait or read the log. See
+    /// `journal/last-written-index.md`.
     GlobalFloor {
         /// The number of pages in the map.
         entry_count: usize,
     },
+}
+
+/// A file in which cached pages outlive their process, within one boot.
+#[derive(Clone, Debug)]
+pub struct SharedMemoryConfig {
+    /// The file, on a memory file system such as `/dev/shm`. Deleting it frees the memory.
+    pub path: PathBuf,
+    /// The database. A file from another one is emptied.
+    pub database: DatabaseId,
 }
 
 /// The configuration of a [`Cache`](crate::Cache). Start from `CacheConfig::default()`.
@@ -23,6 +38,15 @@ pub struct CacheConfig {
     pub page_size: usize,
     /// The last-written structure.
     pub last_written: LastWrittenKind,
+    /// Whether a miss may be served from an older image and the page's later records. Otherwise it
+    /// waits for the page service.
+    pub roll_forward: bool,
+    /// Whether sequential scans are detected and read ahead.
+    pub readahead: bool,
+    /// Keeps the pages for the next process, which then needs few fetches to warm up. It is off by
+    /// default because the embedder must choose a path and delete the file. If the file cannot be
+    /// used, the cache logs a warning and uses private memory. See `journal/warm-restart.md`.
+    pub shared_memory: Option<SharedMemoryConfig>,
     /// Seeds the jitter of retries.
     pub seed: u64,
 }
@@ -33,7 +57,10 @@ impl Default for CacheConfig {
             capacity_bytes: 256 << 20,
             log_memory_bytes: 256 << 20,
             page_size: PAGE_SIZE,
-            last_written: LastWrittenKind::GlobalFloor { entry_count: 131_072 },
+            last_written: LastWrittenKind::Window,
+            roll_forward: true,
+            readahead: true,
+            shared_memory: None,
             seed: 0,
         }
     }

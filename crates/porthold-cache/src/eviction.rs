@@ -99,8 +99,12 @@ impl EvictionPolicy {
         loop {
             let is_probation =
                 self.probation.len() > self.probation_limit || self.protected.is_empty();
-            let entry =
-                if is_probation { &mut self.probation } else { &mut self.protected }.pop_front()?;
+            let entry = match (is_probation, reprieves_left) {
+                // The newest page is less proven than the next of a long run of used ones.
+                (true, 0) => self.probation.pop_back(),
+                (true, _) => self.probation.pop_front(),
+                (false, _) => self.protected.pop_front(),
+            }?;
             if self.tickets[entry.frame.0 as usize] != entry.ticket {
                 self.obsolete_count -= 1;
                 continue;

@@ -13,8 +13,10 @@
 //! 3. Nothing waits for a reader. A frame that a [`PageGuard`] pins is copied on write.
 
 mod cache;
+mod catch_up;
 mod config;
 mod eviction;
+mod explain;
 mod frames;
 mod history;
 mod metrics;
@@ -24,7 +26,8 @@ mod snapshot;
 mod sync;
 
 pub use cache::{Cache, CacheServices};
-pub use config::{CacheConfig, LastWrittenKind};
+pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
+pub use explain::{Explanation, ReadSource};
 pub use frames::PageGuard;
 pub use snapshot::{ReadOptions, Slice, Snapshot};
 

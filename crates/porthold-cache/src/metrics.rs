@@ -29,6 +29,32 @@ define_counters! {
     Fetches => "cache_fetches_total",
     /// Fetches sent with an LSN that the page service was not known to have applied.
     Waits => "cache_waits_total",
+    /// Per-page reads sent to the log service.
+    LogReads => "cache_log_reads_total",
+    /// Per-page reads that failed, after which the miss waited for the page service.
+    FailedLogReads => "cache_failed_log_reads_total",
+    /// Loads served by one fetch, with no wait and no records.
+    FetchLoads => "cache_fetch_loads_total",
+    /// Loads served by a fetch and records from the local tail.
+    TailLoads => "cache_tail_loads_total",
+    /// Loads served by a fetch and a per-page log read.
+    LogLoads => "cache_log_loads_total",
+    /// Loads served by a copy from before a restart or a skip.
+    SurvivingLoads => "cache_surviving_loads_total",
+    /// Loads served by waiting for the page service.
+    WaitLoads => "cache_wait_loads_total",
+    /// Loads of a page that had not changed since the page service's LSN.
+    UnchangedLoads => "cache_unchanged_loads_total",
+    /// Those of them that waited or read the log (failure F1).
+    NeedlessWaits => "cache_needless_waits_total",
+    /// Loads started by `Cache::prefetch`.
+    PrefetchLoads => "cache_prefetch_loads_total",
+    /// Loads started by readahead.
+    ReadaheadLoads => "cache_readahead_loads_total",
+    /// Loads started by `Cache::prewarm`.
+    PrewarmLoads => "cache_prewarm_loads_total",
+    /// Page sets read from the log service.
+    PageSets => "cache_page_sets_total",
     /// Reads refused by admission control.
     Refusals => "cache_refusals_total",
     /// Fetched images that could not be proved current, and so were not cached.

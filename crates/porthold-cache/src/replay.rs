@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Release;
 use porthold_core::{Change, Error, Lsn, Result};
 
 use crate::Cache;
+use crate::catch_up::CatchUp;
+use crate::history::History;
 use crate::metrics::Counter;
 
 /// Changes applied for each hold of the lock. Their memory accesses overlap.
@@ -32,19 +34,14 @@ impl Cache {
             )));
         }
         let mut result = Ok(());
+        let durable_lsn = shared.services.pages.get_durable_lsn();
         for chunk in changes.chunks(CHUNK_CHANGES) {
-            let pages = chunk.iter().filter_map(|change| match change {
-                Change::Page { page, .. } => Some(*page),
-                Change::Discard { .. } => None,
-            });
-            pages.clone().for_each(|page| shared.frames.prefetch_bucket(page));
-            pages.clone().for_each(|page| shared.frames.prefetch_frame(page, 0, 0));
-            let state = &mut *shared.state.lock();
-            pages.for_each(|page| state.history.prefetch(page));
+            shared.frames.prefetch_headers(chunk.iter().filter_map(Change::page));
             // The history and the frame change under one hold of the lock. So an install either
             // finds a change in the history, or precedes it and has it applied here.
+            let state = &mut *shared.state.lock();
+            state.history.record_changes(chunk, durable_lsn);
             for &change in chunk {
-                state.history.record_change(change);
                 state.replayed_lsn = change.lsn();
                 match change {
                     Change::Page { lsn, page, record } => {
@@ -63,6 +60,9 @@ impl Cache {
     /// the visible one is ignored.
     pub fn publish(&self, lsn: Lsn) {
         if lsn > self.visible_lsn() {
+            if self.0.config.shared_memory.is_some() {
+                self.0.state.lock().pool.save_marker(lsn);
+            }
             self.0.visible_lsn.store(lsn.0, Release);
             self.0.publication.notify_waiters();
         }
@@ -70,16 +70,22 @@ impl Cache {
 
     /// Makes the durable `lsn` visible without applying the changes up to it. Replay continues from
     /// there. `lsn` must be at or above every applied change.
+    ///
+    /// Cached pages are kept if the log's page sets prove them unchanged, or else rolled forward.
     pub fn skip_to(&self, lsn: Lsn) {
         if lsn <= self.visible_lsn() {
             return;
         }
+        let config = &self.0.config;
+        let history = History::new(config.last_written, config.log_memory_bytes as usize, lsn);
         let mut state = self.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
-        state.history.skip_to(lsn);
-        state.pool.invalidate_all();
+        let old_history = std::mem::replace(&mut state.history, history);
+        state.pool.begin_generation(self.visible_lsn(), lsn);
         state.replayed_lsn = lsn;
-        drop(state);
+        state.skip_count += 1;
+        CatchUp::spawn(&self.0, state.skip_count);
+        drop((state, old_history));
         self.publish(lsn);
     }
 

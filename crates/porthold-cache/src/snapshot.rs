@@ -4,6 +4,7 @@ use futures::future::try_join_all;
 use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
 use smallvec::SmallVec;
 
+use crate::frames::Placement;
 use crate::metrics::Counter;
 use crate::{Cache, PageGuard};
 
@@ -76,7 +77,8 @@ impl<'a> Snapshot<'a> {
 
     /// Fills `output` with the bytes of `page` from `offset`, without locking, allocating or waiting.
     ///
-    /// Returns `None`, with `output` unspecified, where [`Self::read`] would fetch or fail.
+    /// Returns `None`, with `output` unspecified, where [`Self::read`] would fetch or fail, and
+    /// for the first read of a page that was read ahead or survived a restart.
     #[inline]
     pub fn try_read(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
         let page_lsn = self.read_resident(page, offset, output)?;
@@ -169,18 +171,39 @@ impl<'a> Snapshot<'a> {
         if misses.is_empty() {
             return Ok(());
         }
-        shared.metrics.add(Counter::Misses, misses.len());
+
         // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
         shared
             .admission
             .admit_read(options)
             .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
+        if shared.config.readahead && options.priority == Priority::Demand {
+            self.read_ahead(misses.iter().map(|(slice, ..)| slice.page.0));
+        }
         try_join_all(misses.into_iter().map(|(slice, bytes, page_lsn)| async move {
             *page_lsn = self.read_missing(slice.page, slice.offset, bytes, options).await?;
             Ok::<_, Error>(())
         }))
         .await?;
         Ok(())
+    }
+
+    /// Reports the `pages` of one read that left the hit path, and reads ahead if they continue a scan.
+    fn read_ahead(self, pages: impl Iterator<Item = u64> + Clone) {
+        let shared = &self.cache.0;
+        let (Some(first), Some(last)) = (pages.clone().min(), pages.clone().max()) else { return };
+        if last - first >= 2 * pages.count() as u64 {
+            return;
+        }
+        // Pages read ahead must stay in the probation queue until the scan reaches them.
+        let window_limit = (shared.frames.get_frame_limit() / 32).into();
+        let requested = shared
+            .scans
+            .lock()
+            .observe_read(first..=last, window_limit, |page| shared.frames.is_hit(page));
+        if !requested.is_empty() {
+            shared.prefetcher.enqueue(self.cache, requested.map(PageId), Placement::Readahead);
+        }
     }
 
     fn check_batch(self, slices: &[Slice], output_length: usize, lsn_count: usize) -> Result<()> {

@@ -2,12 +2,15 @@
 
 use std::time::{Duration, SystemTime};
 
-use porthold_cache::CacheConfig;
-use porthold_config::{ClusterConfig, NodeConfig, Role, Settings};
+use porthold_cache::{CacheConfig, LastWrittenKind};
+use porthold_config::{ClusterConfig, LastWritten, NodeConfig, Role, Settings};
 use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WriterIdentity};
 use twox_hash::XxHash3_64;
 
 use crate::commit_ids::CommitIdTable;
+
+/// The size of Neon's last-written map, which is the baseline.
+const BASELINE_MAP_ENTRIES: usize = 131_072;
 
 /// Whether a compute opens the log's writer when it starts. Otherwise it runs as a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +97,13 @@ impl ComputeConfig {
             cache: CacheConfig {
                 capacity_bytes: settings.cache_size.as_u64(),
                 log_memory_bytes: settings.log_memory.as_u64(),
+                roll_forward: settings.roll_forward,
+                last_written: match settings.last_written {
+                    LastWritten::Window => LastWrittenKind::Window,
+                    LastWritten::GlobalFloor => {
+                        LastWrittenKind::GlobalFloor { entry_count: BASELINE_MAP_ENTRIES }
+                    }
+                },
                 // Computes that restart together must not retry in lockstep.
                 seed: XxHash3_64::oneshot(name.as_bytes()),
                 ..CacheConfig::default()

@@ -56,6 +56,14 @@ pub enum Change<'a> {
 }
 
 impl Change<'_> {
+    /// Returns the page of a page change.
+    pub fn page(&self) -> Option<PageId> {
+        match *self {
+            Self::Page { page, .. } => Some(page),
+            Self::Discard { .. } => None,
+        }
+    }
+
     /// Returns the LSN of the log record.
     pub fn lsn(&self) -> Lsn {
         match *self {

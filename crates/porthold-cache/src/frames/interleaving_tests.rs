@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use porthold_core::{Lsn, PageId, PageMut, Redo, Result};
+use porthold_core::{Lsn, PageId, PageImage, PageMut, Redo, Result};
 use shuttle::scheduler::{PctScheduler, RandomScheduler};
 
-use super::{FramePool, FrameTable};
+use super::{FramePool, FrameTable, Placement};
+use crate::CacheConfig;
 use crate::sync::{AtomicU64, IS_MODEL_CHECKING};
 
 const PAGE_SIZE: usize = 64;
@@ -52,7 +53,12 @@ fn check_reads(table: &FrameTable, visible_lsn: &AtomicU64) {
 /// Replays `last_lsn` changes, the last four of them beside two readers. `disturb` runs after each.
 fn run_scenario(capacity_bytes: u64, last_lsn: u64, disturb: fn(&mut FramePool, u64)) {
     IS_MODEL_CHECKING.set(false);
-    let mut pool = FramePool::new(PAGE_SIZE, capacity_bytes).unwrap();
+    let mut pool = FramePool::new(&CacheConfig {
+        page_size: PAGE_SIZE,
+        capacity_bytes,
+        ..CacheConfig::default()
+    })
+    .unwrap();
     let visible_lsn = Arc::new(AtomicU64::default());
     let mut readers = Vec::new();
     for lsn in 1..=last_lsn {
@@ -64,8 +70,10 @@ fn run_scenario(capacity_bytes: u64, last_lsn: u64, disturb: fn(&mut FramePool, 
             }
         }
         for page in 0..PAGE_COUNT {
-            let image = [compute_byte(page, lsn - 1); PAGE_SIZE];
-            pool.install(PageId(page), Lsn(lsn - 1), &image, [], &FillRedo).unwrap();
+            let (page_lsn, bytes) =
+                (Lsn(lsn - 1), vec![compute_byte(page, lsn - 1); PAGE_SIZE].into());
+            let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };
+            pool.install(&image, [], &FillRedo, Placement::Probation).unwrap();
             pool.apply(PageId(page), Lsn(lsn), &[compute_byte(page, lsn)], &FillRedo).unwrap();
         }
         visible_lsn.store(lsn, Release);
@@ -102,7 +110,7 @@ fn reads_are_exact_while_frames_are_reused() {
 fn reads_are_exact_while_the_cache_is_resized() {
     explore(|| {
         run_scenario(8 << 10, 5, |pool, lsn| {
-            pool.set_capacity(if lsn % 2 == 0 { 128 } else { lsn << 13 });
+            pool.set_capacity(if lsn % 2 == 0 { 128 } else { lsn << 13 }).unwrap();
             pool.release_frames(pool.frame_limit()..pool.allocated_count().max(pool.frame_limit()));
         });
     });

@@ -7,18 +7,24 @@
 //! | `writer` | The write side: the only code that changes a frame |
 //! | `undo` | Previous contents of changed bytes |
 //! | `pool` | Allocation, eviction and applying records |
+//! | `stamp`, `survivors` | Generations, and frames that survive a skip or a restart |
+//! | `shared_file`, `checksum` | The shared memory that outlives the process |
 //! | `prefault` | Commits memory ahead of use |
 
+mod checksum;
 #[cfg(test)]
 mod interleaving_tests;
 mod pool;
 mod prefault;
 mod region;
+mod shared_file;
+mod stamp;
+mod survivors;
 mod table;
 mod undo;
 mod writer;
 
-pub(crate) use pool::FramePool;
+pub(crate) use pool::{FramePool, Placement};
 pub(crate) use region::prefetch_line;
 pub use table::PageGuard;
 pub(crate) use table::{FrameId, FrameTable};

@@ -4,23 +4,40 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use porthold_core::{Lsn, PageId, PageRange, Redo, Result};
+use porthold_core::{Error, Lsn, PageId, PageImage, PageRange, Redo, Result};
 
 use super::prefault::Prefaulter;
-use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable, PageGuard};
+use super::shared_file::{Marker, SharedFile};
+use super::stamp::{CHANGED, GENERATION_STEP, UNLINKED, UNREAD, UNVERIFIED, get_generation};
+use super::survivors::Survivors;
+use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable, MAX_USAGE, PageGuard};
 use super::undo::{MAX_UNDO_BYTES, Version};
 use super::writer::{FrameEditor, FrameWriter};
+use crate::CacheConfig;
 use crate::config::get_physical_memory_bytes;
 use crate::eviction::{EvictionPolicy, FrameUsage};
 
 /// The undo log takes at most this fraction of the capacity.
 const UNDO_DIVISOR: u64 = 16;
 const MAX_FRAME_COUNT: u64 = 1 << 30;
+/// Frames for which space is reserved in the shared file at a time.
+const FILE_CHUNK_FRAMES: u32 = 256;
+
+/// How a loaded page enters the cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Placement {
+    /// It is evicted soon unless it is read again.
+    Probation,
+    /// As `Probation`, and its first read does not count.
+    Readahead,
+    /// It is known to be in repeated use.
+    Protected,
+}
 
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
 /// policy), `free`, `retired`, or, at or above `frame_limit`, none.
 pub(crate) struct FramePool {
-    writer: FrameWriter,
+    pub(super) writer: FrameWriter,
     policy: EvictionPolicy,
     free: Vec<FrameId>,
     /// Unlinked frames that a guard may still pin.
@@ -30,6 +47,14 @@ pub(crate) struct FramePool {
     resident_count: u64,
     eviction_count: u64,
     prefaulter: Prefaulter,
+    corrupt_count: u64,
+    file: Option<SharedFile>,
+    /// The frames below this have space in `file`.
+    backed_count: u32,
+    /// What an earlier process left in `file`, until the first skip or the first change to the file.
+    pub(super) saved_marker: Option<Marker>,
+    pub(super) marker_lsn: Lsn,
+    pub(super) survivors: Option<Survivors>,
 }
 
 impl FrameUsage for FrameTable {
@@ -47,10 +72,21 @@ impl FrameUsage for FrameTable {
 }
 
 impl FramePool {
-    pub(crate) fn new(page_size: usize, capacity_bytes: u64) -> Result<Self> {
-        let max_frame_count = (get_physical_memory_bytes() / page_size as u64).min(MAX_FRAME_COUNT);
+    pub(crate) fn new(config: &CacheConfig) -> Result<Self> {
+        let &CacheConfig { page_size, capacity_bytes, .. } = config;
+        let max_frame_count =
+            (get_physical_memory_bytes() / page_size as u64).min(MAX_FRAME_COUNT) as usize;
+        let (file, saved_marker) = config.shared_memory.as_ref().and_then(|shared| {
+            SharedFile::open(shared, page_size, max_frame_count, capacity_bytes)
+                .inspect_err(|error| tracing::warn!(path = ?shared.path, %error, "the cache will not survive a restart"))
+                .ok()
+        }).unzip();
+        let writer =
+            FrameWriter::new(page_size, max_frame_count, file.as_ref()).map_err(|error| {
+                Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
+            })?;
         let mut pool = Self {
-            writer: FrameWriter::new(page_size, max_frame_count as usize)?,
+            writer,
             policy: EvictionPolicy::default(),
             free: Vec::new(),
             retired: VecDeque::new(),
@@ -59,8 +95,18 @@ impl FramePool {
             resident_count: 0,
             eviction_count: 0,
             prefaulter: Prefaulter::default(),
+            corrupt_count: 0,
+            file,
+            backed_count: 0,
+            saved_marker: saved_marker.flatten(),
+            marker_lsn: Lsn(0),
+            survivors: None,
         };
-        pool.set_capacity(capacity_bytes);
+        pool.set_capacity(capacity_bytes)?;
+        if let Some(marker) = pool.saved_marker {
+            pool.table().stamp.set(marker.generation + GENERATION_STEP);
+            pool.writer.release_unused_images(pool.frame_limit);
+        }
         Ok(pool)
     }
 
@@ -76,6 +122,26 @@ impl FramePool {
         self.eviction_count
     }
 
+    pub(crate) fn corrupt_count(&self) -> u64 {
+        self.corrupt_count
+    }
+
+    pub(crate) fn has_free_frame(&self) -> bool {
+        self.resident_count + (self.retired.len() as u64) < self.frame_limit.into()
+    }
+
+    /// Records in the shared file that every current frame includes the changes up to `lsn`.
+    pub(crate) fn save_marker(&mut self, lsn: Lsn) {
+        (self.marker_lsn, self.saved_marker) = (lsn, None);
+        if let Some(file) = &self.file {
+            file.write_marker(Marker {
+                generation: self.table().stamp.get(),
+                frame_count: self.allocated_count,
+                lsn,
+            });
+        }
+    }
+
     pub(crate) fn frame_limit(&self) -> u32 {
         self.frame_limit
     }
@@ -86,57 +152,86 @@ impl FramePool {
 
     /// Sets the capacity. After shrinking, the caller passes the frames above the new limit to
     /// [`Self::release_frames`] before it sets the capacity again.
-    pub(crate) fn set_capacity(&mut self, capacity_bytes: u64) {
+    pub(crate) fn set_capacity(&mut self, capacity_bytes: u64) -> Result<()> {
         let undo_budget = (capacity_bytes / UNDO_DIVISOR).min(MAX_UNDO_BYTES);
         let undo_bytes = undo_budget.checked_ilog2().map_or(0, |exponent| 1 << exponent);
         let frame_count = (capacity_bytes - undo_bytes) / self.table().page_size as u64;
         let frame_limit = frame_count.min(MAX_FRAME_COUNT) as u32;
+        let restored = self.frame_limit..frame_limit.min(self.allocated_count);
+        if let Some(file) = self.file.as_ref().filter(|_| !restored.is_empty()) {
+            file.allocate_frames(restored.clone()).map_err(|error| {
+                Error::Invalid(format!(
+                    "cache_size={capacity_bytes} does not fit in shared memory: {error}"
+                ))
+            })?;
+        }
+        self.backed_count = self.allocated_count;
         self.writer.resize_undo(undo_bytes);
         self.free.retain(|frame| frame.0 < frame_limit);
         self.retired.make_contiguous().sort_unstable();
-        let restored = (self.frame_limit..frame_limit.min(self.allocated_count)).map(FrameId);
+        let restored = restored.map(FrameId);
         self.free.extend(restored.filter(|frame| self.retired.binary_search(frame).is_err()));
         self.frame_limit = frame_limit;
+        self.table().frame_limit.set(frame_limit);
         self.policy.set_capacity(frame_limit as usize);
         self.prefaulter.advance(self.writer.table(), self.allocated_count, frame_limit);
         let bucket_count = frame_limit as usize * BUCKETS_PER_FRAME;
         if bucket_count as u64 > self.table().bucket_count.get() {
             self.writer.rehash(bucket_count, self.allocated_count);
         }
+        Ok(())
     }
 
-    /// Removes the pages in `frames` for which `predicate` holds.
-    pub(crate) fn remove_pages(&mut self, frames: Range<u32>, predicate: impl Fn(PageId) -> bool) {
+    /// Removes the pages in `frames`.
+    pub(crate) fn remove_pages(&mut self, frames: Range<u32>) {
+        self.remove_frames_if(frames, |_, _| true);
+    }
+
+    fn remove_frames_if(&mut self, frames: Range<u32>, predicate: impl Fn(&Self, FrameId) -> bool) {
         for frame in frames.map(FrameId) {
-            let header = self.table().get_header(frame);
-            if header.stamp.get() != 0 && predicate(PageId(header.page.get())) {
+            if self.table().get_header(frame).stamp.get() != UNLINKED && predicate(self, frame) {
                 self.remove(frame);
             }
         }
+    }
+
+    /// Returns the usage and page of each linked frame in `frames`.
+    pub(crate) fn list_pages(&self, frames: Range<u32>) -> impl Iterator<Item = (u8, PageId)> {
+        let headers = frames.map(|index| self.table().get_header(FrameId(index)));
+        headers
+            .filter(|header| header.stamp.get() != UNLINKED)
+            .map(|header| (header.usage.get(), PageId(header.page.get())))
     }
 
     /// Empties `frames`, which are at or above the limit, and frees their memory.
     pub(crate) fn release_frames(&mut self, frames: Range<u32>) {
         assert!(frames.start >= self.frame_limit);
-        self.remove_pages(frames.clone(), |_| true);
+        self.remove_pages(frames.clone());
         self.writer.release_images(frames);
     }
 
     /// Removes the pages of `range`, in time bounded by the number of frames.
     pub(crate) fn remove_range(&mut self, range: PageRange) {
+        self.remove_range_if(range, |_, _| true);
+    }
+
+    pub(super) fn remove_range_if(
+        &mut self,
+        range: PageRange,
+        predicate: impl Fn(&Self, FrameId) -> bool,
+    ) {
         if range.count > u64::from(self.allocated_count / 8) {
-            return self.remove_pages(0..self.allocated_count, |page| range.contains(page));
+            return self.remove_frames_if(0..self.allocated_count, |pool, frame| {
+                range.contains(pool.table().get_page(frame)) && predicate(pool, frame)
+            });
         }
         for page in (0..range.count).map_while(|index| range.first.0.checked_add(index)) {
-            if let Some(frame) = self.writer.find_frame(PageId(page)) {
+            if let Some(frame) =
+                self.writer.find_frame(PageId(page)).filter(|&frame| predicate(self, frame))
+            {
                 self.remove(frame);
             }
         }
-    }
-
-    /// Makes every resident page stale, in constant time.
-    pub(crate) fn invalidate_all(&mut self) {
-        self.table().stamp.set(self.table().stamp.get() + 1);
     }
 
     fn remove(&mut self, frame: FrameId) {
@@ -150,7 +245,7 @@ impl FramePool {
         self.recycle(frame);
     }
 
-    fn recycle(&mut self, frame: FrameId) {
+    pub(super) fn recycle(&mut self, frame: FrameId) {
         if self.writer.is_pinned(frame) {
             self.retired.push_back(frame);
         } else if frame.0 < self.frame_limit {
@@ -165,6 +260,33 @@ impl FramePool {
         }
     }
 
+    /// Returns the lowest frame that this process has never used. The caller must adopt it.
+    pub(super) fn extend_frames(&mut self) -> Option<FrameId> {
+        let index = self.allocated_count;
+        if index >= self.frame_limit {
+            return None;
+        }
+        if let Some(file) = self.file.as_ref().filter(|_| index == self.backed_count) {
+            // With the file system full, the cache stays at its present size.
+            let end = (index + FILE_CHUNK_FRAMES).min(self.frame_limit);
+            file.allocate_frames(index..end).ok()?;
+            self.backed_count = end;
+        }
+        self.allocated_count += 1;
+        self.prefaulter.advance(self.writer.table(), self.allocated_count, self.frame_limit);
+        Some(FrameId(index))
+    }
+
+    /// Links an adopted frame under the `stamp` that its checksum covers.
+    pub(super) fn link_restored(&mut self, frame: FrameId, stamp: u32) {
+        let header = self.writer.table().get_header(frame);
+        header.stamp.set(stamp);
+        header.usage.set(header.usage.get().min(MAX_USAGE));
+        self.writer.link(frame);
+        self.resident_count += 1;
+        self.policy.insert_protected(frame);
+    }
+
     /// Returns an unlinked frame, or `None` if guards pin them all.
     fn allocate(&mut self) -> Option<FrameId> {
         self.recycle_retired(2);
@@ -172,14 +294,10 @@ impl FramePool {
             if let Some(frame) = self.free.pop() {
                 return Some(frame);
             }
-            if self.allocated_count < self.frame_limit {
-                self.allocated_count += 1;
-                self.prefaulter.advance(
-                    self.writer.table(),
-                    self.allocated_count,
-                    self.frame_limit,
-                );
-                return Some(FrameId(self.allocated_count - 1));
+            if let Some(frame) = self.extend_frames() {
+                self.writer.adopt(frame);
+                self.save_marker(self.marker_lsn);
+                return Some(frame);
             }
             let Some(victim) = self.policy.evict(&**self.writer.table()) else {
                 self.recycle_retired(usize::MAX);
@@ -221,7 +339,7 @@ impl FramePool {
             let result = records
                 .into_iter()
                 .try_for_each(|(lsn, record)| editor.apply(lsn, |page| redo.apply(record, page)));
-            editor.set_stamp(if result.is_ok() { stamp } else { 0 });
+            editor.set_stamp(if result.is_ok() { stamp } else { UNLINKED });
             result
         });
         let Some((frame, result)) = allocation else { return Ok(None) };
@@ -231,31 +349,69 @@ impl FramePool {
         Ok(Some(frame))
     }
 
-    /// Returns the frame of `page` if it is current. Removes a stale one.
-    fn find_current_frame(&mut self, page: PageId) -> Option<FrameId> {
-        let frame = self.writer.find_frame(page)?;
-        if self.table().get_header(frame).stamp.get() == self.table().stamp.get() {
-            return Some(frame);
+    /// Returns whether a linked frame is intact, and removes it if not.
+    pub(super) fn verify_frame(&mut self, frame: FrameId) -> bool {
+        if self.table().get_header(frame).stamp.get() & UNVERIFIED == 0 {
+            return true;
         }
-        self.remove(frame);
-        None
+        let is_intact = self.writer.is_checksum_valid(frame);
+        if is_intact {
+            self.writer.update_stamp(frame, |stamp| stamp & !UNVERIFIED);
+        } else {
+            self.corrupt_count += 1;
+            self.remove(frame);
+        }
+        is_intact
     }
 
-    /// Caches `page`, unless it is resident. `records` are all its changes after `image`, through
+    /// Returns whether a linked frame is current and intact. It may be removed if not.
+    fn check_current(&mut self, frame: FrameId) -> bool {
+        get_generation(self.table().get_header(frame).stamp.get()) == self.table().stamp.get()
+            && self.verify_frame(frame)
+    }
+
+    pub(crate) fn find_current_frame(&mut self, page: PageId) -> Option<FrameId> {
+        self.writer.find_frame(page).filter(|&frame| self.check_current(frame))
+    }
+
+    /// Makes the current frame of `page`, if any, visible to the hit path. Returns it, and whether
+    /// it was read ahead and is now read for the first time.
+    pub(crate) fn prepare_read(&mut self, page: PageId) -> Option<(FrameId, bool)> {
+        let frame = self.find_current_frame(page)?;
+        let is_unread = self.table().get_header(frame).stamp.get() & UNREAD != 0;
+        if is_unread {
+            self.writer.update_stamp(frame, |stamp| stamp & !UNREAD);
+        }
+        Some((frame, is_unread))
+    }
+
+    /// Caches a page, unless it is resident. `records` are all its changes after `image`, through
     /// replay's position (invariant 5).
     pub(crate) fn install<'a>(
         &mut self,
-        page: PageId,
-        page_lsn: Lsn,
-        image: &[u8],
+        image: &PageImage,
         records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
         redo: &dyn Redo,
+        mut placement: Placement,
     ) -> Result<()> {
-        if self.find_current_frame(page).is_none() {
-            let version = Version { page_lsn, ..Version::default() };
-            if let Some(frame) = self.insert_version(page, version, image, records, redo)? {
-                self.table().set_usage(frame, 0);
-                self.policy.insert(frame, page);
+        let page = image.page;
+        if self.find_current_frame(page).is_some() {
+            return Ok(());
+        }
+        let mut usage = 0;
+        if let Some(stale_frame) = self.writer.find_frame(page) {
+            (usage, placement) = (self.table().get_usage(stale_frame), Placement::Protected);
+            self.remove(stale_frame);
+        }
+        let version = Version { page_lsn: image.page_lsn, ..Version::default() };
+        if let Some(frame) = self.insert_version(page, version, &image.bytes, records, redo)? {
+            self.table().set_usage(frame, usage);
+            match placement {
+                Placement::Protected => self.policy.insert_protected(frame),
+                Placement::Probation | Placement::Readahead => self.policy.insert(frame, page),
+            }
+            if placement == Placement::Readahead {
+                self.writer.update_stamp(frame, |stamp| stamp | UNREAD);
             }
         }
         Ok(())
@@ -269,7 +425,13 @@ impl FramePool {
         record: &[u8],
         redo: &dyn Redo,
     ) -> Result<()> {
-        let Some(frame) = self.find_current_frame(page) else { return Ok(()) };
+        let Some(frame) = self.writer.find_frame(page) else { return Ok(()) };
+        if self.is_survivor(frame) {
+            self.writer.update_stamp(frame, |stamp| stamp | CHANGED);
+        }
+        if !self.check_current(frame) {
+            return Ok(());
+        }
         let edit = self
             .writer
             .edit(frame)

@@ -23,9 +23,9 @@ impl Prefaulter {
     /// Keeps memory committed ahead of the first `used_count` of `frame_limit` frames.
     pub(super) fn advance(&mut self, table: &Arc<FrameTable>, used_count: u32, frame_limit: u32) {
         let limit_bytes = frame_limit as usize * table.page_size;
-        let target_bytes = (used_count as usize * table.page_size + LEAD_BYTES)
-            .next_multiple_of(HUGE_PAGE_BYTES)
-            .min(limit_bytes);
+        let target_bytes = (used_count as usize * table.page_size + LEAD_BYTES).min(limit_bytes)
+            / HUGE_PAGE_BYTES
+            * HUGE_PAGE_BYTES;
         if limit_bytes >= MIN_CAPACITY_BYTES && target_bytes > self.requested_bytes {
             let sender = self.sender.get_or_insert_with(|| spawn_thread(table));
             // If the thread could not start, memory is committed on first touch.
@@ -42,13 +42,15 @@ fn spawn_thread(table: &Arc<FrameTable>) -> Sender<std::ops::Range<usize>> {
     let (sender, receiver) = mpsc::channel::<std::ops::Range<usize>>();
     let weak_table = Arc::downgrade(table);
     let _ = std::thread::Builder::new().name("prefault".into()).spawn(move || {
+        let mut header_bytes = 0;
         for range in receiver {
-            for start in range.clone().step_by(HUGE_PAGE_BYTES) {
+            for offset in range.step_by(HUGE_PAGE_BYTES) {
                 let Some(table) = weak_table.upgrade() else { return };
-                let end = (start + HUGE_PAGE_BYTES).min(range.end);
-                let to_header = |offset| offset / table.page_size * size_of::<FrameHeader>();
-                table.headers.populate(to_header(start)..to_header(end));
-                table.images.populate(start..end);
+                if header_bytes <= offset / table.page_size * size_of::<FrameHeader>() {
+                    table.headers.populate(header_bytes);
+                    header_bytes += HUGE_PAGE_BYTES;
+                }
+                table.images.populate(offset);
             }
         }
     });

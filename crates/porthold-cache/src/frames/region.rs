@@ -1,16 +1,20 @@
 //! Mapped memory that one writer and many optimistic readers share.
 #![allow(unsafe_code)]
 
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
-use porthold_core::{Error, Result};
+use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::sync::{AtomicU32, allow_preemption};
+use crate::sync::{AtomicU32, AtomicU64, allow_preemption};
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A multiple of the base page size of every supported kernel.
 const RELEASE_ALIGNMENT: usize = 64 << 10;
+/// From Linux 6.1. The `libc` crate defines it only for glibc.
+const MADV_COLLAPSE: i32 = 25;
 
 /// A type made only of atomic integers.
 ///
@@ -21,6 +25,8 @@ pub(super) unsafe trait Atomics: Sync {}
 
 // SAFETY: it is a transparent wrapper of an atomic integer.
 unsafe impl Atomics for AtomicU32 {}
+// SAFETY: as above.
+unsafe impl Atomics for AtomicU64 {}
 
 /// Reserved address space. Memory is committed on first touch and reads as zeros until written.
 pub(super) struct Region {
@@ -28,16 +34,36 @@ pub(super) struct Region {
     /// The offset in `map` of the region's first byte, which is aligned to a huge page.
     start: usize,
     length: usize,
+    is_shared: bool,
 }
 
 impl Region {
-    pub(super) fn reserve(length: usize) -> Result<Self> {
-        let map = MmapOptions::new().len(length + HUGE_PAGE_BYTES).no_reserve_swap().map_anon();
-        let map = MmapRaw::from(map.map_err(|error| {
-            Error::Invalid(format!("cannot reserve {length} bytes of address space: {error}"))
-        })?);
+    pub(super) fn reserve(length: usize) -> io::Result<Self> {
+        let map = MmapRaw::from(
+            MmapOptions::new().len(length + 2 * HUGE_PAGE_BYTES).no_reserve_swap().map_anon()?,
+        );
         let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        Ok(Self { map, start, length })
+        Ok(Self { map, start, length, is_shared: false })
+    }
+
+    /// Maps `file`, which this process has locked, from `offset`, a multiple of the huge page size.
+    pub(super) fn map_file(file: &File, offset: u64, length: usize) -> io::Result<Self> {
+        let region = Self::reserve(length)?;
+        let (address, flags) =
+            (region.get_pointer(0, length).cast(), MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: it replaces part of a reservation that nothing borrows yet, and that unmaps it on
+        // drop. The lock keeps other caches from changing the file.
+        unsafe {
+            rustix::mm::mmap(
+                address,
+                length,
+                ProtFlags::READ | ProtFlags::WRITE,
+                flags,
+                file,
+                offset,
+            )
+        }?;
+        Ok(Self { is_shared: true, ..region })
     }
 
     /// Asks for huge pages. A kernel without them leaves the region on base pages.
@@ -45,12 +71,23 @@ impl Region {
         let _ = self.map.advise(Advice::HugePage);
     }
 
-    /// Commits `range` now, so that its first use does not fault. Failure only loses that gain.
-    pub(super) fn populate(&self, range: Range<usize>) {
-        let length = range.end.min(self.length).saturating_sub(range.start);
-        if length > 0 {
-            let _ = self.map.advise_range(Advice::PopulateWrite, self.start + range.start, length);
+    /// Commits the huge page that starts at `offset`, so that its first use does not fault. Failure
+    /// only loses that gain.
+    pub(super) fn populate(&self, offset: usize) {
+        if offset + HUGE_PAGE_BYTES > self.length {
+            return;
         }
+        let populate =
+            |length| _ = self.map.advise_range(Advice::PopulateWrite, self.start + offset, length);
+        if self.is_shared {
+            // Shared memory rarely has transparent huge pages enabled. An explicit collapse works
+            // regardless, given one present page.
+            populate(1);
+            let address = self.get_pointer(offset, HUGE_PAGE_BYTES).cast();
+            // SAFETY: the range is mapped, and collapsing it preserves its contents.
+            unsafe { libc::madvise(address, HUGE_PAGE_BYTES, MADV_COLLAPSE) };
+        }
+        populate(HUGE_PAGE_BYTES);
     }
 
     /// Returns the memory of the whole pages in `range` to the kernel.
@@ -62,7 +99,8 @@ impl Region {
         let start = range.start.next_multiple_of(RELEASE_ALIGNMENT);
         let end = range.end.min(self.length) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT;
         if start < end {
-            let advice = UncheckedAdvice::DontNeed;
+            let advice =
+                if self.is_shared { UncheckedAdvice::Remove } else { UncheckedAdvice::DontNeed };
             // SAFETY: zeroing the range is a write, and the caller excludes references to it.
             let _ =
                 unsafe { self.map.unchecked_advise_range(advice, self.start + start, end - start) };

@@ -9,9 +9,11 @@ use std::ops::Deref;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 use std::sync::atomic::fence;
 
-use porthold_core::{Lsn, PageId, Result};
+use porthold_core::{Lsn, PageId};
 
 use super::region::{Atomics, Region, prefetch_line};
+use super::shared_file::SharedFile;
+use super::stamp::GENERATION_STEP;
 use super::undo::{UndoLog, Version};
 use crate::hash_to_index;
 use crate::sync::{AtomicU8, AtomicU32, AtomicU64};
@@ -49,7 +51,9 @@ pub(super) struct FrameHeader {
     pub(super) page_lsn: AtomicU64,
     pub(super) undo_position: AtomicU64,
     pub(super) checkpoint_position: AtomicU64,
-    /// Zero if the frame is in no hash chain, and otherwise the table's stamp when it was current.
+    /// Maintained only in shared memory.
+    pub(super) checksum: AtomicU64,
+    /// See the `stamp` module.
     pub(super) stamp: AtomicU32,
     pub(super) next_link: AtomicU32,
     pub(super) pin_count: AtomicU32,
@@ -88,31 +92,49 @@ pub(crate) struct FrameTable {
     pub(super) images: Region,
     pub(super) buckets: Region,
     pub(super) bucket_count: AtomicU64,
-    /// Changing it makes every resident frame stale at once.
+    /// A copy of the pool's limit.
+    pub(super) frame_limit: AtomicU32,
+    /// The current generation. Changing it makes every resident frame stale at once.
     pub(super) stamp: AtomicU32,
     pub(super) undo: UndoLog,
 }
 
 impl FrameTable {
-    /// Reserves address space for `max_frame_count` frames.
-    pub(super) fn reserve(page_size: usize, max_frame_count: usize) -> Result<Self> {
+    /// Reserves address space for `max_frame_count` frames, in `file` if there is one.
+    pub(super) fn reserve(
+        page_size: usize,
+        max_frame_count: usize,
+        file: Option<&SharedFile>,
+    ) -> std::io::Result<Self> {
+        let (headers, images) = match file {
+            Some(file) => file.map_frames()?,
+            None => (
+                Region::reserve(max_frame_count * size_of::<FrameHeader>())?,
+                Region::reserve(max_frame_count * page_size)?,
+            ),
+        };
         let table = Self {
             page_size,
-            headers: Region::reserve(max_frame_count * size_of::<FrameHeader>())?,
-            images: Region::reserve(max_frame_count * page_size)?,
+            headers,
+            images,
             buckets: Region::reserve(max_frame_count * BUCKETS_PER_FRAME * size_of::<u32>())?,
             bucket_count: AtomicU64::default(),
+            frame_limit: AtomicU32::default(),
             stamp: AtomicU32::default(),
             undo: UndoLog::reserve()?,
         };
         table.bucket_count.set(1);
-        table.stamp.set(1);
+        table.stamp.set(GENERATION_STEP);
         Ok(table)
     }
 
     #[inline(always)]
     pub(crate) fn page_size(&self) -> usize {
         self.page_size
+    }
+
+    pub(crate) fn get_frame_limit(&self) -> u32 {
+        self.frame_limit.get()
     }
 
     #[inline(always)]
@@ -145,6 +167,20 @@ impl FrameTable {
     fn find_frame(&self, page: PageId) -> Option<FrameId> {
         let mut chain = self.walk_chain(page).take(MAX_CHAIN_STEPS);
         chain.find(|&frame| self.get_header(frame).page.get() == page.0)
+    }
+
+    /// Returns whether a read of the newest version of `page` would probably hit.
+    pub(crate) fn is_hit(&self, page: PageId) -> bool {
+        self.find_frame(page)
+            .is_some_and(|frame| self.get_header(frame).stamp.get() == self.stamp.get())
+    }
+
+    /// Starts loading the headers of `pages`, with their memory accesses overlapped.
+    pub(crate) fn prefetch_headers(&self, pages: impl Iterator<Item = PageId> + Clone) {
+        pages.clone().for_each(|page| self.prefetch_bucket(page));
+        for frame in pages.filter_map(|page| FrameId::from_link(self.get_bucket(page).get())) {
+            prefetch_line(self.get_header(frame));
+        }
     }
 
     /// The first stage of a batched lookup: starts loading the bucket of `page`.

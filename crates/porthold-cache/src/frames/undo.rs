@@ -13,7 +13,7 @@ use std::sync::atomic::fence;
 
 use bytemuck::{Pod, Zeroable};
 use crossbeam_utils::CachePadded;
-use porthold_core::{Lsn, Result};
+use porthold_core::Lsn;
 
 use super::region::Region;
 use crate::sync::AtomicU64;
@@ -71,7 +71,7 @@ pub(super) struct UndoLog {
 }
 
 impl UndoLog {
-    pub(super) fn reserve() -> Result<Self> {
+    pub(super) fn reserve() -> std::io::Result<Self> {
         // The second half keeps a read in bounds when it races with a change of `capacity`.
         let ring = Region::reserve(2 * MAX_UNDO_BYTES as usize)?;
         let log =

@@ -10,6 +10,9 @@ use std::sync::atomic::fence;
 
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
+use super::checksum::{hash_blocks, hash_identity};
+use super::shared_file::SharedFile;
+use super::stamp::{POISONED, UNLINKED};
 use super::table::{FrameHeader, FrameId, FrameTable, PageGuard};
 use super::undo::{CHECKPOINT_INTERVAL, UndoWriter, Version};
 use crate::sync::AtomicU32;
@@ -17,12 +20,18 @@ use crate::sync::AtomicU32;
 pub(super) struct FrameWriter {
     table: Arc<FrameTable>,
     undo: UndoWriter,
+    /// Present if the frames are in shared memory, and so carry checksums.
+    checksum_seed: Option<u64>,
 }
 
 impl FrameWriter {
-    pub(super) fn new(page_size: usize, max_frame_count: usize) -> Result<Self> {
-        let table = Arc::new(FrameTable::reserve(page_size, max_frame_count)?);
-        Ok(Self { table, undo: UndoWriter::new() })
+    pub(super) fn new(
+        page_size: usize,
+        max_frame_count: usize,
+        file: Option<&SharedFile>,
+    ) -> std::io::Result<Self> {
+        let table = Arc::new(FrameTable::reserve(page_size, max_frame_count, file)?);
+        Ok(Self { table, undo: UndoWriter::new(), checksum_seed: file.map(|file| file.seed) })
     }
 
     pub(super) fn table(&self) -> &Arc<FrameTable> {
@@ -52,13 +61,42 @@ impl FrameWriter {
         // odd sequence number stops new ones and invalidates optimistic reads.
         let image = unsafe { self.table.images.get_bytes_mut(offset, self.table.page_size) };
         let version = section.0.load_version();
-        Some(FrameEditor {
-            table: &self.table,
-            undo: &mut self.undo,
-            image,
-            version,
-            lsn: version.page_lsn,
-            section,
+        let checksum = self.checksum_seed.map(|seed| RunningChecksum {
+            seed,
+            block_sum: section.0.checksum.get().wrapping_sub(hash_identity(section.0, seed)),
+            open_range: 0..0,
+        });
+        let (table, undo) = (&*self.table, &mut self.undo);
+        Some(FrameEditor { table, undo, image, version, lsn: version.page_lsn, checksum, section })
+    }
+
+    /// Takes over a frame that this process has never used, and leaves it unlinked. Returns the
+    /// stamp that an earlier process left on it, unless it was killed while writing the frame.
+    pub(super) fn adopt(&mut self, frame: FrameId) -> Option<u32> {
+        let header = self.table.get_header(frame);
+        let saved_stamp = (header.sequence.get() & 1 == 0).then(|| header.stamp.get());
+        header.stamp.set(UNLINKED);
+        header.sequence.set(0);
+        header.pin_count.set(0);
+        header.undo_position.set(0);
+        header.checkpoint_position.set(0);
+        saved_stamp
+    }
+
+    /// Changes the stamp of a linked frame whose contents stay the same.
+    pub(super) fn update_stamp(&mut self, frame: FrameId, update: impl FnOnce(u32) -> u32) {
+        let header = self.table.get_header(frame);
+        let hash = || self.checksum_seed.map_or(0, |seed| hash_identity(header, seed));
+        let block_sum = header.checksum.get().wrapping_sub(hash());
+        header.stamp.store(update(header.stamp.get()), Release);
+        header.checksum.set(block_sum.wrapping_add(hash()));
+    }
+
+    pub(super) fn is_checksum_valid(&self, frame: FrameId) -> bool {
+        let (header, image) = (self.table.get_header(frame), self.get_image(frame));
+        self.checksum_seed.is_some_and(|seed| {
+            header.checksum.get()
+                == hash_blocks(image, 0..image.len()).wrapping_add(hash_identity(header, seed))
         })
     }
 
@@ -73,7 +111,8 @@ impl FrameWriter {
     /// Removes a linked frame from its chain. No read or pin of it succeeds afterwards.
     pub(super) fn unlink(&mut self, frame: FrameId) {
         let section = WriteSection::begin(self.table.get_header(frame));
-        section.0.stamp.set(0);
+        section.0.stamp.set(UNLINKED);
+        section.0.checksum.set(0);
         let mut link = self.table.get_bucket(PageId(section.0.page.get()));
         while link.get() != frame.to_link() {
             let next = FrameId::from_link(link.get()).expect("a linked frame is in its chain");
@@ -106,7 +145,7 @@ impl FrameWriter {
         }
         self.table.bucket_count.set(bucket_count as u64);
         for frame in (0..frame_count).map(FrameId) {
-            if self.table.get_header(frame).stamp.get() != 0 {
+            if self.table.get_header(frame).stamp.get() != UNLINKED {
                 self.link(frame);
             }
         }
@@ -114,6 +153,15 @@ impl FrameWriter {
 
     pub(super) fn resize_undo(&mut self, capacity_bytes: u64) {
         self.undo.resize(&self.table.undo, capacity_bytes);
+    }
+
+    /// Frees what an earlier process left in the frames from `start`, which this one has never used.
+    pub(super) fn release_unused_images(&mut self, start: u32) {
+        // SAFETY: no frame in the range has been linked or pinned, and `&mut self` excludes the
+        // writer's borrows.
+        unsafe {
+            self.table.images.release(self.table.get_image_offset(FrameId(start))..usize::MAX)
+        };
     }
 
     /// Returns the memory of the unpinned frames in `frames`, all unlinked, to the kernel.
@@ -151,7 +199,7 @@ impl Drop for WriteSection<'_> {
     fn drop(&mut self) {
         // A frame that a panic left half written must never be read or pinned again.
         if std::thread::panicking() {
-            self.0.stamp.set(u32::MAX);
+            self.0.stamp.set(POISONED);
         }
         self.0.sequence.store(self.0.sequence.get() + 1, Release);
     }
@@ -165,13 +213,47 @@ pub(super) struct FrameEditor<'a> {
     version: Version,
     /// The LSN of the record being applied.
     lsn: Lsn,
+    checksum: Option<RunningChecksum>,
     section: WriteSection<'a>,
+}
+
+struct RunningChecksum {
+    seed: u64,
+    /// The sum of the hashes of the blocks outside `open_range`.
+    block_sum: u64,
+    open_range: Range<usize>,
+}
+
+impl RunningChecksum {
+    /// Ends the writes to the open range, and opens `range`.
+    fn open(&mut self, image: &[u8], range: Range<usize>) {
+        let closed_range = std::mem::replace(&mut self.open_range, range.clone());
+        self.block_sum = self
+            .block_sum
+            .wrapping_add(hash_blocks(image, closed_range))
+            .wrapping_sub(hash_blocks(image, range));
+    }
+}
+
+impl Drop for FrameEditor<'_> {
+    fn drop(&mut self) {
+        if let Some(checksum) = &mut self.checksum {
+            checksum.open(self.image, 0..0);
+            let header = self.section.0;
+            header
+                .checksum
+                .set(checksum.block_sum.wrapping_add(hash_identity(header, checksum.seed)));
+        }
+    }
 }
 
 impl FrameEditor<'_> {
     /// Replaces the frame's contents, leaving it unreadable until [`Self::set_stamp`].
     pub(super) fn fill(&mut self, page: PageId, version: Version, image: &[u8]) {
         self.image.copy_from_slice(image);
+        if let Some(checksum) = &mut self.checksum {
+            (checksum.block_sum, checksum.open_range) = (0, 0..image.len());
+        }
         self.version = version;
         self.section.0.page.set(page.0);
         self.section.0.undo_depth.set(0);
@@ -190,7 +272,7 @@ impl FrameEditor<'_> {
         redo: impl FnOnce(&mut dyn PageMut) -> Result<()>,
     ) -> Result<()> {
         self.lsn = lsn;
-        redo(self).inspect_err(|_| self.set_stamp(u32::MAX))?;
+        redo(self).inspect_err(|_| self.set_stamp(POISONED))?;
         if self.version.page_lsn != lsn {
             self.modify(0..0);
         }
@@ -220,6 +302,9 @@ impl PageMut for FrameEditor<'_> {
         self.undo.save_bytes(&self.table.undo, &mut self.version, self.lsn, range.start, old_bytes);
         let depth = &self.section.0.undo_depth;
         depth.set(depth.get().saturating_add(1));
+        if let Some(checksum) = &mut self.checksum {
+            checksum.open(self.image, range.clone());
+        }
         &mut self.image[range]
     }
 }

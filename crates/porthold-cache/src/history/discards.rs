@@ -19,10 +19,14 @@ impl DiscardMap {
         Self { ranges: RangeInclusiveMap::new(), range_limit, floor: Lsn(0) }
     }
 
-    /// Records a discard at or above every earlier one.
+    /// Records a discard, keeping the LSN of any newer one that it overlaps.
     pub(super) fn insert(&mut self, range: PageRange, lsn: Lsn) {
         let Some(last_index) = range.count.checked_sub(1) else { return };
-        self.ranges.insert(range.first.0..=range.first.0.saturating_add(last_index), lsn);
+        let pages = range.first.0..=range.first.0.saturating_add(last_index);
+        let overlaps = self.ranges.overlapping(&pages).map(|(pages, &lsn)| (pages.clone(), lsn));
+        let newer_ranges: Vec<_> = overlaps.filter(|overlap| overlap.1 > lsn).collect();
+        self.ranges.insert(pages, lsn);
+        self.ranges.extend(newer_ranges);
         if self.ranges.len() > self.range_limit {
             let mut lsns: Vec<Lsn> = self.ranges.iter().map(|(_, &lsn)| lsn).collect();
             let median = *lsns.select_nth_unstable(self.range_limit / 2).1;

@@ -1,70 +1,147 @@
 //! What the cache knows of recent changes to pages, resident or not. Runs under the cache's lock.
+//!
+//! Each change is at or below `start_lsn`, or is bounded by `discards`, or is a page record that is
+//! in `tail` or bounded by `index`. While the page service keeps up, records leave the tail after it
+//! has applied them, and the window index stays empty.
 
 mod discards;
 mod global_floor;
 mod tail;
+mod window;
 
-use porthold_core::{Change, Lsn, PageId};
+use std::ops::Range;
+
+use porthold_core::{Change, Lsn, PageId, PageRange};
 use smallvec::SmallVec;
 
 use self::discards::DiscardMap;
 use self::global_floor::GlobalFloorMap;
 use self::tail::{LogTail, TailEntry};
-use crate::{CacheConfig, LastWrittenKind};
+use self::window::WindowIndex;
+use crate::LastWrittenKind;
 
-/// Bounds the tail entries visited to bring a fetched image up to date.
-const MAX_INSTALL_STEPS: usize = 8192;
+/// Bounds the tail entries that one lookup visits, however hot the page.
+const MAX_TAIL_STEPS: usize = 4096;
 
 /// Page records with their LSNs, oldest first.
 pub(crate) type TailRecords<'a> = SmallVec<[(Lsn, &'a [u8]); 4]>;
 
+enum LastWrittenIndex {
+    /// Holds the records that left the tail.
+    Window(WindowIndex),
+    /// Holds every record.
+    GlobalFloor(GlobalFloorMap),
+}
+
 pub(crate) struct History {
     tail: LogTail,
-    /// At or above every page record that was replayed and is not in the tail.
+    /// At or above every page record that is not in the tail.
     evicted_lsn: Lsn,
-    index: GlobalFloorMap,
+    index: LastWrittenIndex,
     discards: DiscardMap,
-    /// Changes at or below this LSN may never have been replayed.
+    /// Nothing is known of the changes at or below this LSN.
     start_lsn: Lsn,
 }
 
 impl History {
-    pub(crate) fn new(config: &CacheConfig, start_lsn: Lsn) -> Self {
-        let memory_bytes = config.log_memory_bytes as usize;
-        let LastWrittenKind::GlobalFloor { entry_count } = config.last_written;
-        Self {
-            tail: LogTail::new(memory_bytes / 2),
-            evicted_lsn: Lsn(0),
-            index: GlobalFloorMap::new(entry_count),
-            discards: DiscardMap::new((memory_bytes / 16).min(4 << 20)),
-            start_lsn,
-        }
+    /// Creates the history of a replay that begins at `start_lsn`.
+    pub(crate) fn new(kind: LastWrittenKind, memory_bytes: usize, start_lsn: Lsn) -> Self {
+        // The rest of the budget is left for page sets in transit.
+        let (tail_bytes, index_bytes) = (memory_bytes / 2, memory_bytes / 4);
+        let index = match kind {
+            LastWrittenKind::Window => LastWrittenIndex::Window(WindowIndex::new(index_bytes)),
+            LastWrittenKind::GlobalFloor { entry_count } => {
+                LastWrittenIndex::GlobalFloor(GlobalFloorMap::new(entry_count))
+            }
+        };
+        let discards = DiscardMap::new((memory_bytes / 16).min(4 << 20));
+        Self { tail: LogTail::new(tail_bytes), evicted_lsn: start_lsn, index, discards, start_lsn }
     }
 
-    pub(crate) fn prefetch(&self, page: PageId) {
-        self.tail.prefetch_head(page);
-    }
-
-    pub(crate) fn record_change(&mut self, change: Change<'_>) {
-        match change {
-            Change::Discard { lsn, range } => self.discards.insert(range, lsn),
-            Change::Page { lsn, page, record } => {
-                self.index.insert(page, lsn);
-                self.tail.push(TailEntry { page, lsn, record }, |_, lsn| {
-                    self.evicted_lsn = self.evicted_lsn.max(lsn);
-                });
+    /// Records replayed `changes`. `durable_lsn` is what the page service has durably applied.
+    pub(crate) fn record_changes(&mut self, changes: &[Change<'_>], durable_lsn: Option<Lsn>) {
+        changes.iter().filter_map(Change::page).for_each(|page| self.tail.prefetch_head(page));
+        let mut evicted = SmallVec::<[(PageId, Lsn); 64]>::new();
+        for &change in changes {
+            match change {
+                Change::Discard { lsn, range } => self.discards.insert(range, lsn),
+                Change::Page { lsn, page, record } => {
+                    if let LastWrittenIndex::GlobalFloor(map) = &mut self.index {
+                        map.insert(page, lsn);
+                    }
+                    self.tail.push(TailEntry { page, lsn, record }, |page, lsn| {
+                        evicted.push((page, lsn))
+                    });
+                }
             }
         }
+        self.evicted_lsn =
+            evicted.iter().fold(self.evicted_lsn, |highest, entry| highest.max(entry.1));
+        if let LastWrittenIndex::Window(window) = &mut self.index {
+            window.raise_floor(durable_lsn.unwrap_or_default().min(self.evicted_lsn));
+            window.insert_batch(evicted.iter().copied());
+        }
     }
 
-    /// Records that the changes up to `lsn` were not replayed.
-    pub(crate) fn skip_to(&mut self, lsn: Lsn) {
-        self.start_lsn = lsn;
+    /// Returns the LSN from which page sets can extend the history backwards, if the index uses them.
+    pub(crate) fn get_extendable_lsn(&self) -> Option<Lsn> {
+        matches!(self.index, LastWrittenIndex::Window(_)).then_some(self.start_lsn)
     }
 
-    /// Returns an LSN at or above the last change to `page`: too high, never too low (invariant 4).
-    pub(crate) fn get_bound(&self, page: PageId) -> Lsn {
-        self.index.get_bound(page).max(self.discards.get_bound(page)).max(self.start_lsn)
+    /// Records part of the page set of an interval that ends at `start_lsn`.
+    pub(crate) fn record_page_set(&mut self, pages: &[PageId], discards: &[PageRange]) {
+        let LastWrittenIndex::Window(window) = &mut self.index else {
+            unreachable!("only the window index is extendable")
+        };
+        for chunk in pages.chunks(16) {
+            window.insert_batch(chunk.iter().map(|&page| (page, self.start_lsn)));
+        }
+        discards.iter().for_each(|&range| self.discards.insert(range, self.start_lsn));
+    }
+
+    /// Extends the history over `interval`, whose whole page set has been recorded.
+    pub(crate) fn extend_backwards(&mut self, interval: Range<Lsn>) {
+        assert_eq!(interval.end, self.start_lsn, "intervals must join (invariant 6)");
+        self.start_lsn = interval.start;
+    }
+
+    /// Returns an LSN above which the tail holds every change to `page`.
+    pub(crate) fn get_tail_floor(&self, page: PageId) -> Lsn {
+        self.get_index_bound(page).min(self.evicted_lsn).max(self.get_untracked_bound(page))
+    }
+
+    fn get_index_bound(&self, page: PageId) -> Lsn {
+        match &self.index {
+            LastWrittenIndex::Window(window) => window.get_bound(page),
+            LastWrittenIndex::GlobalFloor(map) => map.get_bound(page),
+        }
+    }
+
+    fn get_untracked_bound(&self, page: PageId) -> Lsn {
+        self.discards.get_bound(page).max(self.start_lsn)
+    }
+
+    /// Returns a bound at or below `lsn`, and every change to `page` above it and at or below `lsn`.
+    /// The bound may be too high, never too low (invariant 4).
+    ///
+    /// Only records above `base_lsn` are listed: an older one becomes the bound.
+    pub(crate) fn split_changes(
+        &self,
+        page: PageId,
+        base_lsn: Lsn,
+        lsn: Lsn,
+    ) -> (Lsn, TailRecords<'_>) {
+        let floor = match &self.index {
+            LastWrittenIndex::Window(_) => self.get_tail_floor(page),
+            LastWrittenIndex::GlobalFloor(map) => {
+                map.get_bound(page).max(self.get_untracked_bound(page))
+            }
+        };
+        if floor >= lsn {
+            return (lsn, TailRecords::new());
+        }
+        let (bound, records) = self.walk_tail(page, floor, base_lsn, lsn);
+        (bound.min(lsn), records)
     }
 
     /// Returns every replayed change to `page` above `after_lsn`, or `None` if that cannot be proved.
@@ -73,21 +150,34 @@ impl History {
         page: PageId,
         after_lsn: Lsn,
     ) -> Option<TailRecords<'_>> {
-        if self.start_lsn.max(self.discards.get_bound(page)) > after_lsn
-            || (self.evicted_lsn > after_lsn && self.index.get_bound(page) > after_lsn)
-        {
-            return None;
-        }
+        // The first test avoids a lookup in the index.
+        let is_complete = self.evicted_lsn.max(self.get_untracked_bound(page)) <= after_lsn
+            || self.get_tail_floor(page) <= after_lsn;
+        let (bound, records) =
+            is_complete.then(|| self.walk_tail(page, after_lsn, after_lsn, Lsn(u64::MAX)))?;
+        (bound == after_lsn).then_some(records)
+    }
+
+    /// Lists the records of `page` at or below `lsn`, back to `floor`, the first one at or below
+    /// `base_lsn`, or the step limit. Returns the LSN above which the list is complete.
+    fn walk_tail(
+        &self,
+        page: PageId,
+        mut floor: Lsn,
+        base_lsn: Lsn,
+        lsn: Lsn,
+    ) -> (Lsn, TailRecords<'_>) {
         let mut records = TailRecords::new();
-        let entries = self.tail.walk_bucket(page).take_while(|entry| entry.lsn > after_lsn);
-        for (step, entry) in entries.enumerate() {
-            if step == MAX_INSTALL_STEPS {
-                return None;
-            } else if entry.page == page {
+        for (step, entry) in self.tail.walk_bucket(page).enumerate() {
+            let is_match = entry.page == page && entry.lsn <= lsn;
+            if entry.lsn <= floor || step == MAX_TAIL_STEPS || (is_match && entry.lsn <= base_lsn) {
+                floor = floor.max(entry.lsn);
+                break;
+            } else if is_match {
                 records.push((entry.lsn, entry.record));
             }
         }
         records.reverse();
-        Some(records)
+        (floor, records)
     }
 }

@@ -87,6 +87,16 @@ impl AdmissionState {
         }
     }
 
+    /// Successes raise the limit only while it binds, so a lull must restore it for the next burst.
+    fn forget_past_overload(&mut self) {
+        if self.limit < INITIAL_LIMIT
+            && (self.slot_count as f64) < self.limit / 4.0
+            && !self.is_overloaded(Instant::now())
+        {
+            self.limit = INITIAL_LIMIT;
+        }
+    }
+
     fn record_overload(&mut self, start: Instant, now: Instant) {
         // A fetch sent before the last decrease says nothing about the new limit.
         if self.last_overload.is_none_or(|time| start > time) {
@@ -130,6 +140,7 @@ impl Admission {
     pub(super) async fn acquire_slot(&self, options: ReadOptions) -> Result<Option<Permit<'_>>> {
         let receiver = {
             let mut state = self.0.lock();
+            state.forget_past_overload();
             let index = options.priority as usize;
             if state.has_free_slot(index) {
                 state.slot_count += 1;

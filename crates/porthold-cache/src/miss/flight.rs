@@ -9,8 +9,10 @@ use rustc_hash::FxHashMap;
 
 use super::load::LoadPlan;
 use crate::cache::State;
+use crate::eviction::FrameUsage;
+use crate::frames::Placement;
 use crate::metrics::Counter;
-use crate::{Cache, ReadOptions, Snapshot};
+use crate::{Cache, ReadOptions, ReadSource, Snapshot};
 
 type LoadFuture = BoxFuture<'static, Result<PageImage>>;
 
@@ -54,7 +56,7 @@ struct Registration {
 
 impl Registration {
     /// Ends the flight, and caches `image` if it can be brought up to replay's position.
-    fn install(mut self, mut image: PageImage) -> Result<PageImage> {
+    fn install(mut self, mut image: PageImage, placement: Placement) -> Result<PageImage> {
         let shared = &self.cache.0;
         let state = &mut *shared.state.lock();
         state.flights.remove(self.page, self.id.take().expect("a flight ends once"));
@@ -67,9 +69,7 @@ impl Registration {
         image.through_lsn = unchanged_lsn.min(self.cache.visible_lsn());
         // A later record that cannot be applied does not invalidate the image itself.
         let redo = &*shared.services.redo;
-        if let Err(error) =
-            state.pool.install(self.page, image.page_lsn, &image.bytes, records, redo)
-        {
+        if let Err(error) = state.pool.install(&image, records, redo, placement) {
             tracing::warn!(page = %self.page, %error, "redo failed; the page is not cached");
         }
         Ok(image)
@@ -88,23 +88,55 @@ impl Snapshot<'_> {
     fn start_flight(
         self,
         state: &mut State,
-        page: PageId,
-        options: ReadOptions,
+        plan: LoadPlan,
+        placement: Placement,
     ) -> Shared<LoadFuture> {
         let id = state.flights.next_id;
         state.flights.next_id += 1;
-        // The snapshot's LSN was fixed before this reads the bound (invariant 4).
-        let plan = LoadPlan::new(state, page, self.lsn, options);
-        let required_lsn = plan.required_lsn;
+        let (page, required_lsn) = (plan.page, plan.required_lsn);
         let registration = Registration { cache: self.cache.clone(), page, id: Some(id) };
         let load = async move {
             let image = plan.load(&registration.cache.0).await?;
-            registration.install(image)
+            registration.install(image, placement)
         };
         let future = load.boxed().shared();
         let weak_future = future.downgrade().expect("the future has not been polled");
         state.flights.flights.insert(page, Flight { id, required_lsn, future: weak_future });
         future
+    }
+
+    /// Starts a load of `page`, unless it is resident, is being loaded or would have to wait.
+    pub(super) fn start_background_load(
+        self,
+        page: PageId,
+        placement: Placement,
+        options: ReadOptions,
+    ) -> Option<Shared<LoadFuture>> {
+        let shared = &self.cache.0;
+        let state = &mut *shared.state.lock();
+        if state.pool.find_current_frame(page).is_some()
+            || state.flights.flights.contains_key(&page)
+        {
+            return None;
+        }
+        let plan = LoadPlan::new(shared, state, page, self.lsn, options);
+        let is_waiting = plan.predict_source() == ReadSource::Wait && plan.applied_lsn.is_some();
+        (!is_waiting).then(|| self.start_flight(state, plan, placement))
+    }
+
+    /// Plans a load of the newest version of a page that is not resident, if a load at this
+    /// snapshot is too old to be cached. Most pages have not changed since, so it serves both.
+    fn plan_newest_load(
+        self,
+        state: &mut State,
+        page: PageId,
+        options: ReadOptions,
+    ) -> Option<LoadPlan> {
+        if state.history.get_tail_floor(page) <= self.lsn {
+            return None;
+        }
+        let plan = LoadPlan::new(&self.cache.0, state, page, self.cache.visible_lsn(), options);
+        (plan.predict_source() == ReadSource::Fetch).then_some(plan)
     }
 
     /// Reads a valid slice that the lock-free path did not find.
@@ -116,34 +148,47 @@ impl Snapshot<'_> {
         options: ReadOptions,
     ) -> Result<Lsn> {
         let shared = &self.cache.0;
-        let mut may_join = true;
+        // The first attempt may use a load at another LSN. If that fails or does not cover this
+        // snapshot, the second makes its own.
+        let mut is_first_attempt = true;
         loop {
             let (future, is_joined) = {
-                let mut state = shared.state.lock();
-                if let Some(page_lsn) = shared.frames.read(page, self.lsn, offset, output) {
+                let state = &mut *shared.state.lock();
+                let frame = state.pool.prepare_read(page);
+                if let Some((frame, is_unread)) = frame
+                    && let Some(page_lsn) = shared.frames.read(page, self.lsn, offset, output)
+                {
+                    if is_unread {
+                        shared.frames.set_usage(frame, 0);
+                    }
                     return Ok(page_lsn);
                 }
-                match may_join.then(|| state.flights.join(page, self.lsn)).flatten() {
-                    Some(future) => (future, true),
-                    None => (self.start_flight(&mut state, page, options), false),
+                if is_first_attempt && let Some(future) = state.flights.join(page, self.lsn) {
+                    (future, true)
+                } else {
+                    let plan = (is_first_attempt && frame.is_none())
+                        .then(|| self.plan_newest_load(state, page, options))
+                        .flatten()
+                        .unwrap_or_else(|| LoadPlan::new(shared, state, page, self.lsn, options));
+
+                    (self.start_flight(state, plan, Placement::Probation), false)
                 }
             };
+            shared.metrics.add(Counter::Misses, usize::from(is_first_attempt));
+            is_first_attempt = false;
             let image = if is_joined {
-                // The other read's LSN, priority and deadline are not this one's. If its load fails
-                // or does not cover this LSN, this read makes its own.
-                may_join = false;
                 shared.metrics.add(Counter::SharedMisses, 1);
-                match tokio::time::timeout_at(options.deadline, future).await {
-                    Ok(Ok(image)) if (image.page_lsn..=image.through_lsn).contains(&self.lsn) => {
-                        image
-                    }
-                    _ => continue,
-                }
+                let Ok(Ok(image)) = tokio::time::timeout_at(options.deadline, future).await else {
+                    continue;
+                };
+                image
             } else {
                 future.await?
             };
-            output.copy_from_slice(&image.bytes[offset..offset + output.len()]);
-            return Ok(image.page_lsn);
+            if (image.page_lsn..=image.through_lsn).contains(&self.lsn) {
+                output.copy_from_slice(&image.bytes[offset..offset + output.len()]);
+                return Ok(image.page_lsn);
+            }
         }
     }
 }

@@ -1,84 +1,215 @@
-//! Gets the exact image of a page at an LSN from the services.
+//! Gets the exact image of a page at an LSN: a base image, rolled forward by the log's records and
+//! then the tail's. Each part states the interval that it covers, and they must join (invariant 6).
 
-use porthold_core::{Error, Lsn, PageId, PageImage, PageRequest, Result};
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::future::{Either, select};
+use porthold_core::{Error, Lsn, PageChangesRequest, PageId, PageImage, PageRecord, Result};
 use tokio::time::Instant;
 
-use crate::ReadOptions;
+use super::fetch::fetch_image;
 use crate::cache::{Shared, State};
 use crate::metrics::Counter;
+use crate::{ReadOptions, ReadSource};
 
 /// What the cache knew about a page when a miss began.
-pub(super) struct LoadPlan {
-    page: PageId,
-    lsn: Lsn,
-    /// The page has no change in `(required_lsn, lsn]`.
-    pub(super) required_lsn: Lsn,
-    options: ReadOptions,
+pub(crate) struct LoadPlan {
+    pub(super) page: PageId,
+    pub(super) lsn: Lsn,
+    /// The page's only changes in `(required_lsn, lsn]` are `tail_records`.
+    pub(crate) required_lsn: Lsn,
+    tail_records: Vec<PageRecord>,
+    /// A copy from before a restart or a skip.
+    surviving_image: Option<PageImage>,
+    /// The page service's position, if known.
+    pub(crate) applied_lsn: Option<Lsn>,
+    may_read_log: bool,
+    pub(super) options: ReadOptions,
 }
 
 impl LoadPlan {
-    pub(super) fn new(state: &State, page: PageId, lsn: Lsn, options: ReadOptions) -> Self {
-        Self { page, lsn, required_lsn: state.history.get_bound(page).min(lsn), options }
+    /// Plans a load at `lsn`, which was fixed before this reads the page's bound (invariant 4).
+    pub(crate) fn new(
+        shared: &Shared,
+        state: &mut State,
+        page: PageId,
+        lsn: Lsn,
+        options: ReadOptions,
+    ) -> Self {
+        let applied_lsn = shared.services.pages.get_applied_lsn(page);
+        let roll_forward = shared.config.roll_forward;
+        let surviving_image =
+            roll_forward.then(|| state.pool.copy_surviving_image(page, lsn)).flatten();
+        let base_lsn = match &surviving_image {
+            Some(image) => image.through_lsn,
+            None if roll_forward => applied_lsn.unwrap_or_default(),
+            None => lsn,
+        };
+        let (required_lsn, records) = state.history.split_changes(page, base_lsn, lsn);
+        let copy_record =
+            |&(lsn, record)| PageRecord { lsn, record: Some(Bytes::copy_from_slice(record)) };
+        Self {
+            page,
+            lsn,
+            required_lsn,
+            tail_records: records.iter().map(copy_record).collect(),
+            surviving_image,
+            applied_lsn,
+            may_read_log: roll_forward && shared.has_page_reads.load(Relaxed),
+            options,
+        }
+    }
+
+    fn is_service_ready(&self) -> bool {
+        self.applied_lsn.is_some_and(|applied_lsn| applied_lsn >= self.required_lsn)
+    }
+
+    /// Returns how the load proceeds if nothing fails.
+    pub(crate) fn predict_source(&self) -> ReadSource {
+        match &self.surviving_image {
+            Some(image) if self.may_read_log || image.through_lsn >= self.required_lsn => {
+                ReadSource::SurvivingImage
+            }
+            _ if !self.is_service_ready() && self.may_read_log => ReadSource::LogRecords,
+            _ if !self.is_service_ready() => ReadSource::Wait,
+            _ if self.tail_records.is_empty() => ReadSource::Fetch,
+            _ => ReadSource::TailRecords,
+        }
     }
 
     /// Returns an image whose `through_lsn` is the plan's LSN.
-    pub(super) async fn load(self, shared: &Shared) -> Result<PageImage> {
-        let image = self.fetch_image(shared, self.required_lsn).await?;
-        Ok(PageImage { through_lsn: self.lsn, ..image })
-    }
-
-    /// Fetches an image that is exact through at least `not_modified_since`.
-    async fn fetch_image(&self, shared: &Shared, not_modified_since: Lsn) -> Result<PageImage> {
-        let ReadOptions { deadline, priority } = self.options;
-        let (page, request_lsn) = (self.page, self.lsn);
-        let request = PageRequest { page, request_lsn, not_modified_since, priority, deadline };
-        let pages = &shared.services.pages;
-        loop {
-            let applied_lsn = pages.get_applied_lsn(page);
-            let describe_timeout = || Error::Timeout {
-                waiting_on: "page-service".into(),
-                need_lsn: not_modified_since,
-                have_lsn: applied_lsn.unwrap_or_default(),
-            };
-            if Instant::now() >= deadline {
-                return Err(describe_timeout());
+    pub(super) async fn load(mut self, shared: &Shared) -> Result<PageImage> {
+        let surviving_image = self.surviving_image.take();
+        let is_surviving = surviving_image.is_some();
+        let rolled = match surviving_image {
+            Some(base) => self.complete_base(shared, base).await,
+            None if self.may_read_log && !self.is_service_ready() => {
+                self.fetch_with_records(shared).await?
             }
-            let permit = if applied_lsn.is_some_and(|applied| applied < not_modified_since) {
-                shared.metrics.add(Counter::Waits, 1);
-                shared
-                    .admission
-                    .admit_wait()
-                    .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?
-            } else {
-                shared.admission.acquire_slot(self.options).await?.ok_or_else(describe_timeout)?
-            };
-            shared.metrics.add(Counter::Fetches, 1);
-            let result = pages.get_page(request).await;
-            let Some(delay) = permit.complete(&result, self.options) else {
-                return validate_image(result?, &request, shared.frames.page_size());
-            };
-            tokio::time::sleep(delay).await;
+            None => None,
+        };
+        let (mut source, base, log_records) = match rolled {
+            Some((base, records)) if is_surviving => (Counter::SurvivingLoads, base, records),
+            Some((base, records)) if base.through_lsn < self.required_lsn => {
+                (Counter::LogLoads, base, records)
+            }
+            Some((base, records)) => (Counter::FetchLoads, base, records),
+            None => {
+                let source =
+                    if self.is_service_ready() { Counter::FetchLoads } else { Counter::WaitLoads };
+                (source, fetch_image(shared, &self, self.required_lsn).await?, Vec::new())
+            }
+        };
+        let base_page_lsn = base.page_lsn;
+        let image = self.roll_forward(shared, base, &log_records)?;
+        if matches!(source, Counter::FetchLoads) && image.page_lsn != base_page_lsn {
+            source = Counter::TailLoads;
         }
+        shared.metrics.add(source, 1);
+        if self.applied_lsn.is_some_and(|applied_lsn| image.page_lsn <= applied_lsn)
+            && !is_surviving
+        {
+            shared.metrics.add(Counter::UnchangedLoads, 1);
+            shared.metrics.add(Counter::NeedlessWaits, usize::from(!self.is_service_ready()));
+        }
+        Ok(image)
     }
-}
 
-/// Checks that `image` answers `request` and that its interval joins the plan's (invariant 6).
-fn validate_image(image: PageImage, request: &PageRequest, page_size: usize) -> Result<PageImage> {
-    if image.page == request.page
-        && image.bytes.len() == page_size
-        && image.page_lsn <= image.through_lsn
-        && (request.not_modified_since..=request.request_lsn).contains(&image.through_lsn)
-    {
-        return Ok(image);
+    /// Fetches the image that the page service has and, in parallel, the page's later records.
+    /// Returns `None` if the log cannot supply them.
+    async fn fetch_with_records(
+        &self,
+        shared: &Shared,
+    ) -> Result<Option<(PageImage, Vec<PageRecord>)>> {
+        let Some(applied_lsn) = self.applied_lsn else {
+            let base = fetch_image(shared, self, Lsn(0)).await?;
+            return Ok(self.complete_base(shared, base).await);
+        };
+        // Starting from the slowest copy's position lets any copy supply the base.
+        let after_lsn =
+            shared.services.pages.get_durable_lsn().map_or(applied_lsn, |lsn| lsn.min(applied_lsn));
+        let base = pin!(fetch_image(shared, self, after_lsn));
+        let records = pin!(self.read_log_records(shared, after_lsn));
+        let (base, records) = match select(base, records).await {
+            Either::Left((Ok(base), records)) if base.through_lsn < self.required_lsn => {
+                (base, records.await)
+            }
+            Either::Left((base, _)) => (base?, None),
+            Either::Right((records, base)) => (base.await?, records),
+        };
+        let is_base_enough = base.through_lsn >= self.required_lsn;
+        Ok(records.or(is_base_enough.then(Vec::new)).map(|records| (base, records)))
     }
-    Err(Error::Corrupt(format!(
-        "reply page={} page_lsn={} through_lsn={} length={} does not answer page={} request_lsn={} not_modified_since={}",
-        image.page,
-        image.page_lsn,
-        image.through_lsn,
-        image.bytes.len(),
-        request.page,
-        request.request_lsn,
-        request.not_modified_since
-    )))
+
+    /// Pairs `base` with the records that take it to `required_lsn`, if the log can supply them.
+    async fn complete_base(
+        &self,
+        shared: &Shared,
+        base: PageImage,
+    ) -> Option<(PageImage, Vec<PageRecord>)> {
+        let records = if base.through_lsn < self.required_lsn {
+            self.read_log_records(shared, base.through_lsn).await?
+        } else {
+            Vec::new()
+        };
+        Some((base, records))
+    }
+
+    /// Returns the page's changes in `(after_lsn, required_lsn]`.
+    async fn read_log_records(&self, shared: &Shared, after_lsn: Lsn) -> Option<Vec<PageRecord>> {
+        let log = shared.services.log.as_ref().filter(|_| self.may_read_log)?;
+        let (page, through_lsn, now) = (self.page, self.required_lsn, Instant::now());
+        // The other half of the time is left for waiting on the page service instead.
+        let deadline = now + self.options.deadline.saturating_duration_since(now) / 2;
+        let request = PageChangesRequest {
+            page,
+            after_lsn,
+            through_lsn,
+            priority: self.options.priority,
+            deadline,
+        };
+        shared.metrics.add(Counter::LogReads, 1);
+        match log.read_page_changes(request).await {
+            Ok(changes)
+                if (changes.page, changes.through_lsn) == (page, through_lsn)
+                    && changes.after_lsn <= after_lsn
+                    && changes.records.is_sorted_by_key(|record| record.lsn)
+                    && changes.records.last().is_none_or(|record| record.lsn <= through_lsn) =>
+            {
+                return Some(changes.records);
+            }
+            Err(Error::Unsupported(_)) => shared.has_page_reads.store(false, Relaxed),
+            _ => shared.metrics.add(Counter::FailedLogReads, 1),
+        }
+        None
+    }
+
+    /// Applies the records that `base` does not include.
+    fn roll_forward(
+        &self,
+        shared: &Shared,
+        base: PageImage,
+        log_records: &[PageRecord],
+    ) -> Result<PageImage> {
+        let tail_records = self.tail_records.iter().filter(|record| record.lsn > self.required_lsn);
+        let mut records = log_records
+            .iter()
+            .chain(tail_records)
+            .filter(|record| record.lsn > base.through_lsn)
+            .peekable();
+        if records.peek().is_none() {
+            return Ok(PageImage { through_lsn: self.lsn, ..base });
+        }
+        let (mut bytes, mut page_lsn) = (base.bytes.to_vec(), base.page_lsn);
+        for record in records {
+            match &record.record {
+                Some(record) => shared.services.redo.apply(record, &mut &mut bytes[..])?,
+                None => bytes.fill(0),
+            }
+            page_lsn = record.lsn;
+        }
+        Ok(PageImage { page: self.page, page_lsn, through_lsn: self.lsn, bytes: bytes.into() })
+    }
 }

@@ -1,33 +1,42 @@
-//! Background loads of pages that nothing waits for.
+//! Background loads of pages that nothing waits for: prefetch, readahead and prewarm.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
-use porthold_core::{PageId, Priority};
+use porthold_core::{Error, PageId, Priority, Result};
 use tokio::time::Instant;
 
+use crate::frames::Placement;
+use crate::metrics::Counter;
 use crate::{Cache, ReadOptions};
 
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
 const MAX_WORKER_COUNT: usize = 256;
 const TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PREWARM_ATTEMPTS: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Prefetcher(Mutex<PrefetchQueue>);
 
 #[derive(Default)]
 struct PrefetchQueue {
-    pages: VecDeque<PageId>,
+    pages: VecDeque<(PageId, Placement)>,
     worker_count: usize,
 }
 
 impl Prefetcher {
     /// Queues the `pages` that fit, and starts workers for them.
-    pub(crate) fn enqueue(&self, cache: &Cache, pages: impl IntoIterator<Item = PageId>) {
+    pub(crate) fn enqueue(
+        &self,
+        cache: &Cache,
+        pages: impl IntoIterator<Item = PageId>,
+        placement: Placement,
+    ) {
         let mut queue = self.0.lock();
         let free_length = MAX_QUEUE_LENGTH - queue.pages.len();
-        queue.pages.extend(pages.into_iter().take(free_length));
+        queue.pages.extend(pages.into_iter().take(free_length).map(|page| (page, placement)));
         let new_worker_count = queue.pages.len().min(MAX_WORKER_COUNT - queue.worker_count);
         queue.worker_count += new_worker_count;
         drop(queue);
@@ -37,7 +46,7 @@ impl Prefetcher {
     }
 
     /// Returns the next page, or retires the calling worker.
-    fn take_page(&self) -> Option<PageId> {
+    fn take_page(&self) -> Option<(PageId, Placement)> {
         let mut queue = self.0.lock();
         let page = queue.pages.pop_front();
         queue.worker_count -= usize::from(page.is_none());
@@ -46,11 +55,53 @@ impl Prefetcher {
 }
 
 async fn run_worker(cache: Cache) {
-    while let Some(page) = cache.0.prefetcher.take_page() {
+    while let Some((page, placement)) = cache.0.prefetcher.take_page() {
+        // A failed prefetch costs a later miss and nothing else.
+        let _ = cache.load_in_background(page, placement).await;
+    }
+}
+
+impl Cache {
+    async fn load_in_background(&self, page: PageId, placement: Placement) -> Result<()> {
+        tokio::task::coop::consume_budget().await;
         let options =
             ReadOptions { deadline: Instant::now() + TIMEOUT, priority: Priority::Prefetch };
-        // A failed prefetch costs a later miss and nothing else.
-        let _ = cache.snapshot().read_missing(page, 0, &mut [], options).await;
-        tokio::task::coop::consume_budget().await;
+        let Some(load) = self.snapshot().start_background_load(page, placement, options) else {
+            return Ok(());
+        };
+        let counter = match placement {
+            Placement::Probation => Counter::PrefetchLoads,
+            Placement::Readahead => Counter::ReadaheadLoads,
+            Placement::Protected => Counter::PrewarmLoads,
+        };
+        self.0.metrics.add(counter, 1);
+        load.await.map(drop)
+    }
+
+    /// Loads `pages` in the background, at the lowest priority. It is a hint: pages are skipped
+    /// under overload.
+    pub fn prefetch(&self, pages: impl IntoIterator<Item = PageId>) {
+        self.0.prefetcher.enqueue(self, pages, Placement::Probation);
+    }
+
+    /// Loads `pages`, such as another cache's [`Self::list_hot_pages`], in order and at the lowest
+    /// priority, with at most `concurrency` fetches in flight. Stops when the cache is full, so it
+    /// displaces nothing. Cancel safe.
+    pub async fn prewarm(&self, pages: impl IntoIterator<Item = PageId>, concurrency: usize) {
+        let has_free_frame = |_: &PageId| future::ready(self.0.state.lock().pool.has_free_frame());
+        let load_page = |page| async move {
+            for attempt in 0..MAX_PREWARM_ATTEMPTS {
+                let delay_ms = match self.load_in_background(page, Placement::Protected).await {
+                    Err(Error::Overloaded { retry_after_ms }) => retry_after_ms.clamp(5, 100),
+                    Err(Error::Unavailable(_)) => 100,
+                    _ => return,
+                };
+                tokio::time::sleep(Duration::from_millis(u64::from(delay_ms) << attempt)).await;
+            }
+        };
+        stream::iter(pages)
+            .take_while(has_free_frame)
+            .for_each_concurrent(concurrency.max(1), load_page)
+            .await;
     }
 }

@@ -26,6 +26,11 @@ pub fn create_config(page_count: u64) -> CacheConfig {
     }
 }
 
+/// Lets background tasks finish. The clock is paused, so this returns only once they are all idle.
+pub async fn wait_until_idle() {
+    tokio::time::sleep(Duration::from_secs(1)).await;
+}
+
 impl Fixture {
     pub fn new(config: CacheConfig) -> Self {
         let log = MemoryLog::default();
@@ -67,6 +72,10 @@ impl Fixture {
         let snapshot = self.cache.snapshot_at(lsn)?;
         let page_lsn = snapshot.read(PageId(page), 0, &mut bytes, create_options()).await?;
         Ok((u64::from_le_bytes(bytes), page_lsn))
+    }
+
+    pub fn get_log_read_count(&self) -> u64 {
+        self.log.gates().page_changes.requests.get_count()
     }
 
     pub fn get_fetch_count(&self) -> u64 {

@@ -3,4 +3,8 @@
 mod fetch_ordering;
 mod fixture;
 mod model;
+mod overload;
+mod prefetch;
+mod restart;
+mod roll_forward;
 mod versions;

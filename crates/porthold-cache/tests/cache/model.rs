@@ -2,6 +2,7 @@
 
 use porthold_cache::{CacheConfig, LastWrittenKind, Slice};
 use porthold_core::{Lsn, PAGE_SIZE, PageId};
+use porthold_memory::LogOptions;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -23,7 +24,11 @@ fn draw_slice(random: &mut SmallRng) -> Slice {
 fn draw_config(random: &mut SmallRng) -> CacheConfig {
     CacheConfig {
         log_memory_bytes: *[0, 1024, 16 << 10, 1 << 20].choose(random).unwrap(),
-        last_written: LastWrittenKind::GlobalFloor { entry_count: random.random_range(1..30) },
+        last_written: match random.random_range(0..100) {
+            entry_count @ 0..30 => LastWrittenKind::GlobalFloor { entry_count },
+            _ => LastWrittenKind::Window,
+        },
+        roll_forward: random.random_ratio(3, 4),
         ..create_config(*[0, 3, 16, 200].choose(random).unwrap())
     }
 }
@@ -52,7 +57,12 @@ async fn check_read(fixture: &Fixture, random: &mut SmallRng, seed: u64) {
 
 async fn run_operations(seed: u64) {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let fixture = Fixture::new(draw_config(random));
+    let config = draw_config(random);
+    let may_lag = config.roll_forward;
+    let fixture = Fixture::new(config);
+    fixture
+        .log
+        .set_options(LogOptions { folds_page_changes: random.random(), ..LogOptions::default() });
     let mut guards = Vec::new();
     for _ in 0..400 {
         match random.random_range(0..100) {
@@ -76,7 +86,9 @@ async fn run_operations(seed: u64) {
                 }
             }
             68..71 => _ = guards.pop(),
-            71..75 => tokio::task::yield_now().await,
+            71 if may_lag => fixture.pages.set_applied_limit(fixture.log.end_lsn()),
+            72 => fixture.pages.set_reports_progress(random.random()),
+            73..77 => tokio::task::yield_now().await,
             _ => check_read(&fixture, random, seed).await,
         }
         for (guard, expected) in &guards {

@@ -1,0 +1,130 @@
+//! Background work after a start or a skip (failure F3). Reads are served throughout, and ask the
+//! log for a page's records until this work makes that unnecessary.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use porthold_core::{ChangedPages, Deadline, Error, Lsn};
+
+use crate::cache::{Shared, State};
+use crate::metrics::Counter;
+
+/// Pages or frames handled for each hold of the lock.
+const CHUNK_LENGTH: usize = 256;
+/// Chunks of the lag window between pauses, which leave the cores to reads.
+const CHUNKS_BETWEEN_PAUSES: usize = 64;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The work for one skip. Each step returns `None` once the cache is dropped or has skipped again.
+pub(crate) struct CatchUp {
+    shared: Weak<Shared>,
+    skip_count: u64,
+}
+
+impl CatchUp {
+    pub(crate) fn spawn(shared: &Arc<Shared>, skip_count: u64) {
+        let catch_up = Self { shared: Arc::downgrade(shared), skip_count };
+        shared.runtime.spawn(async move {
+            catch_up.revalidate_frames().await?;
+            catch_up.load_lag_window().await
+        });
+    }
+
+    async fn run_step<T>(&self, step: impl FnOnce(&mut State) -> T) -> Option<T> {
+        tokio::task::yield_now().await;
+        let shared = self.shared.upgrade()?;
+        let mut state = shared.state.lock();
+        (state.skip_count == self.skip_count).then(|| step(&mut state))
+    }
+
+    /// Makes one attempt to read the newest page set of `(after_lsn, through_lsn]`.
+    async fn read_page_set(&self, after_lsn: Lsn, through_lsn: Lsn) -> Option<PageSetReply> {
+        let Some(log) = self.shared.upgrade()?.services.log.clone() else {
+            return Some(PageSetReply::Unavailable);
+        };
+        let deadline = Deadline::now() + REQUEST_TIMEOUT;
+        Some(match log.read_changed_pages(after_lsn, through_lsn, deadline).await {
+            Ok(set) if set.through_lsn == through_lsn && set.after_lsn < through_lsn => {
+                self.shared.upgrade()?.metrics.add(Counter::PageSets, 1);
+                PageSetReply::Loaded(set)
+            }
+            Err(Error::TooOld { .. } | Error::Unsupported(_)) => PageSetReply::Unavailable,
+            _ => {
+                tokio::time::sleep(RETRY_DELAY).await;
+                self.run_step(|_| PageSetReply::Retry).await?
+            }
+        })
+    }
+
+    /// Makes current every surviving frame whose page has not changed since it was last current.
+    async fn revalidate_frames(&self) -> Option<()> {
+        while self.run_step(|state| state.pool.restore_frames(4 * CHUNK_LENGTH)).await? {}
+        // Every surviving frame is now linked, so replay marks those that change above this LSN.
+        let step = |state: &mut State| (state.pool.get_surviving_lsn(), state.replayed_lsn);
+        let (Some(surviving_lsn), mut through_lsn) = self.run_step(step).await? else {
+            return Some(());
+        };
+        while through_lsn > surviving_lsn {
+            let set = match self.read_page_set(surviving_lsn, through_lsn).await? {
+                PageSetReply::Loaded(set) => set,
+                PageSetReply::Retry => continue,
+                PageSetReply::Unavailable => {
+                    return self.run_step(|state| state.pool.abandon_survivors()).await;
+                }
+            };
+            for pages in set.pages.chunks(CHUNK_LENGTH) {
+                self.run_step(|state| state.pool.mark_changed(pages)).await?;
+            }
+            for &range in &set.discards {
+                self.run_step(|state| state.pool.remove_surviving_range(range)).await?;
+            }
+            through_lsn = set.after_lsn;
+        }
+        let mut next_frame = Some(0);
+        while let Some(start) = next_frame {
+            next_frame = self
+                .run_step(|state| state.pool.promote_survivors(start, 4 * CHUNK_LENGTH))
+                .await?;
+        }
+        Some(())
+    }
+
+    /// Extends the last-written index backwards to the page service's position.
+    async fn load_lag_window(&self) -> Option<()> {
+        loop {
+            let through_lsn = self.run_step(|state| state.history.get_extendable_lsn()).await??;
+            // An unknown position is not zero: it would load the whole log.
+            let Some(durable_lsn) = self.shared.upgrade()?.services.pages.get_durable_lsn() else {
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            };
+            if durable_lsn >= through_lsn {
+                return Some(());
+            }
+            let set = match self.read_page_set(durable_lsn, through_lsn).await? {
+                PageSetReply::Loaded(set) => set,
+                PageSetReply::Retry => continue,
+                PageSetReply::Unavailable => return None,
+            };
+            for (index, pages) in set.pages.chunks(CHUNK_LENGTH).enumerate() {
+                self.run_step(|state| state.history.record_page_set(pages, &[])).await?;
+                if (index + 1) % CHUNKS_BETWEEN_PAUSES == 0 {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            }
+            for discards in set.discards.chunks(CHUNK_LENGTH) {
+                self.run_step(|state| state.history.record_page_set(&[], discards)).await?;
+            }
+            self.run_step(|state| state.history.extend_backwards(set.after_lsn..through_lsn))
+                .await?;
+        }
+    }
+}
+
+enum PageSetReply {
+    Loaded(ChangedPages),
+    Retry,
+    /// The log has no page sets, or has truncated the interval.
+    Unavailable,
+}

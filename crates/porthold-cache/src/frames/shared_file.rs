@@ -1,0 +1,168 @@
+//! The shared memory file that lets frames outlive their process.
+//!
+//! | Offset | Contents |
+//! |---|---|
+//! | 0 | `FileFormat` header, then a hash of the layout and the boot id |
+//! | 2 MiB | Two copies of the [`Marker`], each with a checksum |
+//! | 4 MiB | Frame headers, then images, each sized for the machine's memory and sparse |
+//!
+//! Nothing is synced. Within one boot the file holds every store that the dead process made.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+
+use porthold_core::{FileFormat, Lsn};
+use rustix::fs::{FallocateFlags, OFlags};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::region::{HUGE_PAGE_BYTES, Region};
+use super::table::FrameHeader;
+use crate::SharedMemoryConfig;
+use crate::sync::AtomicU64;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 1 };
+const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
+const MARKER_BYTES: usize = 64 << 10;
+const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
+
+/// States that each intact frame of `generation` below `frame_count` includes every change to its
+/// page at or below `lsn`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Marker {
+    pub(super) generation: u32,
+    pub(super) frame_count: u32,
+    pub(super) lsn: Lsn,
+}
+
+/// An open file, locked for this process.
+pub(super) struct SharedFile {
+    file: File,
+    markers: Region,
+    page_size: usize,
+    max_frame_count: usize,
+    /// Seeds every checksum, so that data from another database, layout or boot fails it.
+    pub(super) seed: u64,
+}
+
+impl SharedFile {
+    /// Opens or creates the file. Returns its marker, or empties it if it has no valid one.
+    pub(super) fn open(
+        config: &SharedMemoryConfig,
+        page_size: usize,
+        max_frame_count: usize,
+        capacity_bytes: u64,
+    ) -> io::Result<(Self, Option<Marker>)> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
+            .open(&config.path)?;
+        let metadata = file.metadata()?;
+        // Shared memory directories are writable by everyone.
+        if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o077 != 0 {
+            return Err(io::Error::other("the file is not private to this user"));
+        }
+        file.try_lock()?;
+        let space = rustix::fs::fstatvfs(&file)?;
+        if space.f_bavail * space.f_frsize + metadata.blocks() * 512 < capacity_bytes {
+            file.set_len(0)?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+
+        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let seed = xxh3_64(
+            format!("{} {page_size} {max_frame_count} {boot_id}", config.database).as_bytes(),
+        );
+        let expected_header =
+            [&FORMAT.encode_header(config.database)[..], &seed.to_le_bytes()].concat();
+        let markers = Region::map_file(&file, MARKER_OFFSET, MARKER_BYTES)?;
+        let shared = Self { file, markers, page_size, max_frame_count, seed };
+        let length = shared.get_images_offset() + (max_frame_count * page_size) as u64;
+
+        let mut header = vec![0; expected_header.len()];
+        let is_intact = metadata.len() == length
+            && shared.file.read_exact_at(&mut header, 0).is_ok()
+            && header == expected_header
+            && shared.allocate(MARKER_OFFSET, MARKER_BYTES).is_ok();
+        let marker = is_intact.then(|| shared.read_marker()).flatten();
+        if marker.is_none() {
+            shared.file.set_len(0)?;
+            shared.file.set_len(length)?;
+            shared.file.write_all_at(&expected_header, 0)?;
+            shared.allocate(MARKER_OFFSET, MARKER_BYTES)?;
+        }
+        Ok((shared, marker))
+    }
+
+    fn get_images_offset(&self) -> u64 {
+        let header_bytes = self.max_frame_count * size_of::<FrameHeader>();
+        HEADERS_OFFSET + header_bytes.next_multiple_of(HUGE_PAGE_BYTES) as u64
+    }
+
+    /// Maps the frame headers and the images.
+    pub(super) fn map_frames(&self) -> io::Result<(Region, Region)> {
+        let count = self.max_frame_count;
+        Ok((
+            Region::map_file(&self.file, HEADERS_OFFSET, count * size_of::<FrameHeader>())?,
+            Region::map_file(&self.file, self.get_images_offset(), count * self.page_size)?,
+        ))
+    }
+
+    fn allocate(&self, offset: u64, length: usize) -> io::Result<()> {
+        let allocate =
+            || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length as u64);
+        Ok(rustix::io::retry_on_intr(allocate)?)
+    }
+
+    /// Reserves space for `frames`, which is not empty. Touching a frame without it raises SIGBUS
+    /// if the file system is full.
+    pub(super) fn allocate_frames(&self, frames: Range<u32>) -> io::Result<()> {
+        let arrays = [
+            (HEADERS_OFFSET, size_of::<FrameHeader>()),
+            (self.get_images_offset(), self.page_size),
+        ];
+        arrays.into_iter().try_for_each(|(offset, item_bytes)| {
+            self.allocate(
+                offset + u64::from(frames.start) * item_bytes as u64,
+                frames.len() * item_bytes,
+            )
+        })
+    }
+
+    fn get_marker_copies(&self) -> &[[AtomicU64; 3]] {
+        &self.markers.as_atomics().as_chunks().0[..2]
+    }
+
+    fn hash_marker(&self, fields: [u64; 2]) -> u64 {
+        xxh3_64_with_seed(bytemuck::bytes_of(&fields), self.seed)
+    }
+
+    fn read_marker(&self) -> Option<Marker> {
+        self.get_marker_copies().iter().find_map(|copy| {
+            let [frames, lsn, checksum] = copy.each_ref().map(AtomicU64::get);
+            let marker = Marker {
+                generation: (frames >> 32) as u32,
+                frame_count: frames as u32,
+                lsn: Lsn(lsn),
+            };
+            (checksum == self.hash_marker([frames, lsn])).then_some(marker)
+        })
+    }
+
+    /// Writes the copies in turn, so that a kill leaves one intact.
+    pub(super) fn write_marker(&self, marker: Marker) {
+        let fields =
+            [u64::from(marker.generation) << 32 | u64::from(marker.frame_count), marker.lsn.0];
+        let words = [fields[0], fields[1], self.hash_marker(fields)];
+        for copy in self.get_marker_copies() {
+            for (target, word) in copy.iter().zip(words) {
+                target.store(word, std::sync::atomic::Ordering::Release);
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! A frame's stamp: the generation in which it was current, and flags that keep it off the hit path.
+//!
+//! The hit path compares the whole stamp with the table's, which has no flags.
+
+/// The stamp of a frame that is in no hash chain.
+pub(super) const UNLINKED: u32 = 0;
+/// The stamp of a linked frame whose contents must never be used.
+pub(super) const POISONED: u32 = u32::MAX;
+
+/// The frame outlived its process, and its checksum has not been verified.
+pub(super) const UNVERIFIED: u32 = 1;
+/// The frame is of an earlier generation, and its page has changed since.
+pub(super) const CHANGED: u32 = 2;
+/// The page was read ahead, and has not been read.
+pub(super) const UNREAD: u32 = 4;
+
+/// The difference between consecutive generations, and the first one.
+pub(super) const GENERATION_STEP: u32 = 8;
+
+pub(super) fn get_generation(stamp: u32) -> u32 {
+    stamp & !(GENERATION_STEP - 1)
+}

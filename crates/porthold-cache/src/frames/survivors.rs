@@ -1,0 +1,127 @@
+//! Frames that survive a skip or a restart.
+//!
+//! They belong to an earlier generation, so no hit uses them. Each is exact through one LSN. Until
+//! the log's page sets prove it current, it can only be the base of a roll-forward.
+
+use bytes::Bytes;
+use porthold_core::{Lsn, PageId, PageImage, PageRange};
+
+use super::pool::FramePool;
+use super::stamp::{CHANGED, GENERATION_STEP, UNVERIFIED, get_generation};
+use super::table::FrameId;
+use crate::eviction::FrameUsage;
+
+#[derive(Clone, Copy)]
+pub(super) struct Survivors {
+    generation: u32,
+    /// The frames include every change at or below this LSN.
+    lsn: Lsn,
+    /// Frames of the shared file from `allocated_count` up to this are not yet linked.
+    restore_end: u32,
+    /// Whether the unchanged frames have been made current.
+    is_promoted: bool,
+}
+
+impl FramePool {
+    /// Starts a generation at `new_lsn`. The frames that were current at `old_lsn` become survivors.
+    pub(crate) fn begin_generation(&mut self, old_lsn: Lsn, new_lsn: Lsn) {
+        let generation = self.table().stamp.get();
+        self.table().stamp.set(generation + GENERATION_STEP);
+        if let Some(marker) = self.saved_marker.take() {
+            // A marker beyond the log's end is from another history.
+            self.survivors = (marker.lsn <= new_lsn).then_some(Survivors {
+                generation: marker.generation,
+                lsn: marker.lsn,
+                restore_end: marker.frame_count,
+                is_promoted: false,
+            });
+        } else if self.survivors.is_none_or(|survivors| survivors.is_promoted) {
+            let survivors =
+                Survivors { generation, lsn: old_lsn, restore_end: 0, is_promoted: false };
+            self.survivors = (self.resident_count() > 0).then_some(survivors);
+        }
+        self.save_marker(new_lsn);
+    }
+
+    pub(crate) fn get_surviving_lsn(&self) -> Option<Lsn> {
+        self.survivors.map(|survivors| survivors.lsn)
+    }
+
+    /// Makes every survivor unusable. Eviction reclaims the frames.
+    pub(crate) fn abandon_survivors(&mut self) {
+        (self.survivors, self.saved_marker) = (None, None);
+    }
+
+    pub(super) fn is_survivor(&self, frame: FrameId) -> bool {
+        let header = self.table().get_header(frame);
+        // A frame above the survivors' LSN may hold only part of a commit.
+        self.survivors.is_some_and(|survivors| {
+            get_generation(header.stamp.get()) == survivors.generation
+                && header.page_lsn.get() <= survivors.lsn.0
+        })
+    }
+
+    /// Links up to `count` more frames of the shared file. Returns whether any may remain.
+    pub(crate) fn restore_frames(&mut self, count: usize) -> bool {
+        for _ in 0..count {
+            let is_pending = self
+                .survivors
+                .is_some_and(|survivors| self.allocated_count() < survivors.restore_end);
+            let Some(frame) = is_pending.then(|| self.extend_frames()).flatten() else {
+                self.save_marker(self.marker_lsn);
+                return false;
+            };
+            let (is_survivor, page) = (self.is_survivor(frame), self.table().get_page(frame));
+            let saved_stamp = self.writer.adopt(frame);
+            match saved_stamp.filter(|_| is_survivor && self.writer.find_frame(page).is_none()) {
+                Some(stamp) => self.link_restored(frame, get_generation(stamp) | UNVERIFIED),
+                None => self.recycle(frame),
+            }
+        }
+        true
+    }
+
+    /// Marks the survivors among `pages` as changed, so that they are not made current.
+    pub(crate) fn mark_changed(&mut self, pages: &[PageId]) {
+        for chunk in pages.chunks(32) {
+            self.table().prefetch_headers(chunk.iter().copied());
+            for &page in chunk {
+                if let Some(frame) =
+                    self.writer.find_frame(page).filter(|&frame| self.is_survivor(frame))
+                {
+                    self.writer.update_stamp(frame, |stamp| stamp | CHANGED);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn remove_surviving_range(&mut self, range: PageRange) {
+        self.remove_range_if(range, Self::is_survivor);
+    }
+
+    /// Makes current the unchanged survivors among `count` frames from `start`. Every change above
+    /// their LSN must have been marked. Returns the next frame to visit, if any.
+    pub(crate) fn promote_survivors(&mut self, start: u32, count: usize) -> Option<u32> {
+        let generation = self.table().stamp.get();
+        let end = (start + count as u32).min(self.allocated_count());
+        for frame in (start..end).map(FrameId) {
+            if self.is_survivor(frame) && self.table().get_header(frame).stamp.get() & CHANGED == 0
+            {
+                self.writer.update_stamp(frame, |stamp| generation | stamp & UNVERIFIED);
+            }
+        }
+        self.survivors.as_mut()?.is_promoted = end == self.allocated_count();
+        (end < self.allocated_count()).then_some(end)
+    }
+
+    /// Returns the surviving copy of `page`, if it has one that is intact and not above `lsn`.
+    pub(crate) fn copy_surviving_image(&mut self, page: PageId, lsn: Lsn) -> Option<PageImage> {
+        let through_lsn = self.survivors?.lsn.min(lsn);
+        let frame = self.writer.find_frame(page).filter(|&frame| self.is_survivor(frame))?;
+        let page_lsn = Lsn(self.table().get_header(frame).page_lsn.get());
+        (page_lsn <= lsn && self.verify_frame(frame)).then(|| {
+            let bytes = Bytes::copy_from_slice(self.writer.get_image(frame));
+            PageImage { page, page_lsn, through_lsn, bytes }
+        })
+    }
+}

@@ -1,0 +1,73 @@
+//! One request to the page service, under admission control.
+
+use porthold_core::{Error, Lsn, PageImage, PageRequest, Result};
+use tokio::time::Instant;
+
+use super::load::LoadPlan;
+use crate::ReadOptions;
+use crate::cache::Shared;
+use crate::metrics::Counter;
+
+/// Fetches an image of the plan's page that is exact through at least `not_modified_since`.
+pub(super) async fn fetch_image(
+    shared: &Shared,
+    plan: &LoadPlan,
+    not_modified_since: Lsn,
+) -> Result<PageImage> {
+    let ReadOptions { deadline, priority } = plan.options;
+    let request = PageRequest {
+        page: plan.page,
+        request_lsn: plan.lsn,
+        not_modified_since,
+        priority,
+        deadline,
+    };
+    let pages = &shared.services.pages;
+    let describe_timeout = || Error::Timeout {
+        waiting_on: "page-service".into(),
+        need_lsn: not_modified_since,
+        have_lsn: pages.get_applied_lsn(plan.page).unwrap_or_default(),
+    };
+    loop {
+        if Instant::now() >= deadline {
+            return Err(describe_timeout());
+        }
+        let permit = if plan.applied_lsn.is_some_and(|applied_lsn| applied_lsn < not_modified_since)
+        {
+            shared.metrics.add(Counter::Waits, 1);
+            shared
+                .admission
+                .admit_wait()
+                .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?
+        } else {
+            shared.admission.acquire_slot(plan.options).await?.ok_or_else(describe_timeout)?
+        };
+        shared.metrics.add(Counter::Fetches, 1);
+        let result = pages.get_page(request).await;
+        let Some(delay) = permit.complete(&result, plan.options) else {
+            return validate_image(result?, &request, shared.frames.page_size());
+        };
+        tokio::time::sleep(delay).await;
+    }
+}
+
+/// Checks that `image` answers `request` and that its interval joins the plan's (invariant 6).
+fn validate_image(image: PageImage, request: &PageRequest, page_size: usize) -> Result<PageImage> {
+    if image.page == request.page
+        && image.bytes.len() == page_size
+        && image.page_lsn <= image.through_lsn
+        && (request.not_modified_since..=request.request_lsn).contains(&image.through_lsn)
+    {
+        return Ok(image);
+    }
+    Err(Error::Corrupt(format!(
+        "reply page={} page_lsn={} through_lsn={} length={} does not answer page={} request_lsn={} not_modified_since={}",
+        image.page,
+        image.page_lsn,
+        image.through_lsn,
+        image.bytes.len(),
+        request.page,
+        request.request_lsn,
+        request.not_modified_since
+    )))
+}

@@ -1,0 +1,69 @@
+//! Readahead, prefetch and prewarm. Times are on the paused clock, so they are exact.
+
+use std::time::Duration;
+
+use porthold_cache::CacheConfig;
+use porthold_core::{Deadline, Lsn, PageId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::{Fixture, create_config, wait_until_idle};
+
+async fn read_pages(fixture: &Fixture, pages: impl IntoIterator<Item = u64>) -> Duration {
+    let start = Deadline::now();
+    for page in pages {
+        fixture.read_value(page, Lsn(0)).await.unwrap();
+    }
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_is_read_ahead_without_evicting_the_hot_set() {
+    let fixture = Fixture::new(create_config(4096));
+    let hot_pages = (0..2000).map(|index| index * 3 + 1_000_000).chain([500, 501, 7000]);
+    read_pages(&fixture, hot_pages.clone().chain(hot_pages.clone())).await;
+    fixture.pages.gates().replies.set_delay(Duration::from_millis(3));
+    let initial_count = fixture.get_fetch_count();
+    let elapsed = read_pages(&fixture, 0..10_000).await;
+    assert!(elapsed < Duration::from_secs(30) / 50, "{elapsed:?}");
+    assert!(fixture.get_fetch_count() - initial_count < 10_300);
+    assert_eq!(read_pages(&fixture, hot_pages).await, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_reads_cause_few_extra_fetches() {
+    for page_count in [1500, 5000, 1 << 30] {
+        let mut fetch_counts = Vec::new();
+        for readahead in [false, true] {
+            let fixture = Fixture::new(CacheConfig { readahead, ..create_config(512) });
+            let mut random = SmallRng::seed_from_u64(1);
+            read_pages(&fixture, (0..10_000).map(|_| random.random_range(0..page_count))).await;
+            wait_until_idle().await;
+            fetch_counts.push(fixture.get_fetch_count());
+        }
+        assert!(fetch_counts[1] * 100 < fetch_counts[0] * 102, "{page_count}: {fetch_counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetched_pages_are_hits() {
+    let fixture = Fixture::new(create_config(64));
+    fixture.cache.prefetch([3, 9, 3].map(PageId));
+    wait_until_idle().await;
+    assert_eq!(fixture.cache.snapshot().try_read(PageId(9), 0, &mut [0; 8]), Some(Lsn(0)));
+    assert_eq!(fixture.get_fetch_count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn prewarm_loads_the_hottest_pages_until_the_cache_is_full() {
+    let source = Fixture::new(create_config(64));
+    read_pages(&source, (0..40).map(|index| index * 10).chain([390, 390, 390, 380, 380, 370]))
+        .await;
+    let hot_pages = source.cache.list_hot_pages(30);
+    assert_eq!((&hot_pages[..3], hot_pages.len()), (&[390, 380, 370].map(PageId)[..], 30));
+
+    let target = Fixture::new(create_config(4));
+    target.cache.prewarm(hot_pages, 1).await;
+    assert_eq!(target.cache.list_hot_pages(30), [390, 380, 370].map(PageId));
+    assert_eq!(target.get_fetch_count(), 3);
+}

@@ -1,0 +1,138 @@
+//! Warm restart from shared memory. Dropping a cache leaves the file as a kill would.
+
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use porthold_cache::{CacheConfig, SharedMemoryConfig};
+use porthold_core::{DatabaseId, Lsn, PAGE_SIZE, PageId};
+use porthold_memory::{MemoryLog, MemoryPages};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::{Fixture, create_config, create_options, wait_until_idle};
+
+const PAGE_COUNT: u64 = 40;
+
+struct Services {
+    directory: tempfile::TempDir,
+    log: MemoryLog,
+    pages: MemoryPages,
+}
+
+impl Services {
+    /// Leaves a file with `PAGE_COUNT` pages, each changed after it was cached.
+    async fn create_warm() -> Self {
+        let log = MemoryLog::default();
+        let services = Self {
+            directory: tempfile::tempdir().unwrap(),
+            pages: MemoryPages::new(&log, Some(1)),
+            log,
+        };
+        let fixture = services.start(1);
+        assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT);
+        (0..PAGE_COUNT).for_each(|page| _ = fixture.write_value(page, page));
+        // Pushes those writes out of the page sets that the next start reads.
+        (1000..1200).for_each(|page| _ = fixture.write_value(page, 0));
+        services
+    }
+
+    fn start(&self, database: u128) -> Fixture {
+        let path = self.directory.path().join("cache");
+        let shared_memory = Some(SharedMemoryConfig { path, database: DatabaseId(database) });
+        let config = CacheConfig { shared_memory, readahead: false, ..create_config(64) };
+        Fixture::attach(config, &self.log, &self.pages)
+    }
+}
+
+/// Checks every page against the model.
+async fn count_fetches_to_read_all(fixture: &Fixture) -> u64 {
+    wait_until_idle().await;
+    let (snapshot, initial_count) = (fixture.cache.snapshot(), fixture.get_fetch_count());
+    for page in (0..PAGE_COUNT).map(PageId) {
+        let mut bytes = vec![0; PAGE_SIZE];
+        let page_lsn = snapshot.read(page, 0, &mut bytes, create_options()).await.unwrap();
+        let expected = fixture.pages.compute_image(page, snapshot.lsn());
+        assert!(page_lsn == expected.page_lsn && bytes == expected.bytes, "page {page}");
+    }
+    fixture.get_fetch_count() - initial_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_survive_repeated_restarts_without_a_fetch() {
+    let services = Services::create_warm().await;
+    services.pages.set_applied_limit(Lsn(0));
+    for round in 0..3 {
+        services.log.commit_writes(&[(round, 9, b"during downtime")]);
+        assert_eq!(count_fetches_to_read_all(&services.start(1)).await, 0);
+    }
+    services.log.commit_discard(5, 2);
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_of_another_database_gives_misses() {
+    let services = Services::create_warm().await;
+    assert_eq!(count_fetches_to_read_all(&services.start(2)).await, PAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_ahead_of_the_log_gives_misses() {
+    let mut services = Services::create_warm().await;
+    services.log = MemoryLog::default();
+    services.pages = MemoryPages::new(&services.log, None);
+    services.log.commit_writes(&[(1, 0, b"another history")]);
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn downtime_past_log_retention_gives_misses() {
+    let services = Services::create_warm().await;
+    services.log.commit_writes(&[(1, 0, b"truncated")]);
+    services.log.truncate(services.log.commit_writes(&[(2, 0, b"truncated")]));
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_cache_on_a_file_in_use_runs_in_private_memory() {
+    let services = Services::create_warm().await;
+    let first = services.start(1);
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+    assert_eq!(count_fetches_to_read_all(&first).await, 0);
+}
+
+/// Flips one bit in each of `count` random bytes in the first `length` of each written extent.
+fn corrupt_file(path: &Path, random: &mut SmallRng, count: usize, length: u64) {
+    let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+    let mut extents = Vec::new();
+    let mut offset = 0;
+    while let Ok(start) = rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(offset)) {
+        offset = rustix::fs::seek(&file, rustix::fs::SeekFrom::Hole(start)).unwrap();
+        extents.push(start..offset.min(start + length));
+    }
+    for _ in 0..count {
+        let extent = extents[random.random_range(0..extents.len())].clone();
+        let (offset, mut byte) = (random.random_range(extent), [0]);
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corruption_gives_misses_and_never_wrong_bytes() {
+    let mut fetch_count = 0;
+    for seed in 0..60 {
+        let services = Services::create_warm().await;
+        let length = [64, 64 * PAGE_COUNT, PAGE_SIZE as u64 * PAGE_COUNT][seed as usize % 3];
+        corrupt_file(
+            &services.directory.path().join("cache"),
+            &mut SmallRng::seed_from_u64(seed),
+            1 + seed as usize,
+            length,
+        );
+        let fixture = services.start(1);
+        wait_until_idle().await;
+        (0..PAGE_COUNT / 2).for_each(|page| _ = fixture.write_value(page, seed));
+        fetch_count += count_fetches_to_read_all(&fixture).await;
+    }
+    assert!(fetch_count > 0, "the corruption never reached a frame");
+}

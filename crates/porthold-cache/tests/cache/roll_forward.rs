@@ -1,0 +1,124 @@
+//! Misses while the page service lags (failures F1 and F3, promise P4).
+
+use porthold_cache::{CacheConfig, LastWrittenKind, ReadSource};
+use porthold_core::{Error, Lsn, PageId};
+use porthold_memory::LogOptions;
+
+use crate::fixture::{Fixture, create_config, wait_until_idle};
+
+/// Stops the page service, then changes page 7 and more other pages than the tail holds.
+fn create_lagging_fixture(config: CacheConfig) -> (Fixture, Lsn) {
+    let fixture = Fixture::new(CacheConfig { log_memory_bytes: 64 << 10, ..config });
+    fixture.pages.set_applied_limit(fixture.write_value(7, 1));
+    let write_lsn = fixture.write_value(7, 2);
+    (1000..3000).for_each(|page| _ = fixture.write_value(page, 9));
+    (fixture, write_lsn)
+}
+
+fn get_source(fixture: &Fixture, page: u64) -> ReadSource {
+    fixture.cache.snapshot().explain(PageId(page)).unwrap().source
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_miss_uses_the_cheapest_exact_source() {
+    let (fixture, write_lsn) = create_lagging_fixture(create_config(64));
+    let lsn = fixture.cache.visible_lsn();
+    for (page, source, expected, log_read_count) in [
+        (8, ReadSource::Fetch, (0, Lsn(0)), 0),
+        (2999, ReadSource::TailRecords, (9, lsn), 0),
+        (7, ReadSource::LogRecords, (2, write_lsn), 1),
+        (7, ReadSource::Hit, (2, write_lsn), 1),
+    ] {
+        assert_eq!(get_source(&fixture, page), source);
+        assert_eq!(fixture.read_value(page, lsn).await, Ok(expected));
+        assert_eq!(fixture.get_log_read_count(), log_read_count);
+    }
+    assert_eq!(fixture.get_fetch_count(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn global_floor_sends_unchanged_pages_to_the_log() {
+    let last_written = LastWrittenKind::GlobalFloor { entry_count: 100 };
+    let (fixture, _) = create_lagging_fixture(CacheConfig { last_written, ..create_config(64) });
+    assert_eq!(fixture.read_value(8, fixture.cache.visible_lsn()).await, Ok((0, Lsn(0))));
+    assert_eq!(fixture.get_metric("cache_needless_waits_total"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changed_page_times_out_without_records() {
+    for case in ["disabled", "unsupported", "down", "silent"] {
+        let config = CacheConfig { roll_forward: case != "disabled", ..create_config(64) };
+        let (fixture, write_lsn) = create_lagging_fixture(config);
+        let gate = &fixture.log.gates().page_changes.requests;
+        match case {
+            "unsupported" => fixture
+                .log
+                .set_options(LogOptions { supports_page_changes: false, ..LogOptions::default() }),
+            "down" => gate.fail_all(Error::Unavailable("down".into())),
+            "silent" => gate.hold_all(),
+            _ => {}
+        }
+        let lsn = fixture.cache.visible_lsn();
+        let result = fixture.read_value(7, lsn).await;
+        assert!(matches!(result, Err(Error::Timeout { .. })), "{case}: {result:?}");
+        assert_eq!(fixture.read_value(8, lsn).await, Ok((0, Lsn(0))), "{case}");
+        fixture.pages.clear_applied_limit();
+        assert_eq!(fixture.read_value(7, lsn).await, Ok((2, write_lsn)), "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_start_reads_the_log_only_until_the_page_sets_are_loaded() {
+    let (old, write_lsn) = create_lagging_fixture(create_config(64));
+    let page_sets = &old.log.gates().changed_pages.requests;
+    page_sets.hold_all();
+    let fixture = Fixture::attach(create_config(64), &old.log, &old.pages);
+    let lsn = fixture.cache.visible_lsn();
+    assert_eq!(fixture.read_value(8, lsn).await, Ok((0, Lsn(0))));
+    assert_eq!(fixture.get_log_read_count(), 1);
+    page_sets.open();
+    wait_until_idle().await;
+    assert_eq!(fixture.read_value(20, lsn).await, Ok((0, Lsn(0))));
+    assert_eq!(fixture.get_log_read_count(), 1);
+    assert_eq!(fixture.read_value(7, lsn).await, Ok((2, write_lsn)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_keeps_unchanged_pages_and_rolls_changed_ones_forward() {
+    let fixture = Fixture::new(create_config(64));
+    let old_lsn = fixture.write_value(7, 1);
+    for page in [7, 20, 30] {
+        fixture.read_value(page, old_lsn).await.unwrap();
+    }
+    let write_lsn = fixture.log.commit_writes(&[(20, 0, &[5])]);
+    fixture.cache.skip_to(write_lsn);
+    let lsn = fixture.write_value(30, 6);
+    wait_until_idle().await;
+    assert_eq!(fixture.read_value(7, lsn).await, Ok((1, old_lsn)));
+    assert_eq!(fixture.read_value(20, lsn).await, Ok((5, write_lsn)));
+    assert_eq!(fixture.read_value(30, lsn).await, Ok((6, lsn)));
+    assert_eq!(fixture.get_fetch_count(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_older_than_the_tail_still_fills_the_cache() {
+    let (fixture, write_lsn) = create_lagging_fixture(create_config(64));
+    fixture.pages.clear_applied_limit();
+    fixture.write_value(1000, 1);
+    for _ in 0..2 {
+        assert_eq!(fixture.read_value(8, write_lsn).await, Ok((0, Lsn(0))));
+    }
+    assert_eq!(fixture.get_fetch_count(), 1);
+    assert_eq!(fixture.read_value(1500, write_lsn).await, Ok((0, Lsn(0))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_page_past_the_step_limit_is_exact() {
+    let fixture = Fixture::new(CacheConfig { log_memory_bytes: 4 << 20, ..create_config(64) });
+    fixture.pages.set_applied_limit(Lsn(0));
+    let first_lsn = fixture.write_value(7, 1);
+    let last_lsn = (2..=10_000).map(|value| fixture.write_value(7, value)).max().unwrap();
+    assert_eq!(fixture.read_value(7, first_lsn).await, Ok((1, first_lsn)));
+    assert_eq!(fixture.read_value(7, last_lsn).await, Ok((10_000, last_lsn)));
+    assert_eq!(fixture.get_log_read_count(), 2);
+}
