@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use porthold_core::PageId;
 
 use crate::frames::FrameId;
-use crate::{hash_page, hash_to_index};
+use crate::hash::{hash_page, hash_to_index};
 
 const PROBATION_DIVISOR: usize = 10;
 

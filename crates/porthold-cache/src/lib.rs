@@ -18,6 +18,7 @@ mod config;
 mod eviction;
 mod explain;
 mod frames;
+mod hash;
 mod history;
 mod metrics;
 mod miss;
@@ -30,15 +31,3 @@ pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
 pub use explain::{Explanation, ReadSource};
 pub use frames::PageGuard;
 pub use snapshot::{ReadOptions, Slice, Snapshot};
-
-/// Spreads page numbers over the high bits of a word (Fibonacci hashing).
-#[inline]
-fn hash_page(page: porthold_core::PageId) -> u64 {
-    page.0.wrapping_mul(0x9E37_79B9_7F4A_7C15)
-}
-
-/// Maps `page` to an index below `length`.
-#[inline]
-fn hash_to_index(page: porthold_core::PageId, length: usize) -> usize {
-    ((u128::from(hash_page(page)) * length as u128) >> 64) as usize
-}

@@ -36,7 +36,13 @@ impl Cache {
         let mut result = Ok(());
         let durable_lsn = shared.services.pages.get_durable_lsn();
         for chunk in changes.chunks(CHUNK_CHANGES) {
-            shared.frames.prefetch_headers(chunk.iter().filter_map(Change::page));
+            chunk.iter().filter_map(Change::page).for_each(|page| shared.frames.prefetch_bucket(page));
+            for change in chunk {
+                if let Change::Page { page, record, .. } = *change {
+                    let range = shared.services.redo.predict_range(record);
+                    shared.frames.prefetch_frame(page, range.start, range.len());
+                }
+            }
             // The history and the frame change under one hold of the lock. So an install either
             // finds a change in the history, or precedes it and has it applied here.
             let state = &mut *shared.state.lock();

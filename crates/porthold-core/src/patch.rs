@@ -4,6 +4,8 @@
 //! `u16` offset, a `u16` length and the bytes. Patches are idempotent, so a patch that folds the
 //! changes in `(a, b]` turns the image at any LSN in `a..=b` into the image at `b`.
 
+use std::ops::Range;
+
 use bytes::BufMut;
 
 use crate::{Error, PAGE_SIZE, PageMut, Redo, Result};
@@ -158,6 +160,11 @@ impl Patch {
 pub struct PatchRedo;
 
 impl Redo for PatchRedo {
+    fn predict_range(&self, record: &[u8]) -> Range<usize> {
+        let first_run = record.get(1..).and_then(|mut runs| split_run(&mut runs));
+        first_run.map_or(0..0, |(offset, run)| offset..offset + run.len())
+    }
+
     fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
         let patch = PatchView::parse(record)?;
         if patch.is_zeroing() {

@@ -12,6 +12,12 @@ pub trait Redo: Send + Sync + 'static {
     ///
     /// Returns an error if `record` is malformed. The caller then discards the image.
     fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()>;
+
+    /// Returns a range of the page that `record` probably changes, which replay then prefetches
+    /// into the processor's cache. A wrong answer costs only time.
+    fn predict_range(&self, _record: &[u8]) -> Range<usize> {
+        0..0
+    }
 }
 
 /// A page image being changed. The cache saves the previous contents of each modified range, so

@@ -168,7 +168,7 @@ impl Region {
     /// Starts loading the cache line at `offset`.
     #[inline(always)]
     pub(super) fn prefetch(&self, offset: usize) {
-        prefetch_line(self.map.as_ptr().wrapping_add(self.start + offset));
+        prefetch_line(self.map.as_ptr().wrapping_add(self.start).wrapping_add(offset));
     }
 }
 

@@ -15,7 +15,7 @@ use super::region::{Atomics, Region, prefetch_line};
 use super::shared_file::SharedFile;
 use super::stamp::GENERATION_STEP;
 use super::undo::{UndoLog, Version};
-use crate::hash_to_index;
+use crate::hash::hash_to_index;
 use crate::sync::{AtomicU8, AtomicU32, AtomicU64};
 
 /// The count at which a frame's reads stop being counted, so that hits on it write nothing.
@@ -194,9 +194,9 @@ impl FrameTable {
     pub(crate) fn prefetch_frame(&self, page: PageId, offset: usize, length: usize) {
         if let Some(frame) = FrameId::from_link(self.get_bucket(page).get()) {
             prefetch_line(self.get_header(frame));
-            let start = self.get_image_offset(frame) + offset;
+            let start = self.get_image_offset(frame).wrapping_add(offset);
             self.images.prefetch(start);
-            self.images.prefetch(start + length.saturating_sub(1));
+            self.images.prefetch(start.wrapping_add(length).wrapping_sub(1));
         }
     }
 
@@ -205,32 +205,45 @@ impl FrameTable {
     ///
     /// `lsn` must be published, and the slice must be inside the page.
     #[inline(always)]
-    pub(crate) fn read(
-        &self,
-        page: PageId,
-        lsn: Lsn,
-        offset: usize,
-        output: &mut [u8],
-    ) -> Option<Lsn> {
-        let frame = self.find_frame(page)?;
-        let header = self.get_header(frame);
-        for _ in 0..MAX_READ_ATTEMPTS {
-            let sequence = header.sequence.load(Acquire);
-            let is_current = header.page.get() == page.0 && header.stamp.get() == self.stamp.get();
-            let version = header.load_version();
-            self.images.copy_optimistically(self.get_image_offset(frame) + offset, output);
-            fence(Acquire);
-            if sequence & 1 == 0 && header.sequence.get() == sequence {
-                if !is_current {
-                    return None;
-                }
-                header.record_read();
-                if version.page_lsn <= lsn {
-                    return Some(version.page_lsn);
-                }
-                return self.undo.rewind(version, lsn, offset, output);
+    pub(crate) fn read(&self, page: PageId, lsn: Lsn, offset: usize, output: &mut [u8]) -> Option<Lsn> {
+        // The common case is kept short and free of loops, so that the processor overlaps the memory
+        // accesses of consecutive reads: the newest version, in the first frame of its chain.
+        let frame = FrameId::from_link(self.get_bucket(page).get())?;
+        match self.copy_newest(frame, page, offset, output) {
+            Some((true, version)) if version.page_lsn <= lsn => {
+                self.get_header(frame).record_read();
+                Some(version.page_lsn)
             }
-            std::hint::spin_loop();
+            _ => self.read_any_version(page, lsn, offset, output),
+        }
+    }
+
+    /// Copies a slice of `frame`. Returns whether it is current and holds `page`, and its version,
+    /// or `None` if a write interfered.
+    #[inline(always)]
+    fn copy_newest(&self, frame: FrameId, page: PageId, offset: usize, output: &mut [u8]) -> Option<(bool, Version)> {
+        let header = self.get_header(frame);
+        let sequence = header.sequence.load(Acquire);
+        self.images.copy_optimistically(self.get_image_offset(frame) + offset, output);
+        let is_current = (header.page.get() == page.0) & (header.stamp.get() == self.stamp.get());
+        let version = header.load_version();
+        fence(Acquire);
+        (header.sequence.get() == sequence & !1).then_some((is_current, version))
+    }
+
+    #[inline(never)]
+    fn read_any_version(&self, page: PageId, lsn: Lsn, offset: usize, output: &mut [u8]) -> Option<Lsn> {
+        let frame = self.find_frame(page)?;
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let Some((is_current, version)) = self.copy_newest(frame, page, offset, output) else {
+                std::hint::spin_loop();
+                continue;
+            };
+            is_current.then(|| self.get_header(frame).record_read())?;
+            if version.page_lsn <= lsn {
+                return Some(version.page_lsn);
+            }
+            return self.undo.rewind(version, lsn, offset, output);
         }
         None
     }

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use porthold_core::{Lsn, PageId};
 
 use crate::frames::prefetch_line;
-use crate::hash_to_index;
+use crate::hash::hash_to_index;
 
 /// Ring bytes for each hash bucket: about one typical entry.
 const BYTES_PER_BUCKET: usize = 128;

@@ -1,5 +1,7 @@
 //! One request to the page service, under admission control.
 
+use std::time::Duration;
+
 use porthold_core::{Error, Lsn, PageImage, PageRequest, Result};
 use tokio::time::Instant;
 
@@ -7,6 +9,8 @@ use super::load::LoadPlan;
 use crate::ReadOptions;
 use crate::cache::Shared;
 use crate::metrics::Counter;
+
+const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
 
 /// Fetches an image of the plan's page that is exact through at least `not_modified_since`.
 pub(super) async fn fetch_image(
@@ -44,10 +48,17 @@ pub(super) async fn fetch_image(
         };
         shared.metrics.add(Counter::Fetches, 1);
         let result = pages.get_page(request).await;
-        let Some(delay) = permit.complete(&result, plan.options) else {
-            return validate_image(result?, &request, shared.frames.page_size());
+        let delay = match (permit.complete(&result, plan.options), result) {
+            (Some(delay), _) => delay,
+            (None, result) => match validate_image(result?, &request, shared.frames.page_size()) {
+                Ok(image) => return Ok(image),
+                Err(error) => {
+                    tracing::warn!(%error, "retrying the fetch");
+                    INVALID_REPLY_DELAY
+                }
+            },
         };
-        tokio::time::sleep(delay).await;
+        tokio::time::sleep_until(deadline.min(Instant::now() + delay)).await;
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use porthold_core::PageId;
 
-use crate::hash_to_index;
+use crate::hash::hash_to_index;
 
 const SLOT_COUNT: usize = 2048;
 /// Consecutive reads after which a scan is suspected, and after which it is certain.
