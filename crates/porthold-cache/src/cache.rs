@@ -15,6 +15,7 @@ use crate::frames::{FramePool, FrameTable};
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::miss::{Admission, FlightTable, Prefetcher, ScanDetector};
+use crate::sampling::{ReadSample, spawn_tuner};
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, Snapshot};
 
@@ -39,6 +40,7 @@ pub struct Cache(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub(crate) frames: Arc<FrameTable>,
     pub(crate) horizon: AtomicU64,
+    pub(crate) sample: ReadSample,
     pub(crate) visible_lsn: CachePadded<AtomicU64>,
     pub(crate) publication: CachePadded<Notify>,
     pub(crate) state: CachePadded<Mutex<State>>,
@@ -81,6 +83,7 @@ impl Cache {
         let shared = Shared {
             frames: pool.table().clone(),
             horizon: AtomicU64::default(),
+            sample: ReadSample::new(),
             visible_lsn: CachePadded::default(),
             publication: CachePadded::default(),
             state: CachePadded::new(Mutex::new(State {
@@ -105,6 +108,7 @@ impl Cache {
             config,
         };
         let cache = Self(Arc::new(shared));
+        spawn_tuner(&cache.0);
         cache.skip_to(start_lsn);
         Ok(cache)
     }
@@ -232,6 +236,7 @@ impl Cache {
                 ("cache_capacity_pages", pool.frame_limit().into()),
                 ("cache_evictions_total", pool.eviction_count()),
                 ("cache_corrupt_frames_total", pool.corrupt_count()),
+                ("cache_frequency_weight", pool.get_frequency_weight() as u64),
             ]
         };
         output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));

@@ -41,7 +41,7 @@ pub struct CacheConfig {
     /// Whether a miss may be served from an older image and the page's later records. Otherwise it
     /// waits for the page service.
     pub roll_forward: bool,
-    /// Whether sequential scans are detected and read ahead.
+    /// Whether sequential scans are read ahead.
     pub readahead: bool,
     /// Keeps the pages for the next process, which then needs few fetches to warm up. It is off by
     /// default because the embedder must choose a path and delete the file. If the file cannot be

@@ -63,8 +63,11 @@ impl Snapshot<'_> {
         let (shared, lsn) = (&self.cache.0, self.lsn);
         let state = &mut *shared.state.lock();
         let plan = LoadPlan::new(shared, state, page, lsn, ReadOptions::new(Deadline::now()));
-        let resident_lsn =
-            state.pool.prepare_read(page).and_then(|_| shared.frames.read(page, lsn, 0, &mut []));
+        let resident_lsn = state
+            .pool
+            .prepare_read(page)
+            .then(|| shared.frames.read(page, lsn, 0, &mut []))
+            .flatten();
         let source = match resident_lsn {
             Some(_) if shared.frames.pin(page, lsn).is_some() => ReadSource::Hit,
             Some(_) => ReadSource::OlderVersion,

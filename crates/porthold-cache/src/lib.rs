@@ -23,6 +23,7 @@ mod history;
 mod metrics;
 mod miss;
 mod replay;
+mod sampling;
 mod snapshot;
 mod sync;
 

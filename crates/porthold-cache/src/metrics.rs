@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
 
+use crate::eviction::SIZE_FACTORS;
+
 const STRIPE_COUNT: usize = 256;
 
 macro_rules! define_counters {
@@ -68,6 +70,7 @@ pub(crate) struct Metrics {
     /// Counts can be lost only when two running threads share a stripe.
     read_stripes: Box<[CachePadded<AtomicU64>; STRIPE_COUNT]>,
     counters: CachePadded<[AtomicU64; COUNTER_NAMES.len()]>,
+    estimated_misses: [AtomicU64; SIZE_FACTORS.len()],
 }
 
 #[inline(always)]
@@ -84,6 +87,7 @@ impl Metrics {
         Self {
             read_stripes: Box::new(std::array::from_fn(|_| CachePadded::default())),
             counters: CachePadded::default(),
+            estimated_misses: Default::default(),
         }
     }
 
@@ -97,9 +101,21 @@ impl Metrics {
         self.counters[counter as usize].fetch_add(count as u64, Relaxed);
     }
 
+    pub(crate) fn add_estimated_misses(&self, counts: [u64; SIZE_FACTORS.len()]) {
+        for (total, count) in self.estimated_misses.iter().zip(counts) {
+            total.fetch_add(count, Relaxed);
+        }
+    }
+
     pub(crate) fn collect(&self, output: &mut BTreeMap<String, f64>) {
         let read_count: u64 = self.read_stripes.iter().map(|stripe| stripe.load(Relaxed)).sum();
         output.insert("cache_reads_total".into(), read_count as f64);
+        for (factor, total) in SIZE_FACTORS.iter().zip(&self.estimated_misses) {
+            output.insert(
+                format!("cache_estimated_misses_total{{size_factor=\"{factor}\"}}"),
+                total.load(Relaxed) as f64,
+            );
+        }
         for (name, counter) in COUNTER_NAMES.iter().zip(self.counters.iter()) {
             output.insert((*name).into(), counter.load(Relaxed) as f64);
         }

@@ -36,7 +36,10 @@ impl Cache {
         let mut result = Ok(());
         let durable_lsn = shared.services.pages.get_durable_lsn();
         for chunk in changes.chunks(CHUNK_CHANGES) {
-            chunk.iter().filter_map(Change::page).for_each(|page| shared.frames.prefetch_bucket(page));
+            chunk
+                .iter()
+                .filter_map(Change::page)
+                .for_each(|page| shared.frames.prefetch_bucket(page));
             for change in chunk {
                 if let Change::Page { page, record, .. } = *change {
                     let range = shared.services.redo.predict_range(record);

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
 use smallvec::SmallVec;
 
-use crate::frames::Placement;
+use crate::eviction::Placement;
 use crate::metrics::Counter;
 use crate::{Cache, PageGuard};
 
@@ -72,6 +72,7 @@ impl<'a> Snapshot<'a> {
         if self.lsn < self.cache.horizon() || !self.is_inside_page(offset, output.len()) {
             return None;
         }
+        self.cache.0.sample.record_read(page);
         self.cache.0.frames.read(page, self.lsn, offset, output)
     }
 
@@ -162,6 +163,7 @@ impl<'a> Snapshot<'a> {
         for (slice, page_lsn) in slices.iter().zip(page_lsns) {
             let bytes =
                 output.split_off_mut(..slice.length).expect("check_batch measured the output");
+            shared.sample.record_read(slice.page);
             match shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
                 Some(lsn) => *page_lsn = lsn,
                 None => misses.push((slice, bytes, page_lsn)),
@@ -177,33 +179,39 @@ impl<'a> Snapshot<'a> {
             .admission
             .admit_read(options)
             .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
-        if shared.config.readahead && options.priority == Priority::Demand {
-            self.read_ahead(misses.iter().map(|(slice, ..)| slice.page.0));
-        }
+        let is_scan = options.priority == Priority::Demand
+            && self.track_scan(misses.iter().map(|(slice, ..)| slice.page.0));
+        let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
         try_join_all(misses.into_iter().map(|(slice, bytes, page_lsn)| async move {
-            *page_lsn = self.read_missing(slice.page, slice.offset, bytes, options).await?;
+            *page_lsn =
+                self.read_missing(slice.page, slice.offset, bytes, placement, options).await?;
             Ok::<_, Error>(())
         }))
         .await?;
         Ok(())
     }
 
-    /// Reports the `pages` of one read that left the hit path, and reads ahead if they continue a scan.
-    fn read_ahead(self, pages: impl Iterator<Item = u64> + Clone) {
+    /// Reports the `pages` of one read that left the hit path. If they continue a scan, reads ahead
+    /// and returns true.
+    fn track_scan(self, pages: impl Iterator<Item = u64> + Clone) -> bool {
         let shared = &self.cache.0;
-        let (Some(first), Some(last)) = (pages.clone().min(), pages.clone().max()) else { return };
+        let (first, last) = pages
+            .clone()
+            .fold((u64::MAX, 0), |(first, last), page| (first.min(page), last.max(page)));
         if last - first >= 2 * pages.count() as u64 {
-            return;
+            return false;
         }
-        // Pages read ahead must stay in the probation queue until the scan reaches them.
+        // Pages read ahead must stay resident until the scan reaches them.
         let window_limit = (shared.frames.get_frame_limit() / 32).into();
-        let requested = shared
-            .scans
-            .lock()
-            .observe_read(first..=last, window_limit, |page| shared.frames.is_hit(page));
-        if !requested.is_empty() {
-            shared.prefetcher.enqueue(self.cache, requested.map(PageId), Placement::Readahead);
+        let is_hit = |page| shared.frames.is_hit(page);
+        let Some(requested) = shared.scans.lock().observe_read(first..=last, window_limit, is_hit)
+        else {
+            return false;
+        };
+        if shared.config.readahead && !requested.is_empty() {
+            shared.prefetcher.enqueue(self.cache, requested.map(PageId), Placement::Scan);
         }
+        true
     }
 
     fn check_batch(self, slices: &[Slice], output_length: usize, lsn_count: usize) -> Result<()> {
@@ -231,6 +239,7 @@ impl<'a> Snapshot<'a> {
     #[inline]
     pub fn try_read_page(self, page: PageId) -> Option<PageGuard<'a>> {
         self.check_horizon().ok()?;
+        self.cache.0.sample.record_read(page);
         let guard = self.cache.0.frames.pin(page, self.lsn)?;
         self.cache.0.metrics.count_reads(1);
         Some(guard)

@@ -53,6 +53,7 @@ macro_rules! define_atomic {
 }
 
 define_atomic!(AtomicU8, u8);
+define_atomic!(AtomicU16, u16);
 define_atomic!(AtomicU32, u32);
 define_atomic!(AtomicU64, u64);
 

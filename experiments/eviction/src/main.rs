@@ -1,8 +1,8 @@
 //! Miss ratios of eviction policies on generated traces, beside LRU and Belady's optimum.
 
 // The policy that ships, with the parts of its crate that it needs.
-#[path = "../../../crates/porthold-cache/src/eviction.rs"]
-#[allow(dead_code)]
+#[path = "../../../crates/porthold-cache/src/eviction/mod.rs"]
+#[allow(dead_code, unused_imports)]
 mod eviction;
 #[path = "../../../crates/porthold-cache/src/hash.rs"]
 mod hash;

@@ -1,21 +1,24 @@
 //! Each function returns the misses of one policy on a trace.
 
-use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 
 use hashlink::LinkedHashSet;
 use porthold_core::PageId;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::eviction::{EvictionPolicy, FrameUsage};
-use crate::frames::FrameId;
+use crate::eviction::Tuner;
+use crate::eviction::shadow::ShadowCache;
+use crate::hash::hash_for_sample;
 
 type Simulation = fn(&[u64], usize) -> usize;
 /// Least recently inserted first. Inserting a member moves it to the back.
 type Queue = LinkedHashSet<u64, FxBuildHasher>;
 
-pub const POLICIES: [(&str, Simulation); 5] = [
-    ("Porthold", simulate_porthold),
+pub const POLICIES: [(&str, Simulation); 8] = [
+    ("Porthold", |trace, capacity| simulate_porthold(trace, capacity, None)),
+    ("Weight 0", |trace, capacity| simulate_porthold(trace, capacity, Some(0))),
+    ("Weight 1", |trace, capacity| simulate_porthold(trace, capacity, Some(1))),
+    ("Weight 2", |trace, capacity| simulate_porthold(trace, capacity, Some(2))),
     ("S3-FIFO", simulate_s3_fifo),
     ("SIEVE", simulate_sieve),
     ("W-TinyLFU", simulate_tiny_lfu),
@@ -42,43 +45,15 @@ pub fn simulate_lru(trace: &[u64], capacity: usize) -> usize {
     })
 }
 
-struct Frames(Vec<(u64, Cell<u8>)>);
-
-impl FrameUsage for Frames {
-    fn get_page(&self, frame: FrameId) -> PageId {
-        PageId(self.0[frame.0 as usize].0)
-    }
-
-    fn get_usage(&self, frame: FrameId) -> u8 {
-        self.0[frame.0 as usize].1.get()
-    }
-
-    fn set_usage(&self, frame: FrameId, usage: u8) {
-        self.0[frame.0 as usize].1.set(usage);
-    }
-}
-
-fn simulate_porthold(trace: &[u64], capacity: usize) -> usize {
-    let (mut policy, mut frames) = (EvictionPolicy::default(), Frames(Vec::new()));
-    policy.set_capacity(capacity);
-    let mut table = FxHashMap::<u64, FrameId>::default();
+/// Without a `fixed_weight` the tuner picks it, as in the cache.
+fn simulate_porthold(trace: &[u64], capacity: usize, fixed_weight: Option<usize>) -> usize {
+    let (mut cache, mut tuner) = (ShadowCache::new(capacity, 0), Tuner::new(capacity));
     count_misses(trace, |page| {
-        if let Some(&frame) = table.get(&page) {
-            frames.set_usage(frame, 3.min(frames.get_usage(frame) + 1));
-            return true;
+        if (hash_for_sample(PageId(page)) as usize).is_multiple_of(tuner.get_sample_interval()) {
+            tuner.record_read(PageId(page));
         }
-        let mut frame = FrameId(frames.0.len() as u32);
-        if frames.0.len() < capacity {
-            frames.0.push((page, Cell::new(0)));
-        } else {
-            frame = policy.evict(&frames).expect("the cache is full");
-            table.remove(
-                &std::mem::replace(&mut frames.0[frame.0 as usize], (page, Cell::new(0))).0,
-            );
-        }
-        table.insert(page, frame);
-        policy.insert(frame, PageId(page));
-        false
+        cache.policy.weight = fixed_weight.unwrap_or(tuner.get_weight());
+        cache.read_page(PageId(page))
     })
 }
 

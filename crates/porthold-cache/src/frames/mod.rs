@@ -24,7 +24,7 @@ mod table;
 mod undo;
 mod writer;
 
-pub(crate) use pool::{FramePool, Placement};
+pub(crate) use pool::FramePool;
 pub(crate) use region::prefetch_line;
 pub use table::PageGuard;
 pub(crate) use table::{FrameId, FrameTable};

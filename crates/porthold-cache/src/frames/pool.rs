@@ -10,29 +10,18 @@ use super::prefault::Prefaulter;
 use super::shared_file::{Marker, SharedFile};
 use super::stamp::{CHANGED, GENERATION_STEP, UNLINKED, UNREAD, UNVERIFIED, get_generation};
 use super::survivors::Survivors;
-use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable, MAX_USAGE, PageGuard};
+use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable, PageGuard};
 use super::undo::{MAX_UNDO_BYTES, Version};
 use super::writer::{FrameEditor, FrameWriter};
 use crate::CacheConfig;
 use crate::config::get_physical_memory_bytes;
-use crate::eviction::{EvictionPolicy, FrameUsage};
+use crate::eviction::{EvictionPolicy, FrameUsage, Placement, Usage};
 
 /// The undo log takes at most this fraction of the capacity.
 const UNDO_DIVISOR: u64 = 16;
 const MAX_FRAME_COUNT: u64 = 1 << 30;
 /// Frames for which space is reserved in the shared file at a time.
 const FILE_CHUNK_FRAMES: u32 = 256;
-
-/// How a loaded page enters the cache.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Placement {
-    /// It is evicted soon unless it is read again.
-    Probation,
-    /// As `Probation`, and its first read does not count.
-    Readahead,
-    /// It is known to be in repeated use.
-    Protected,
-}
 
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
 /// policy), `free`, `retired`, or, at or above `frame_limit`, none.
@@ -55,20 +44,6 @@ pub(crate) struct FramePool {
     pub(super) saved_marker: Option<Marker>,
     pub(super) marker_lsn: Lsn,
     pub(super) survivors: Option<Survivors>,
-}
-
-impl FrameUsage for FrameTable {
-    fn get_page(&self, frame: FrameId) -> PageId {
-        PageId(self.get_header(frame).page.get())
-    }
-
-    fn get_usage(&self, frame: FrameId) -> u8 {
-        self.get_header(frame).usage.get()
-    }
-
-    fn set_usage(&self, frame: FrameId, usage: u8) {
-        self.get_header(frame).usage.set(usage);
-    }
 }
 
 impl FramePool {
@@ -124,6 +99,14 @@ impl FramePool {
 
     pub(crate) fn corrupt_count(&self) -> u64 {
         self.corrupt_count
+    }
+
+    pub(crate) fn get_frequency_weight(&self) -> usize {
+        self.policy.weight
+    }
+
+    pub(crate) fn set_frequency_weight(&mut self, weight: usize) {
+        self.policy.weight = weight;
     }
 
     pub(crate) fn has_free_frame(&self) -> bool {
@@ -195,12 +178,12 @@ impl FramePool {
         }
     }
 
-    /// Returns the usage and page of each linked frame in `frames`.
+    /// Returns the frequency and page of each linked frame in `frames`.
     pub(crate) fn list_pages(&self, frames: Range<u32>) -> impl Iterator<Item = (u8, PageId)> {
         let headers = frames.map(|index| self.table().get_header(FrameId(index)));
         headers
             .filter(|header| header.stamp.get() != UNLINKED)
-            .map(|header| (header.usage.get(), PageId(header.page.get())))
+            .map(|header| (header.load_usage().frequency, PageId(header.page.get())))
     }
 
     /// Empties `frames`, which are at or above the limit, and frees their memory.
@@ -281,10 +264,11 @@ impl FramePool {
     pub(super) fn link_restored(&mut self, frame: FrameId, stamp: u32) {
         let header = self.writer.table().get_header(frame);
         header.stamp.set(stamp);
-        header.usage.set(header.usage.get().min(MAX_USAGE));
+        let usage = Usage { tick: self.policy.get_tick(), ..header.load_usage() };
+        header.store_usage(usage);
         self.writer.link(frame);
         self.resident_count += 1;
-        self.policy.insert_protected(frame);
+        self.policy.track(frame, usage);
     }
 
     /// Returns an unlinked frame, or `None` if guards pin them all.
@@ -374,15 +358,16 @@ impl FramePool {
         self.writer.find_frame(page).filter(|&frame| self.check_current(frame))
     }
 
-    /// Makes the current frame of `page`, if any, visible to the hit path. Returns it, and whether
-    /// it was read ahead and is now read for the first time.
-    pub(crate) fn prepare_read(&mut self, page: PageId) -> Option<(FrameId, bool)> {
-        let frame = self.find_current_frame(page)?;
-        let is_unread = self.table().get_header(frame).stamp.get() & UNREAD != 0;
-        if is_unread {
+    /// Makes the current frame of `page` visible to the hit path. Returns whether there is one.
+    pub(crate) fn prepare_read(&mut self, page: PageId) -> bool {
+        let Some(frame) = self.find_current_frame(page) else { return false };
+        let header = self.writer.table().get_header(frame);
+        if header.stamp.get() & UNREAD != 0 {
+            // Moving to the present tick keeps this first read from raising the frequency.
+            header.store_usage(Usage { tick: self.policy.get_tick(), ..header.load_usage() });
             self.writer.update_stamp(frame, |stamp| stamp & !UNREAD);
         }
-        Some((frame, is_unread))
+        true
     }
 
     /// Caches a page, unless it is resident. `records` are all its changes after `image`, through
@@ -398,19 +383,20 @@ impl FramePool {
         if self.find_current_frame(page).is_some() {
             return Ok(());
         }
-        let mut usage = 0;
+
         if let Some(stale_frame) = self.writer.find_frame(page) {
-            (usage, placement) = (self.table().get_usage(stale_frame), Placement::Protected);
+            placement = Placement::Hot;
             self.remove(stale_frame);
         }
         let version = Version { page_lsn: image.page_lsn, ..Version::default() };
         if let Some(frame) = self.insert_version(page, version, &image.bytes, records, redo)? {
-            self.table().set_usage(frame, usage);
-            match placement {
-                Placement::Protected => self.policy.insert_protected(frame),
-                Placement::Probation | Placement::Readahead => self.policy.insert(frame, page),
+            let usage = self.policy.insert(frame, page, placement);
+            self.table().get_header(frame).store_usage(usage);
+            // Storing an unchanged tick would still invalidate a cache line that every hit reads.
+            if self.table().tick.get() != usage.tick {
+                self.table().tick.set(usage.tick);
             }
-            if placement == Placement::Readahead {
+            if placement == Placement::Scan {
                 self.writer.update_stamp(frame, |stamp| stamp | UNREAD);
             }
         }
@@ -442,14 +428,14 @@ impl FramePool {
         // A guard pins the frame: continue in a copy.
         let header = self.table().get_header(frame);
         let (version, usage, depth) =
-            (header.load_version(), header.usage.get(), header.undo_depth.get());
+            (header.load_version(), header.load_usage(), header.undo_depth.get());
         let image = self.writer.get_image(frame).to_vec();
         self.remove(frame);
         if let Some(copy) = self.insert_version(page, version, &image, [(lsn, record)], redo)? {
             let header = self.table().get_header(copy);
-            header.usage.set(usage);
+            header.store_usage(usage);
             header.undo_depth.set(depth.saturating_add(header.undo_depth.get()));
-            self.policy.insert_protected(copy);
+            self.policy.track(copy, usage);
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ pub(super) const POISONED: u32 = u32::MAX;
 pub(super) const UNVERIFIED: u32 = 1;
 /// The frame is of an earlier generation, and its page has changed since.
 pub(super) const CHANGED: u32 = 2;
-/// The page was read ahead, and has not been read.
+/// The page was loaded for a scan, and has not been read from its frame.
 pub(super) const UNREAD: u32 = 4;
 
 /// The difference between consecutive generations, and the first one.

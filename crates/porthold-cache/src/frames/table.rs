@@ -15,11 +15,10 @@ use super::region::{Atomics, Region, prefetch_line};
 use super::shared_file::SharedFile;
 use super::stamp::GENERATION_STEP;
 use super::undo::{UndoLog, Version};
+use crate::eviction::{FrameUsage, Usage};
 use crate::hash::hash_to_index;
-use crate::sync::{AtomicU8, AtomicU32, AtomicU64};
+use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 
-/// The count at which a frame's reads stop being counted, so that hits on it write nothing.
-pub(crate) const MAX_USAGE: u8 = 3;
 pub(super) const BUCKETS_PER_FRAME: usize = 4;
 /// Bounds a reader's walk of a chain that is being relinked.
 const MAX_CHAIN_STEPS: usize = 64;
@@ -57,13 +56,14 @@ pub(super) struct FrameHeader {
     pub(super) stamp: AtomicU32,
     pub(super) next_link: AtomicU32,
     pub(super) pin_count: AtomicU32,
-    /// Recent reads, for eviction. Readers update it without synchronization.
-    pub(super) usage: AtomicU8,
+    /// With `frequency`, the frame's `Usage`. Readers update them without synchronization.
+    tick: AtomicU16,
+    frequency: AtomicU8,
     /// Undo entries since the last checkpoint.
     pub(super) undo_depth: AtomicU8,
 }
 
-// SAFETY: every field is an atomic integer, and the padding is never accessed.
+// SAFETY: every field is an atomic integer.
 unsafe impl Atomics for FrameHeader {}
 
 impl FrameHeader {
@@ -77,11 +77,14 @@ impl FrameHeader {
     }
 
     #[inline(always)]
-    fn record_read(&self) {
-        let usage = self.usage.get();
-        if usage < MAX_USAGE {
-            self.usage.set(usage + 1);
-        }
+    pub(super) fn load_usage(&self) -> Usage {
+        Usage { frequency: self.frequency.get(), tick: self.tick.get() }
+    }
+
+    #[inline(always)]
+    pub(super) fn store_usage(&self, usage: Usage) {
+        self.frequency.set(usage.frequency);
+        self.tick.set(usage.tick);
     }
 }
 
@@ -94,6 +97,8 @@ pub(crate) struct FrameTable {
     pub(super) bucket_count: AtomicU64,
     /// A copy of the pool's limit.
     pub(super) frame_limit: AtomicU32,
+    /// A copy of the eviction policy's tick.
+    pub(super) tick: AtomicU16,
     /// The current generation. Changing it makes every resident frame stale at once.
     pub(super) stamp: AtomicU32,
     pub(super) undo: UndoLog,
@@ -120,6 +125,7 @@ impl FrameTable {
             buckets: Region::reserve(max_frame_count * BUCKETS_PER_FRAME * size_of::<u32>())?,
             bucket_count: AtomicU64::default(),
             frame_limit: AtomicU32::default(),
+            tick: AtomicU16::default(),
             stamp: AtomicU32::default(),
             undo: UndoLog::reserve()?,
         };
@@ -150,6 +156,14 @@ impl FrameTable {
     #[inline(always)]
     pub(super) fn get_image_offset(&self, frame: FrameId) -> usize {
         frame.0 as usize * self.page_size
+    }
+
+    #[inline(always)]
+    fn record_read(&self, frame: FrameId) {
+        let (header, tick) = (self.get_header(frame), self.tick.get());
+        if header.tick.get() != tick {
+            header.store_usage(header.load_usage().add_read(tick));
+        }
     }
 
     /// Returns the frames of the hash chain of `page`.
@@ -205,13 +219,19 @@ impl FrameTable {
     ///
     /// `lsn` must be published, and the slice must be inside the page.
     #[inline(always)]
-    pub(crate) fn read(&self, page: PageId, lsn: Lsn, offset: usize, output: &mut [u8]) -> Option<Lsn> {
+    pub(crate) fn read(
+        &self,
+        page: PageId,
+        lsn: Lsn,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
         // The common case is kept short and free of loops, so that the processor overlaps the memory
         // accesses of consecutive reads: the newest version, in the first frame of its chain.
         let frame = FrameId::from_link(self.get_bucket(page).get())?;
         match self.copy_newest(frame, page, offset, output) {
             Some((true, version)) if version.page_lsn <= lsn => {
-                self.get_header(frame).record_read();
+                self.record_read(frame);
                 Some(version.page_lsn)
             }
             _ => self.read_any_version(page, lsn, offset, output),
@@ -221,7 +241,13 @@ impl FrameTable {
     /// Copies a slice of `frame`. Returns whether it is current and holds `page`, and its version,
     /// or `None` if a write interfered.
     #[inline(always)]
-    fn copy_newest(&self, frame: FrameId, page: PageId, offset: usize, output: &mut [u8]) -> Option<(bool, Version)> {
+    fn copy_newest(
+        &self,
+        frame: FrameId,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<(bool, Version)> {
         let header = self.get_header(frame);
         let sequence = header.sequence.load(Acquire);
         self.images.copy_optimistically(self.get_image_offset(frame) + offset, output);
@@ -232,14 +258,20 @@ impl FrameTable {
     }
 
     #[inline(never)]
-    fn read_any_version(&self, page: PageId, lsn: Lsn, offset: usize, output: &mut [u8]) -> Option<Lsn> {
+    fn read_any_version(
+        &self,
+        page: PageId,
+        lsn: Lsn,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
         let frame = self.find_frame(page)?;
         for _ in 0..MAX_READ_ATTEMPTS {
             let Some((is_current, version)) = self.copy_newest(frame, page, offset, output) else {
                 std::hint::spin_loop();
                 continue;
             };
-            is_current.then(|| self.get_header(frame).record_read())?;
+            is_current.then(|| self.record_read(frame))?;
             if version.page_lsn <= lsn {
                 return Some(version.page_lsn);
             }
@@ -265,9 +297,19 @@ impl FrameTable {
         header.pin_count.add(1);
         let guard = PageGuard { table: self, frame, page_lsn };
         (header.sequence.load(SeqCst) == sequence).then(|| {
-            header.record_read();
+            self.record_read(frame);
             guard
         })
+    }
+}
+
+impl FrameUsage for FrameTable {
+    fn get_page(&self, frame: FrameId) -> PageId {
+        PageId(self.get_header(frame).page.get())
+    }
+
+    fn get_usage(&self, frame: FrameId) -> Usage {
+        self.get_header(frame).load_usage()
     }
 }
 

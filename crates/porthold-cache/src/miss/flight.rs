@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 
 use super::load::LoadPlan;
 use crate::cache::State;
-use crate::eviction::FrameUsage;
-use crate::frames::Placement;
+
+use crate::eviction::Placement;
 use crate::metrics::Counter;
 use crate::{Cache, ReadOptions, ReadSource, Snapshot};
 
@@ -145,6 +145,7 @@ impl Snapshot<'_> {
         page: PageId,
         offset: usize,
         output: &mut [u8],
+        placement: Placement,
         options: ReadOptions,
     ) -> Result<Lsn> {
         let shared = &self.cache.0;
@@ -154,24 +155,21 @@ impl Snapshot<'_> {
         loop {
             let (future, is_joined) = {
                 let state = &mut *shared.state.lock();
-                let frame = state.pool.prepare_read(page);
-                if let Some((frame, is_unread)) = frame
+                let is_resident = state.pool.prepare_read(page);
+                if is_resident
                     && let Some(page_lsn) = shared.frames.read(page, self.lsn, offset, output)
                 {
-                    if is_unread {
-                        shared.frames.set_usage(frame, 0);
-                    }
                     return Ok(page_lsn);
                 }
                 if is_first_attempt && let Some(future) = state.flights.join(page, self.lsn) {
                     (future, true)
                 } else {
-                    let plan = (is_first_attempt && frame.is_none())
+                    let plan = (is_first_attempt && !is_resident)
                         .then(|| self.plan_newest_load(state, page, options))
                         .flatten()
                         .unwrap_or_else(|| LoadPlan::new(shared, state, page, self.lsn, options));
 
-                    (self.start_flight(state, plan, Placement::Probation), false)
+                    (self.start_flight(state, plan, placement), false)
                 }
             };
             shared.metrics.add(Counter::Misses, usize::from(is_first_attempt));

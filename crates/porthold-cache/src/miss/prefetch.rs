@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use porthold_core::{Error, PageId, Priority, Result};
 use tokio::time::Instant;
 
-use crate::frames::Placement;
+use crate::eviction::Placement;
 use crate::metrics::Counter;
 use crate::{Cache, ReadOptions};
 
@@ -70,9 +70,9 @@ impl Cache {
             return Ok(());
         };
         let counter = match placement {
-            Placement::Probation => Counter::PrefetchLoads,
-            Placement::Readahead => Counter::ReadaheadLoads,
-            Placement::Protected => Counter::PrewarmLoads,
+            Placement::Ordinary => Counter::PrefetchLoads,
+            Placement::Scan => Counter::ReadaheadLoads,
+            Placement::Hot => Counter::PrewarmLoads,
         };
         self.0.metrics.add(counter, 1);
         load.await.map(drop)
@@ -81,7 +81,7 @@ impl Cache {
     /// Loads `pages` in the background, at the lowest priority. It is a hint: pages are skipped
     /// under overload.
     pub fn prefetch(&self, pages: impl IntoIterator<Item = PageId>) {
-        self.0.prefetcher.enqueue(self, pages, Placement::Probation);
+        self.0.prefetcher.enqueue(self, pages, Placement::Ordinary);
     }
 
     /// Loads `pages`, such as another cache's [`Self::list_hot_pages`], in order and at the lowest
@@ -91,7 +91,7 @@ impl Cache {
         let has_free_frame = |_: &PageId| future::ready(self.0.state.lock().pool.has_free_frame());
         let load_page = |page| async move {
             for attempt in 0..MAX_PREWARM_ATTEMPTS {
-                let delay_ms = match self.load_in_background(page, Placement::Protected).await {
+                let delay_ms = match self.load_in_background(page, Placement::Hot).await {
                     Err(Error::Overloaded { retry_after_ms }) => retry_after_ms.clamp(5, 100),
                     Err(Error::Unavailable(_)) => 100,
                     _ => return,

@@ -43,14 +43,14 @@ impl ScanDetector {
         Self { scans: vec![Scan::default(); SLOT_COUNT], credit: MAX_CREDIT }
     }
 
-    /// Records one read of consecutive `pages`, and returns the pages to read ahead: at most
-    /// `window_limit` beyond it.
+    /// Records one read of consecutive `pages`, and, if it continues a scan, returns the pages to read
+    /// ahead: at most `window_limit` beyond it.
     pub(crate) fn observe_read(
         &mut self,
         pages: RangeInclusive<u64>,
         window_limit: u64,
         is_hit: impl Fn(PageId) -> bool,
-    ) -> Range<u64> {
+    ) -> Option<Range<u64>> {
         let slot = &mut self.scans[hash_to_index(PageId(*pages.start()), SLOT_COUNT)];
         let mut scan =
             if slot.next_page == *pages.start() { std::mem::take(slot) } else { Scan::default() };
@@ -70,14 +70,13 @@ impl ScanDetector {
             self.credit -= SUSPICION_COST;
             is_active = true;
         }
-        let mut requested = 0..0;
-        if is_active {
+        let requested = is_active.then(|| {
             let window =
                 scan.page_count.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES).min(window_limit);
-            requested =
-                scan.requested_end.max(scan.next_page)..scan.next_page.saturating_add(window);
-            scan.requested_end = scan.requested_end.max(requested.end);
-        }
+            let start = scan.requested_end.max(scan.next_page);
+            scan.requested_end = start.max(scan.next_page.saturating_add(window));
+            start..scan.requested_end
+        });
         self.scans[hash_to_index(PageId(scan.next_page), SLOT_COUNT)] = scan;
         requested
     }

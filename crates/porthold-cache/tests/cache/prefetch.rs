@@ -57,8 +57,9 @@ async fn prefetched_pages_are_hits() {
 #[tokio::test(start_paused = true)]
 async fn prewarm_loads_the_hottest_pages_until_the_cache_is_full() {
     let source = Fixture::new(create_config(64));
-    read_pages(&source, (0..40).map(|index| index * 10).chain([390, 390, 390, 380, 380, 370]))
-        .await;
+    // A read counts only if a miss has advanced the eviction clock since the page's last read.
+    let repeats = [1000, 390, 380, 370, 1010, 390, 380, 1020, 390];
+    read_pages(&source, (0..40).map(|index| index * 10).chain(repeats)).await;
     let hot_pages = source.cache.list_hot_pages(30);
     assert_eq!((&hot_pages[..3], hot_pages.len()), (&[390, 380, 370].map(PageId)[..], 30));
 
@@ -66,4 +67,25 @@ async fn prewarm_loads_the_hottest_pages_until_the_cache_is_full() {
     target.cache.prewarm(hot_pages, 1).await;
     assert_eq!(target.cache.list_hot_pages(30), [390, 380, 370].map(PageId));
     assert_eq!(target.get_fetch_count(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn skewed_reads_switch_to_frequency_and_estimate_other_sizes() {
+    let mut miss_counts = Vec::new();
+    let mut estimates = Vec::new();
+    for page_count in [4096, 8192] {
+        let fixture = Fixture::new(create_config(page_count));
+        let mut random = SmallRng::seed_from_u64(1);
+        for _ in 0..100 {
+            read_pages(&fixture, (0..1000).map(|_| 1e6_f64.powf(random.random()) as u64 * 3)).await;
+            wait_until_idle().await;
+        }
+        assert!(fixture.get_metric("cache_frequency_weight") > 0);
+        miss_counts.push(fixture.get_metric("cache_misses_total"));
+        estimates.push(fixture.get_metric("cache_estimated_misses_total{size_factor=\"2\"}"));
+    }
+    assert!(
+        estimates[0].abs_diff(miss_counts[1]) < miss_counts[1] / 10,
+        "{estimates:?} {miss_counts:?}"
+    );
 }

@@ -1,0 +1,14 @@
+//! Eviction: LRU with an adaptive bonus for frequency. See `journal/eviction.md`.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `policy` | Chooses victims, given the weight of frequency |
+//! | `shadow` | A simulated cache of page numbers |
+//! | `tuner` | Runs shadow caches on a sample of the reads, to pick the weight and estimate miss ratios |
+
+mod policy;
+pub(crate) mod shadow;
+mod tuner;
+
+pub(crate) use policy::{EvictionPolicy, FrameUsage, Placement, Usage};
+pub(crate) use tuner::{SIZE_FACTORS, Tuner};

@@ -1,0 +1,190 @@
+//! Chooses the frame whose last read, plus a bonus for its frequency, is the oldest.
+//!
+//! Time is counted in ticks, each a fixed share of the capacity in insertions. A hit writes its
+//! frame at most once a tick, and never if nothing misses. Frames are filed by frequency and tick,
+//! and refiled only when they come up for eviction.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use porthold_core::PageId;
+
+use crate::frames::FrameId;
+use crate::hash::{hash_page, hash_to_index};
+
+/// Ticks for each capacity's worth of insertions.
+const TICKS_PER_TURNOVER: usize = 64;
+/// A page is not evicted in its first ticks while there is an older one.
+const MIN_AGE_TICKS: i64 = 4;
+/// Frequency 0 is a page of a scan, 1 a page read once, and each later tick with a read adds one.
+const FREQUENCY_COUNT: usize = 5;
+/// The bonus in ticks, by weight and frequency. Weight 0 is LRU, except that scans go first.
+const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
+    [[i64::MIN, 0, 0, 0, 0], [i64::MIN, 0, 48, 64, 96], [i64::MIN, 0, 192, 384, 768]];
+pub(super) const WEIGHT_COUNT: usize = BONUS_TICKS.len();
+/// Bounds the frames refiled for one eviction, and so the time under the cache's lock.
+const MAX_REFILE_COUNT: usize = 512;
+const GHOST_FREQUENCY_MASK: u32 = 7;
+
+/// How a loaded page enters the cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Placement {
+    /// As part of a sequential scan.
+    Scan,
+    /// As read once.
+    Ordinary,
+    /// As known to be in repeated use.
+    Hot,
+}
+
+/// A frame's frequency and the low bits of the tick of its last read.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Usage {
+    pub(crate) frequency: u8,
+    pub(crate) tick: u16,
+}
+
+impl Usage {
+    /// Returns the usage after a read in another `tick` than the last one.
+    pub(crate) fn add_read(self, tick: u16) -> Self {
+        Self { frequency: self.frequency.saturating_add(1).min(FREQUENCY_COUNT as u8 - 1), tick }
+    }
+}
+
+/// What the policy reads in a frame. Readers change the usage concurrently.
+pub(crate) trait FrameUsage {
+    fn get_page(&self, frame: FrameId) -> PageId;
+    fn get_usage(&self, frame: FrameId) -> Usage;
+}
+
+/// It is obsolete once the frame's ticket has changed.
+#[derive(Clone, Copy)]
+struct Entry {
+    frame: FrameId,
+    ticket: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct EvictionPolicy {
+    /// By frequency, then by tick. No queue is empty.
+    queues: [BTreeMap<i64, VecDeque<Entry>>; FREQUENCY_COUNT],
+    tickets: Vec<u32>,
+    obsolete_count: usize,
+    /// The fingerprint and frequency of recently evicted pages, direct-mapped.
+    ghosts: Vec<u32>,
+    tick: i64,
+    tick_length: usize,
+    insertions_in_tick: usize,
+    pub(crate) weight: usize,
+}
+
+impl EvictionPolicy {
+    pub(crate) fn set_capacity(&mut self, frame_count: usize) {
+        self.tick_length = frame_count / TICKS_PER_TURNOVER;
+        self.ghosts = vec![0; 2 * frame_count + 1];
+        // Growing it later would copy it under the cache's lock.
+        self.tickets.reserve(frame_count.saturating_sub(self.tickets.len()));
+    }
+
+    /// Returns the tick that reads record.
+    pub(crate) fn get_tick(&self) -> u16 {
+        self.tick as u16
+    }
+
+    fn get_ghost(&mut self, page: PageId) -> (&mut u32, u32) {
+        let index = hash_to_index(page, self.ghosts.len());
+        (&mut self.ghosts[index], !(hash_page(page) as u32) << GHOST_FREQUENCY_MASK.count_ones())
+    }
+
+    /// Tracks a frame that now holds `page`, and returns its initial usage.
+    pub(crate) fn insert(&mut self, frame: FrameId, page: PageId, placement: Placement) -> Usage {
+        self.insertions_in_tick += 1;
+        if self.insertions_in_tick >= self.tick_length {
+            (self.tick, self.insertions_in_tick) = (self.tick + 1, 0);
+        }
+        let mut usage = Usage { frequency: placement as u8, tick: self.get_tick() };
+        let (ghost, fingerprint) = self.get_ghost(page);
+        if *ghost & !GHOST_FREQUENCY_MASK == fingerprint {
+            let frequency = (std::mem::take(ghost) & GHOST_FREQUENCY_MASK) as u8;
+            usage = Usage { frequency, ..usage }.add_read(usage.tick);
+        }
+        self.track(frame, usage);
+        usage
+    }
+
+    /// Tracks a frame that has the given `usage`.
+    pub(crate) fn track(&mut self, frame: FrameId, usage: Usage) {
+        let index = frame.0 as usize;
+        if index >= self.tickets.len() {
+            self.tickets.resize(index + 1, 0);
+        }
+        let (frequency, tick) = self.locate_queue(usage);
+        self.queues[frequency]
+            .entry(tick)
+            .or_default()
+            .push_back(Entry { frame, ticket: self.tickets[index] });
+    }
+
+    fn locate_queue(&self, usage: Usage) -> (usize, i64) {
+        let age = self.get_tick().wrapping_sub(usage.tick);
+        (usize::from(usage.frequency).min(FREQUENCY_COUNT - 1), self.tick - i64::from(age))
+    }
+
+    /// Stops tracking a frame.
+    pub(crate) fn remove(&mut self, frame: FrameId) {
+        let ticket = &mut self.tickets[frame.0 as usize];
+        *ticket = ticket.wrapping_add(1);
+        self.obsolete_count += 1;
+        if self.obsolete_count > self.tickets.len() / 4 {
+            for queues in &mut self.queues {
+                queues.retain(|_, queue| {
+                    queue.retain(|entry| self.tickets[entry.frame.0 as usize] == entry.ticket);
+                    !queue.is_empty()
+                });
+            }
+            self.obsolete_count = 0;
+        }
+    }
+
+    /// Returns the frequency and tick of the queue to evict from.
+    fn choose_queue(&self, is_out_of_time: bool) -> Option<(usize, i64)> {
+        // After a long run of pages that were read again, the newest page is the least proven.
+        if let Some((&tick, _)) =
+            self.queues[Placement::Ordinary as usize].last_key_value().filter(|_| is_out_of_time)
+        {
+            return Some((Placement::Ordinary as usize, tick));
+        }
+        let oldest = (0..FREQUENCY_COUNT)
+            .filter_map(|index| Some((index, *self.queues[index].first_key_value()?.0)));
+        oldest.min_by_key(|&(frequency, tick)| {
+            let is_new = self.tick - tick < MIN_AGE_TICKS;
+            (is_new, tick.saturating_add(BONUS_TICKS[self.weight][frequency]))
+        })
+    }
+
+    /// Chooses a frame to evict and stops tracking it.
+    pub(crate) fn evict(&mut self, frames: &impl FrameUsage) -> Option<FrameId> {
+        let mut refile_count = 0;
+        loop {
+            let is_out_of_time = refile_count >= MAX_REFILE_COUNT;
+            let (frequency, tick) = self.choose_queue(is_out_of_time)?;
+            let queue = self.queues[frequency].get_mut(&tick)?;
+            let entry = if is_out_of_time { queue.pop_back() } else { queue.pop_front() }?;
+            if queue.is_empty() {
+                self.queues[frequency].remove(&tick);
+            }
+            if self.tickets[entry.frame.0 as usize] != entry.ticket {
+                self.obsolete_count -= 1;
+                continue;
+            }
+            let usage = frames.get_usage(entry.frame);
+            if !is_out_of_time && self.locate_queue(usage) != (frequency, tick) {
+                self.track(entry.frame, usage);
+                refile_count += 1;
+                continue;
+            }
+            let (ghost, fingerprint) = self.get_ghost(frames.get_page(entry.frame));
+            *ghost = fingerprint | frequency.min(2) as u32;
+            return Some(entry.frame);
+        }
+    }
+}
