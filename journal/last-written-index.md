@@ -56,11 +56,11 @@ Exact Roaring sets for each segment are as accurate, and smaller. But a lookup p
 A fixed table of 256-byte buckets with 16-bit entries. Page numbers are dense, so 18 bits choose the
 bucket and an 11-bit tag identifies the page exactly. That leaves 5 bits for the LSN.
 
-- The first design stored an absolute 5-bit generation. On paper its rounding alone costs 0.09 to 0.19%
+- The first design, never built, stored an absolute 5-bit generation. On paper its rounding alone costs 0.09 to 0.19%
   of needless waits, since entries linger for half of 1/16 to 1/32 of the window. Entries are in LSN
   order anyway, so storing the step from the previous entry gives about 500 levels in the same bits.
-- A full bucket first raised a floor, as the LRU map does. That is a cliff: 10% over budget makes every
-  miss wait. It now turns into two bitmaps, which is the gradual slope in the table.
+- That design also let a full bucket raise a floor, as the LRU map does. That is a cliff: 10% over budget makes every
+  miss wait. A full bucket instead turns into two bitmaps, which is the gradual slope in the table.
 - The index is fed only by records that leave the log tail while still above the page service's
   durable LSN. With the service caught up it is never touched, and costs neither time nor memory.
 
