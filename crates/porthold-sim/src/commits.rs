@@ -49,7 +49,17 @@ impl World {
                 }
             }
         };
-        let operations = (0..context.draw(1..=5)).map(draw_operation).collect();
+        let mut operations: Vec<_> = (0..context.draw(1..=5)).map(draw_operation).collect();
+        if context.draw_fault("commit.bulk", self.parameters.large_write_probability / 4.0) {
+            // Enough pages to overflow a bucket of the last-written index.
+            let bytes = Bytes::copy_from_slice(&context.draw(0..=u64::MAX).to_le_bytes());
+            let pages = self.parameters.pages.iter().filter(|_| context.draw_bool(0.6));
+            operations.extend(pages.map(|&page| Operation::Write {
+                page,
+                offset: 0,
+                bytes: bytes.clone(),
+            }));
+        }
         // A retry without `since` may run twice once its id is forgotten, as documented.
         let has_since = self.parameters.forgets_commit_ids() || context.draw_bool(0.5);
         Transaction { id: id.into(), since: has_since.then_some(recent_lsn), operations }

@@ -161,12 +161,12 @@ impl Call {
 ///
 /// A compute applies and publishes a batch without yielding, so on one thread its readers would
 /// never observe the intermediate states that they do observe on several.
-pub(crate) async fn replay_slowly(cache: Cache, remote: RemoteLog) {
+pub(crate) async fn replay_slowly(cache: Cache, remote: RemoteLog, skip_probability: f64) {
     let context = &remote.link.context;
     loop {
         let mut batches = remote.subscribe(cache.visible_lsn());
         while let Some(Ok(batch)) = batches.next().await
-            && replay_batch(context, &cache, &batch).await.is_some()
+            && replay_batch(context, &cache, &batch, skip_probability).await.is_some()
         {}
         let status = remote.log.get_status();
         trace!(context, "{} skips to lsn={}", remote.link.node_name, status.end_lsn);
@@ -176,7 +176,12 @@ pub(crate) async fn replay_slowly(cache: Cache, remote: RemoteLog) {
 }
 
 /// Returns `None` to abandon replay in the middle of `batch`.
-async fn replay_batch(context: &Context, cache: &Cache, batch: &LogBatch) -> Option<()> {
+async fn replay_batch(
+    context: &Context,
+    cache: &Cache,
+    batch: &LogBatch,
+    skip_probability: f64,
+) -> Option<()> {
     let mut last_lsn = Lsn(0);
     for record in batch.records() {
         let (lsn, record) = record.expect("the log validated the record");
@@ -188,7 +193,7 @@ async fn replay_batch(context: &Context, cache: &Cache, batch: &LogBatch) -> Opt
                     if context.draw_fault("replay.suspended", 0.05) {
                         sleep(context.draw_millis(1..=4)).await;
                     }
-                    if context.draw_fault("replay.abandoned", 0.005) {
+                    if context.draw_fault("replay.abandoned", skip_probability) {
                         return None;
                     }
                 }

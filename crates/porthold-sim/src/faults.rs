@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use porthold_core::{Deadline, Lsn};
+use porthold_memory::MemoryPages;
 
 use crate::context::trace;
 use crate::engine::Call;
@@ -46,10 +47,12 @@ define_faults! {
     CacheWipe => "fault.cache_wipe",
     CacheResize => "fault.cache_resize",
     Prefetch => "fault.prefetch",
+/// Loads the hot pages of another node.
+Prewarm => "fault.prewarm",
 }
 
 /// The end of a fault.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Repair {
     Restart { node_index: usize },
     Resume { node_index: usize },
@@ -132,6 +135,14 @@ impl Simulation {
             Fault::CacheResize => {
                 node.engine.cache().resize(draw_capacity_bytes(context)).expect("a small size");
             }
+            Fault::Prewarm => {
+                let cache = node.engine.cache().clone();
+                if let Some(source) = &self.nodes[context.draw_index(parameters.node_count)] {
+                    let pages = source.engine.cache().list_hot_pages(64);
+                    let concurrency = context.choose(&[1, 8]);
+                    tokio::spawn(async move { cache.prewarm(pages, concurrency).await });
+                }
+            }
             Fault::Prefetch => {
                 let pages = (0..context.draw(1..=8)).map(|_| parameters.draw_page(context));
                 node.engine.cache().prefetch(pages.collect::<Vec<_>>());
@@ -172,6 +183,20 @@ impl Simulation {
         }
     }
 
+    /// Holds the page copies that have no other fault `page_lag` behind the log.
+    pub fn maintain_page_lag(&self) {
+        let world = &self.world;
+        if world.parameters.page_lag.is_zero() {
+            return;
+        }
+        let lsn = world.checker.lock().get_past_end_lsn(world.parameters.page_lag);
+        for (copy_index, copy) in world.page_copies.iter().enumerate() {
+            if self.repairs.iter().all(|(_, repair)| *repair != Repair::CatchUp { copy_index }) {
+                copy.set_applied_limit(lsn);
+            }
+        }
+    }
+
     fn reset_links(&self, node_index: usize) {
         if let Some(node) = &self.nodes[node_index] {
             *node.log_link.conditions.lock() = self.link_conditions;
@@ -186,6 +211,7 @@ impl Simulation {
         self.link_conditions = LinkConditions { max_delay_ms, ..LinkConditions::default() };
         self.heartbeats_ignored_until = Duration::ZERO;
         self.apply_repairs(Duration::MAX);
+        self.world.page_copies.iter().for_each(MemoryPages::clear_applied_limit);
         (0..self.nodes.len()).for_each(|node_index| self.reset_links(node_index));
     }
 }

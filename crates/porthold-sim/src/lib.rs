@@ -20,6 +20,7 @@ mod remote_log;
 mod remote_pages;
 mod runner;
 mod sessions;
+mod shared_memory;
 mod simulation;
 mod world;
 

@@ -56,18 +56,22 @@ impl Node {
         let process = Process::new(context.now());
         let runtime = process.handle().clone();
         let _guard = runtime.enter();
+        let shared_memory =
+            world.shared_memory.as_ref().map(|files| files.prepare_file(context, &node_name));
         let engine = Arc::new(if node_index < world.parameters.compute_count {
-            let config = world.parameters.draw_compute_config(context, node_index);
+            let mut config = world.parameters.draw_compute_config(context, node_index);
             trace!(context, "{node_name} starts with {config:?}");
+            config.cache.shared_memory = shared_memory;
             Engine::Compute(Compute::start(config, Arc::new(log), pages).expect("valid config"))
         } else {
-            let (config, status) = (draw_cache_config(context), world.log.get_status());
+            let (mut config, status) = (draw_cache_config(context), world.log.get_status());
             trace!(context, "{node_name} starts at lsn={} with {config:?}", status.end_lsn);
+            config.shared_memory = shared_memory;
             let index = context.draw_bool(0.85).then(|| Arc::new(log.clone()) as Arc<dyn LogIndex>);
             let services = CacheServices { pages, log: index, redo: Arc::new(PatchRedo) };
             let cache = Cache::new(config, status.end_lsn, services).expect("valid config");
             cache.set_horizon(status.retention.horizon);
-            tokio::spawn(replay_slowly(cache.clone(), log));
+            tokio::spawn(replay_slowly(cache.clone(), log, world.parameters.skip_probability));
             Engine::Cache(cache)
         });
         let endpoint = Endpoint {

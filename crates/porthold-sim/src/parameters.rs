@@ -28,6 +28,9 @@ pub(crate) struct Parameters {
     pub page_stride: u64,
     pub page_count: u64,
     pub fill_seed: Option<u64>,
+    pub has_shared_memory: bool,
+    /// How far the page copies stay behind the log, besides their faults.
+    pub page_lag: Duration,
     pub log_options: LogOptions,
     pub max_staleness: Duration,
     pub retention: Duration,
@@ -41,6 +44,8 @@ pub(crate) struct Parameters {
     pub discard_probability: f64,
     pub large_write_probability: f64,
     pub cancel_probability: f64,
+    /// The probability that a cache with no compute skips ahead, for each change that it applies.
+    pub skip_probability: f64,
     pub link_conditions: LinkConditions,
     pub faults: Vec<Fault>,
     pub max_fault_interval_ms: u64,
@@ -50,10 +55,15 @@ impl Parameters {
     pub fn draw(context: &Context) -> Self {
         let page_stride = context.choose(&[1, 1, 1, 3, 1000, 70_001]);
         let first_page = context.choose(&[0, 0, 65_530, 389_000_000]);
-        let pages: Vec<_> = (0..context.choose(&[2, 5, 12, 40]))
+        let pages: Vec<_> = (0..context.choose(&[2, 2, 5, 5, 12, 12, 12, 40, 40, 250]))
             .map(|index| PageId(first_page + index * page_stride))
             .collect();
         let compute_count = context.draw(1..=3) as usize;
+        let has_shared_memory = context.draw_bool(0.3);
+        let fault_probability = context.choose(&[0.15, 0.5]);
+        let mut faults = Fault::ALL.to_vec();
+        faults.retain(|_| context.draw_bool(fault_probability));
+        faults.extend(has_shared_memory.then_some(Fault::Crash));
         let draw_probability = |probability| context.choose(&[0.0, 0.0, probability]);
         Self {
             duration: context.draw_millis(100..=context.choose(&[400, 800, 2500])),
@@ -62,6 +72,8 @@ impl Parameters {
             pages,
             page_stride,
             fill_seed: context.draw_bool(0.5).then(|| context.draw(0..=u64::MAX)),
+            has_shared_memory,
+            page_lag: context.draw_millis(0..=context.choose(&[0, 0, 30, 200, 5000])),
             log_options: LogOptions {
                 supports_page_changes: context.draw_bool(0.75),
                 supports_changed_pages: context.draw_bool(0.75),
@@ -81,6 +93,7 @@ impl Parameters {
             discard_probability: context.choose(&[0.0, 0.01, 0.1]),
             large_write_probability: draw_probability(0.2),
             cancel_probability: draw_probability(0.2),
+            skip_probability: context.choose(&[0.0, 0.005, 0.05]),
             link_conditions: LinkConditions {
                 max_delay_ms: context.choose(&[0, 1, 3, 3, 10]),
                 stall_probability: draw_probability(0.02),
@@ -91,7 +104,7 @@ impl Parameters {
                 wrong_hint_probability: draw_probability(0.3),
                 ..LinkConditions::default()
             },
-            faults: Fault::ALL.iter().copied().filter(|_| context.draw_bool(0.5)).collect(),
+            faults,
             max_fault_interval_ms: context.choose(&[15, 80, 300]),
         }
     }
@@ -129,7 +142,7 @@ impl Parameters {
 }
 
 pub(crate) fn draw_capacity_bytes(context: &Context) -> u64 {
-    context.choose(&[0, 1, 2, 3, 4, 6, 10, 24, 128]) * PAGE_SIZE as u64
+    context.choose(&[0, 1, 2, 3, 4, 6, 10, 24, 40, 128, 400]) * PAGE_SIZE as u64
 }
 
 pub(crate) fn draw_cache_config(context: &Context) -> CacheConfig {
@@ -138,7 +151,14 @@ pub(crate) fn draw_cache_config(context: &Context) -> CacheConfig {
         capacity_bytes: draw_capacity_bytes(context),
         log_memory_bytes: context.choose(&[0, 500, 4000, 50_000, 1 << 20]),
         page_size: PAGE_SIZE,
-        last_written: LastWrittenKind::GlobalFloor { entry_count: context.choose(&[1, 2, 4, 64]) },
+        last_written: match context.draw_bool(0.7) {
+            true => LastWrittenKind::Window,
+            false => LastWrittenKind::GlobalFloor { entry_count: context.choose(&[1, 2, 4, 64]) },
+        },
+        roll_forward: context.draw_bool(0.75),
+        readahead: context.draw_bool(0.75),
+        // The path is added after the configuration is traced, because it differs between runs.
+        shared_memory: None,
         seed: context.draw(0..=u64::MAX),
     }
 }

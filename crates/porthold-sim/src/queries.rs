@@ -48,6 +48,7 @@ impl Call {
             // The error has been checked, and the next step is as valid as a retry.
             let _ = match context.draw(0..=9) {
                 0 => self.read_guard(snapshot).await.map(|guard| guards.push(guard)),
+                1 if context.draw_bool(0.5) => self.scan_pages(snapshot).await,
                 _ => {
                     let slices: Vec<_> =
                         (0..context.draw(1..=4)).map(|_| self.draw_slice()).collect();
@@ -64,6 +65,17 @@ impl Call {
             checker.check_slice(snapshot.lsn(), *page, 0, guard.page_lsn(), guard);
         }
         Some(snapshot.lsn())
+    }
+
+    /// Reads adjacent pages one at a time, which starts readahead if `page_stride` is 1.
+    async fn scan_pages(&self, snapshot: Snapshot<'_>) -> Result<()> {
+        let (context, pages) = (&self.world.context, &self.world.parameters.pages);
+        let scanned = pages.iter().skip(context.draw_index(pages.len()));
+        for &page in scanned.take(context.draw(3..=20) as usize) {
+            let slice = Slice { page, ..self.draw_slice() };
+            self.read_slices(snapshot, &[slice], self.draw_deadline()).await?;
+        }
+        Ok(())
     }
 
     fn draw_slice(&self) -> Slice {

@@ -74,6 +74,7 @@ impl Simulation {
                 next_fault_time += context.draw_millis(0..=parameters.max_fault_interval_ms);
             }
             self.apply_repairs(context.now());
+            self.maintain_page_lag();
             self.run_step();
         }
     }

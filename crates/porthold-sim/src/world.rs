@@ -10,12 +10,15 @@ use crate::context::Context;
 use crate::engine::Endpoint;
 use crate::parameters::Parameters;
 use crate::remote_pages::{COPY_COUNT, SHARD_COUNT};
+use crate::shared_memory::SharedMemory;
 
 pub(crate) struct World {
     pub context: Arc<Context>,
     pub parameters: Parameters,
     pub log: MemoryLog,
     pub page_copies: Vec<MemoryPages>,
+    /// Present if caches survive their processes.
+    pub shared_memory: Option<SharedMemory>,
     pub checker: Mutex<Checker>,
     /// How clients reach each node, or `None` while its process is down.
     pub endpoints: Mutex<Vec<Option<Endpoint>>>,
@@ -27,6 +30,7 @@ impl World {
         let create_copy = |_| MemoryPages::new(&log, parameters.fill_seed);
         Self {
             page_copies: (0..SHARD_COUNT * COPY_COUNT).map(create_copy).collect(),
+            shared_memory: parameters.has_shared_memory.then(SharedMemory::new),
             checker: Mutex::new(Checker::new(context.clone(), log.clone(), &parameters)),
             endpoints: Mutex::new(vec![None; parameters.node_count]),
             context,

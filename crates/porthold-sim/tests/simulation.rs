@@ -10,7 +10,7 @@ const SEED_COUNT: u64 = 1500;
 const EXPECTED_EVENTS: &str = "
     client.cancel client.concurrent_resend client.late_resend client.retry client.reused_id
     commit.conflict commit.discard commit.ok commit.overloaded commit.pipeline commit.read_only
-    commit.chain commit.timeout commit.unknown fault.shutdown
+    fault.prewarm commit.bulk commit.chain commit.timeout commit.unknown fault.shutdown
     fault.cache_resize fault.cache_wipe fault.crash fault.log_truncation fault.missed_heartbeats
     fault.page_lag fault.partition fault.pause fault.prefetch fault.promote fault.replay_pause
     log.epoch log.horizon_advanced log.overloaded log.subscription_truncated
@@ -19,6 +19,7 @@ const EXPECTED_EVENTS: &str = "
     network.wrong_hint
     pin.ok pin.too_old renew_pin.ok unpin.ok promote.ok promote.unknown
     read.ok read.overloaded read.timeout read.too_old read.without_waiting read_page.ok
+    shared_memory.damaged_block shared_memory.other_database shared_memory.truncated
     replay.abandoned replay.suspended run.audited
     snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
 ";

@@ -27,14 +27,20 @@ pub async fn wait_until_idle() {
 
 /// Returns every mode of the cache, with a tiny and with an ample history.
 pub fn list_configs() -> Vec<CacheConfig> {
-    let sizes = [(1, 0), (2, 1000), (1024, 1 << 20)];
-    let create_config = |(entry_count, log_memory_bytes)| CacheConfig {
-        capacity_bytes: 64 * PAGE_SIZE as u64,
-        log_memory_bytes,
-        last_written: LastWrittenKind::GlobalFloor { entry_count },
-        ..CacheConfig::default()
-    };
-    sizes.map(create_config).into()
+    let mut configs = Vec::new();
+    for (entry_count, log_memory_bytes) in [(1, 0), (2, 1000), (1024, 1 << 20)] {
+        for last_written in [LastWrittenKind::Window, LastWrittenKind::GlobalFloor { entry_count }]
+        {
+            configs.extend([false, true].map(|roll_forward| CacheConfig {
+                capacity_bytes: 64 * PAGE_SIZE as u64,
+                log_memory_bytes,
+                last_written,
+                roll_forward,
+                ..CacheConfig::default()
+            }));
+        }
+    }
+    configs
 }
 
 /// Runs `scenario` on a new fixture for each of [`list_configs`].

@@ -6,5 +6,7 @@ mod compute_fixture;
 mod failover;
 mod fetch_ordering;
 mod fixture;
+mod load;
 mod replay;
 mod start_up;
+mod warm_restart;
