@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use porthold_compute::{Compute, ComputeConfig};
+use porthold_compute::{Compute, ComputeConfig, SharedMemoryConfig};
 use porthold_config::Role;
 use porthold_core::{Deadline, Error, Result};
 use porthold_rpc::{AdminCommand, LogClient, Node, NodeContext, NodeState, NodeStatus, PageClient};
@@ -31,11 +31,13 @@ struct ComputeNode {
 ///
 /// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
-    let NodeContext { cluster, node, transport, listener, .. } = context;
+    let NodeContext { cluster, node, transport, listener, shared_memory_path, .. } = context;
     let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), &node.name)?);
     let pages = Arc::new(PageClient::new(cluster.clone(), transport.clone(), &node.name)?);
-    let compute =
-        Compute::start(ComputeConfig::for_node(&cluster, &node), log.clone(), pages.clone())?;
+    let mut config = ComputeConfig::for_node(&cluster, &node);
+    config.cache.shared_memory =
+        shared_memory_path.map(|path| SharedMemoryConfig { path, database: cluster.database });
+    let compute = Compute::start(config, log.clone(), pages.clone())?;
     let port = ClientPort::start(
         listener,
         compute.clone(),

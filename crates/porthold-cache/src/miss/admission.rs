@@ -21,6 +21,8 @@ const INITIAL_LIMIT: f64 = 1024.0;
 const MIN_LIMIT: f64 = 4.0;
 const MAX_LIMIT: f64 = 8192.0;
 const DECREASE_FACTOR: f64 = 0.8;
+/// Fetches this slow are queueing somewhere, and more of them in flight would only lengthen that queue.
+const CONGESTED_LATENCY_SECONDS: f64 = 0.05;
 const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// How long a refusal by the page service counts as overload.
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
@@ -81,7 +83,9 @@ impl AdmissionState {
     fn record_success(&mut self, latency: Duration, now: Instant) {
         self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) / 32.0;
         self.retry_tokens = (self.retry_tokens + RETRY_RATIO).min(MAX_RETRY_TOKENS);
-        if self.slot_count as f64 >= self.limit / 2.0 {
+        if self.latency_seconds > CONGESTED_LATENCY_SECONDS && self.limit >= INITIAL_LIMIT {
+            self.limit = (self.limit - 0.25).max(INITIAL_LIMIT);
+        } else if self.slot_count as f64 >= self.limit / 2.0 {
             let increase = if self.is_overloaded(now) { 1.0 / self.limit } else { 0.25 };
             self.limit = (self.limit + increase).min(MAX_LIMIT);
         }
