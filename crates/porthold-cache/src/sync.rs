@@ -85,7 +85,9 @@ impl<T> Mutex<T> {
         // A hold lasts microseconds. Parking costs more than that, most of all on a virtual machine,
         // and parked threads then queue behind each other's wake-ups.
         for _ in 0..SPIN_COUNT {
-            if !self.0.is_locked() && let Some(guard) = self.0.try_lock() {
+            if !self.0.is_locked()
+                && let Some(guard) = self.0.try_lock()
+            {
                 return guard;
             }
             std::hint::spin_loop();

@@ -1,13 +1,12 @@
 //! Porthold's cache over a page service that generates its pages.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{self, BoxFuture};
-use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, SharedMemoryConfig, Slice};
+use porthold_cache::{Cache, CacheConfig, CacheServices, SharedMemoryConfig, Slice};
 use porthold_core::{
-    Change, DatabaseId, Deadline, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
-    Patch, PatchRedo, Result,
+    Change, DatabaseId, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Patch,
+    PatchRedo, Result,
 };
 
 use crate::{
@@ -59,10 +58,7 @@ pub async fn create_cache(page_count: u64, is_shared: bool) -> Cache {
     if is_shared {
         std::fs::remove_file(path).expect("the cache created the file");
     }
-    let options = ReadOptions::new(Deadline::now() + Duration::from_secs(3600));
-    for page in (0..page_count).map(map_rank_to_page).map(PageId) {
-        cache.snapshot().read(page, 0, &mut [], options).await.expect("the service always answers");
-    }
+    cache.prewarm((0..page_count).map(map_rank_to_page).map(PageId), 1).await;
     cache
 }
 

@@ -109,6 +109,10 @@ impl FramePool {
         self.policy.weight = weight;
     }
 
+    pub(crate) fn is_memory_pending(&self) -> bool {
+        self.prefaulter.is_pending(self.table().get_image_offset(FrameId(self.allocated_count)))
+    }
+
     pub(crate) fn has_free_frame(&self) -> bool {
         self.resident_count + (self.retired.len() as u64) < self.frame_limit.into()
     }
@@ -278,7 +282,9 @@ impl FramePool {
             if let Some(frame) = self.free.pop() {
                 return Some(frame);
             }
-            if let Some(frame) = self.extend_frames() {
+            // Until more memory is committed, the cache counts as full.
+            let may_grow = self.resident_count == 0 || !self.is_memory_pending();
+            if may_grow && let Some(frame) = self.extend_frames() {
                 self.writer.adopt(frame);
                 self.save_marker(self.marker_lsn);
                 return Some(frame);

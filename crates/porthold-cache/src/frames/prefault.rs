@@ -1,58 +1,98 @@
-//! Commits frame memory ahead of its use. The first touch of a huge page takes milliseconds on a
-//! virtual machine, which must not happen at start-up or on the read path.
+//! Commits frame memory ahead of its use.
+//!
+//! On a virtual machine the first touch of a huge page can take 8 ms, which caps a thread at 30,000
+//! frames a second. That must happen neither at start-up nor under the cache's lock. See
+//! `journal/main-job.md`.
 
-use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::thread::Thread;
 
 use super::region::HUGE_PAGE_BYTES;
 use super::table::{FrameHeader, FrameTable};
 
-/// Caches below this size use base pages and no thread.
-const MIN_CAPACITY_BYTES: usize = 32 << 20;
-const LEAD_BYTES: usize = 128 << 20;
+/// This much is usable at once. A cache no larger uses base pages and no threads.
+const INITIAL_BYTES: usize = 32 << 20;
+/// Memory is committed ahead by as much as is in use, up to this.
+const MAX_LEAD_BYTES: usize = 1 << 30;
+const THREAD_COUNT: usize = 2;
 
-/// A handle to the thread that commits memory. The thread exits when it is dropped.
+/// Counts of huge pages of images.
+#[derive(Default)]
+struct Progress {
+    target: AtomicUsize,
+    started: AtomicUsize,
+    finished: AtomicUsize,
+}
+
+/// A handle to the threads that commit memory. They exit when it is dropped.
 #[derive(Default)]
 pub(super) struct Prefaulter {
-    sender: Option<Sender<std::ops::Range<usize>>>,
-    /// Image bytes handed to the thread so far.
-    requested_bytes: usize,
+    progress: Arc<Progress>,
+    threads: Vec<Thread>,
 }
 
 impl Prefaulter {
     /// Keeps memory committed ahead of the first `used_count` of `frame_limit` frames.
     pub(super) fn advance(&mut self, table: &Arc<FrameTable>, used_count: u32, frame_limit: u32) {
-        let limit_bytes = frame_limit as usize * table.page_size;
-        let target_bytes = (used_count as usize * table.page_size + LEAD_BYTES).min(limit_bytes)
-            / HUGE_PAGE_BYTES
-            * HUGE_PAGE_BYTES;
-        if limit_bytes >= MIN_CAPACITY_BYTES && target_bytes > self.requested_bytes {
-            let sender = self.sender.get_or_insert_with(|| spawn_thread(table));
-            // If the thread could not start, memory is committed on first touch.
-            let _ = sender.send(self.requested_bytes..target_bytes);
-            self.requested_bytes = target_bytes;
+        let [used_bytes, limit_bytes] =
+            [used_count, frame_limit].map(|count| count as usize * table.page_size);
+        let target_bytes =
+            (used_bytes + used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES)).min(limit_bytes);
+        let target = target_bytes / HUGE_PAGE_BYTES;
+        if limit_bytes > INITIAL_BYTES && self.progress.target.swap(target, Relaxed) < target {
+            if self.threads.is_empty() {
+                self.spawn_threads(table);
+            }
+            self.threads.iter().for_each(Thread::unpark);
+        }
+    }
+
+    /// Returns whether the threads have not reached the image at `offset` yet, but will.
+    pub(super) fn is_pending(&self, offset: usize) -> bool {
+        let (finished, target) =
+            (self.progress.finished.load(Relaxed), self.progress.target.load(Relaxed));
+        // The threads finish slightly out of order.
+        let is_ahead = offset / HUGE_PAGE_BYTES + THREAD_COUNT > finished;
+        offset >= INITIAL_BYTES && !self.threads.is_empty() && finished < target && is_ahead
+    }
+
+    /// If no thread can start, memory is committed on first touch.
+    fn spawn_threads(&mut self, table: &Arc<FrameTable>) {
+        for region in [&table.images, &table.headers, &table.buckets] {
+            region.request_huge_pages();
+        }
+        for _ in 0..THREAD_COUNT {
+            let (table, progress) = (Arc::downgrade(table), Arc::downgrade(&self.progress));
+            let builder = std::thread::Builder::new().name("prefault".into());
+            let handle = builder.spawn(move || commit_memory(&table, &progress));
+            self.threads.extend(handle.map(|handle| handle.thread().clone()));
         }
     }
 }
 
-fn spawn_thread(table: &Arc<FrameTable>) -> Sender<std::ops::Range<usize>> {
-    for region in [&table.images, &table.headers, &table.buckets] {
-        region.request_huge_pages();
+impl Drop for Prefaulter {
+    fn drop(&mut self) {
+        self.progress = Arc::default();
+        self.threads.iter().for_each(Thread::unpark);
     }
-    let (sender, receiver) = mpsc::channel::<std::ops::Range<usize>>();
-    let weak_table = Arc::downgrade(table);
-    let _ = std::thread::Builder::new().name("prefault".into()).spawn(move || {
-        let mut header_bytes = 0;
-        for range in receiver {
-            for offset in range.step_by(HUGE_PAGE_BYTES) {
-                let Some(table) = weak_table.upgrade() else { return };
-                if header_bytes <= offset / table.page_size * size_of::<FrameHeader>() {
-                    table.headers.populate(header_bytes);
-                    header_bytes += HUGE_PAGE_BYTES;
-                }
-                table.images.populate(offset);
-            }
+}
+
+fn commit_memory(table: &Weak<FrameTable>, progress: &Weak<Progress>) {
+    while let (Some(table), Some(progress)) = (table.upgrade(), progress.upgrade()) {
+        let claim = |index| (index < progress.target.load(Relaxed)).then_some(index + 1);
+        let Ok(index) = progress.started.fetch_update(Relaxed, Relaxed, claim) else {
+            drop((table, progress));
+            std::thread::park();
+            continue;
+        };
+        // One huge page of headers describes this many huge pages of images.
+        let header_ratio = table.page_size / size_of::<FrameHeader>();
+        if index % header_ratio == 0 {
+            table.headers.populate(index / header_ratio * HUGE_PAGE_BYTES);
         }
-    });
-    sender
+        table.images.populate(index * HUGE_PAGE_BYTES);
+        progress.finished.fetch_add(1, Relaxed);
+    }
 }

@@ -64,6 +64,10 @@ async fn run_worker(cache: Cache) {
 impl Cache {
     async fn load_in_background(&self, page: PageId, placement: Placement) -> Result<()> {
         tokio::task::coop::consume_budget().await;
+        // Caching the page now would evict another from a cache that is still growing.
+        while self.0.state.lock().pool.is_memory_pending() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
         let options =
             ReadOptions { deadline: Instant::now() + TIMEOUT, priority: Priority::Prefetch };
         let Some(load) = self.snapshot().start_background_load(page, placement, options) else {
