@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role, SQLITE_MARKER_FILE_NAME};
 use porthold_core::DatabaseId;
-use porthold_rpc::{AdminCommand, Credentials};
+use porthold_rpc::{AdminCommand, Credentials, ExplainRequest, ReadExplanation};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +21,7 @@ use crate::{Error, ProcessState, Result};
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers a node's start-up and a log election.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers writing a request to a paused node's socket.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -228,6 +229,25 @@ impl Cluster {
             )));
         }
         Ok(())
+    }
+
+    /// Returns how compute `name` would serve a read now.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is not a compute, and otherwise the error that the read would get.
+    pub async fn explain_read(
+        &self,
+        name: &str,
+        request: ExplainRequest,
+    ) -> Result<ReadExplanation> {
+        self.call_admin(
+            &self.find_compute(name)?,
+            "/explain",
+            Some(&json!(request)),
+            EXPLAIN_TIMEOUT,
+        )
+        .await
     }
 
     /// Sends an idempotent command, retrying while the node is starting or unreachable. A stopped

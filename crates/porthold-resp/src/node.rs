@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use porthold_compute::{Compute, ComputeConfig, SharedMemoryConfig};
+use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemoryConfig};
 use porthold_config::Role;
-use porthold_core::{Deadline, Error, Result};
-use porthold_rpc::{AdminCommand, LogClient, Node, NodeContext, NodeState, NodeStatus, PageClient};
+use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_rpc::{
+    AdminCommand, ExplainRequest, LogClient, Node, NodeContext, NodeState, NodeStatus, PageClient,
+    ReadExplanation,
+};
 
 use crate::control::ControlCommand;
 use crate::{ClientPort, Limits};
@@ -17,6 +20,8 @@ use crate::{ClientPort, Limits};
 const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time that the port, and then the compute, gets to finish its work.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read that waits this long for replay or the log is explained by its `TIMEOUT` error.
+const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct ComputeNode {
     log: Arc<LogClient>,
@@ -87,6 +92,17 @@ impl Node for ComputeNode {
                 }
             }
             Ok(())
+        })
+    }
+
+    fn explain_read(&self, request: ExplainRequest) -> BoxFuture<'_, Result<ReadExplanation>> {
+        Box::pin(async move {
+            let position = request.lsn.map_or(Position::Min(Lsn(0)), Position::At);
+            let snapshot =
+                self.compute.snapshot(position, Deadline::now() + EXPLAIN_TIMEOUT).await?;
+            let Explanation { lsn, bound_lsn, service_lsn, source } =
+                snapshot.explain(request.page)?;
+            Ok(ReadExplanation { lsn, bound_lsn, service_lsn, source: source.to_string() })
         })
     }
 

@@ -15,7 +15,9 @@ pub mod wire;
 
 pub use credentials::{Access, Credentials};
 pub use log_client::LogClient;
-pub use node::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
+pub use node::{
+    AdminCommand, ExplainRequest, Node, NodeContext, NodeState, NodeStatus, ReadExplanation,
+};
 pub use page_client::PageClient;
 pub use stream::Stream;
 pub use timer::Timer;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_core::{Lsn, Result};
+use porthold_core::{Error, Lsn, PageId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::Transport;
@@ -73,6 +73,28 @@ pub enum AdminCommand {
     },
 }
 
+/// A read to explain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExplainRequest {
+    /// The page to read.
+    pub page: PageId,
+    /// The LSN to read at, or `None` for the compute's visible LSN.
+    pub lsn: Option<Lsn>,
+}
+
+/// How a compute would serve one read now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadExplanation {
+    /// The read's LSN.
+    pub lsn: Lsn,
+    /// The LSN that the base image must include.
+    pub bound_lsn: Lsn,
+    /// The page service's position for the page, if it is known.
+    pub service_lsn: Option<Lsn>,
+    /// Where the page would come from, and why.
+    pub source: String,
+}
+
 /// A running role.
 pub trait Node: Send + Sync + 'static {
     /// Returns the current status without blocking.
@@ -80,6 +102,11 @@ pub trait Node: Send + Sync + 'static {
 
     /// Executes `command`, or fails with `Error::Invalid` if it does not apply to this role.
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>>;
+
+    /// Explains a read without fetching its page, or fails with `Error::Invalid` on a service.
+    fn explain_read(&self, _request: ExplainRequest) -> BoxFuture<'_, Result<ReadExplanation>> {
+        Box::pin(async { Err(Error::Invalid("only a compute explains reads".into())) })
+    }
 
     /// Finishes or refuses the work in progress, before the process exits.
     fn shut_down(&self) -> BoxFuture<'_, ()>;

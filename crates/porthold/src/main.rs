@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::arguments::{Directory, Target};
-use crate::commands::{backup, credentials, fault, init, manage, status, top, up};
+use crate::commands::{backup, credentials, explain, fault, init, manage, status, top, up};
 use crate::process::run_async;
 
 // See `journal/allocator.md`.
@@ -30,6 +30,8 @@ enum Command {
     Status(status::StatusArguments),
     /// Watch hit ratios, fetches, lag, waits and refusals
     Top(top::TopArguments),
+    /// Show how a compute would serve one read: its LSN, bound and source, and why it would wait
+    Explain(explain::ExplainArguments),
     /// Apply one fault action
     Fault(fault::FaultArguments),
     /// Make a replica the primary
@@ -94,6 +96,7 @@ fn main() -> ExitCode {
         }
         Command::Bench(arguments) => return porthold_harness::run_bench(arguments),
         Command::Top(arguments) => run_async(top::run_top(arguments)),
+        Command::Explain(arguments) => run_async(explain::run_explain(arguments)),
         Command::Export(arguments) => run_async(backup::run_export(arguments)),
         Command::Import(arguments) => run_async(backup::run_import(arguments)),
         Command::Init(arguments) => init::run_init(arguments),

@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod credentials;
+pub mod explain;
 pub mod fault;
 pub mod init;
 pub mod manage;

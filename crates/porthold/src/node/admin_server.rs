@@ -15,7 +15,10 @@ use hyper_util::service::TowerToHyperService;
 use porthold_cluster::Error;
 use porthold_cluster::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_rpc::{Access, AdminCommand, Node, NodeState, Transport, accept_connection};
+use porthold_rpc::{
+    Access, AdminCommand, ExplainRequest, Node, NodeState, ReadExplanation, Transport,
+    accept_connection,
+};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -71,6 +74,7 @@ impl AdminServer {
             .route("/status", get(get_status))
             .route("/cluster", get(get_cluster))
             .route("/metrics", get(get_metrics))
+            .route("/explain", post(explain_read))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
             .with_state(self.clone());
@@ -184,6 +188,22 @@ async fn get_metrics(
     server.authorize(&headers, Access::ReadOnly)?;
     let text = format_prometheus(&server.name, server.collect_status());
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
+}
+
+async fn explain_read(
+    State(server): Server,
+    headers: HeaderMap,
+    Json(request): Json<ExplainRequest>,
+) -> Result<Json<ReadExplanation>, Refusal> {
+    server.authorize(&headers, Access::ReadOnly)?;
+    let (page, page_count) = (request.page, server.cluster.page_count);
+    if page.0 >= page_count {
+        return Err((
+            StatusCode::BAD_REQUEST,
+            format!("page={page} is not below page_count={page_count}"),
+        ));
+    }
+    server.role.explain_read(request).await.map(Json).map_err(convert_error)
 }
 
 async fn execute_command(

@@ -1,8 +1,8 @@
-//! `fault` and `promote`.
+//! `fault`, `promote` and `explain`.
 
 use std::fs;
 
-use crate::fixture::{Workspace, wait_until};
+use crate::fixture::{Workspace, retry, wait_until};
 
 const MIB: u64 = 1 << 20;
 
@@ -125,4 +125,23 @@ fn holds_and_releases_page_service_lag() {
         workspace.assert_refused(arguments, expected);
     }
     assert_eq!(workspace.get_node("primary")["state"], "running");
+}
+
+#[test]
+fn explains_a_fetch_a_hit_and_a_wait() {
+    let workspace = Workspace::start_cluster("--replicas 1 --set roll_forward=false");
+    let explain = |page: u64| -> serde_json::Value {
+        serde_json::from_str(&workspace.run(&format!("explain replica-0 {page} --json"))).unwrap()
+    };
+    let has_source = |page, source| explain(page)["source"].as_str().unwrap().starts_with(source);
+    wait_until(|| has_source(7, "fetch"));
+    workspace.read("replica-0", 7);
+    assert!(has_source(7, "hit"));
+
+    workspace.run("fault lag");
+    let lsn = retry(|| workspace.call("primary", "TXN.COMMIT first WRITE 9000 0 x"));
+    workspace.read("replica-0", 7);
+    assert!(has_source(9000, "wait"), "{}", explain(9000));
+    assert_eq!(explain(9000)["bound_lsn"], lsn);
+    workspace.assert_refused("explain replica-0 390000000", "page=390000000");
 }
