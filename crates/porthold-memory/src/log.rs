@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use porthold_core::{
-    CommitId, Epoch, Error, LogBatch, LogStatus, Lsn, PageChangesRequest, PageId, PageRange, Patch,
-    REMEMBERED_COMMIT_IDS, Result, Retention, WriterIdentity, encode_commit, encode_epoch,
-    encode_retention,
+    CommitId, Epoch, Error, LogBatch, LogStatus, Lsn, PageChangesRequest, PageId, PageRange,
+    PageRecord, Patch, REMEMBERED_COMMIT_IDS, Result, Retention, WriterIdentity, encode_commit,
+    encode_epoch, encode_retention,
 };
 
 use crate::history::History;
@@ -144,6 +144,11 @@ impl MemoryLog {
     /// Returns the records from the boundary `start_lsn` through `through_lsn`, truncated or not.
     pub fn read_records(&self, start_lsn: Lsn, through_lsn: Lsn) -> LogBatch {
         self.state.lock().history.read_batch(start_lsn, through_lsn, usize::MAX)
+    }
+
+    /// Returns every change to `page` at or below `through_lsn`, oldest first, truncated or not.
+    pub fn list_page_changes(&self, page: PageId, through_lsn: Lsn) -> Vec<PageRecord> {
+        self.state.lock().history.list_changes(page, Lsn(0), through_lsn)
     }
 
     /// Appends one commit of `(page, offset, bytes)` writes and returns its LSN.

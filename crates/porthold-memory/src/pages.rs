@@ -76,7 +76,7 @@ impl MemoryPages {
 
     /// Returns the exact image of `page` at `lsn`, whatever the gates, lag and horizon.
     pub fn compute_image(&self, page: PageId, lsn: Lsn) -> PageImage {
-        let records = self.log.state.lock().history.list_changes(page, Lsn(0), lsn);
+        let records = self.log.list_page_changes(page, lsn);
         let mut bytes = vec![0; PAGE_SIZE];
         fill_initial_page(self.fill_seed, page, &mut bytes);
         for record in &records {

@@ -13,6 +13,7 @@ use porthold_memory::MemoryLog;
 use rustc_hash::FxHashMap;
 
 use crate::context::{Context, require, trace};
+use crate::counting_redo::extend_image;
 use crate::model::Model;
 use crate::parameters::{MAX_STEP, Parameters};
 
@@ -46,7 +47,7 @@ pub(crate) struct Checker {
     log: MemoryLog,
     max_staleness: Duration,
     retention_period: Duration,
-    has_mismatched_replies: bool,
+
     model: Model,
     /// The model includes the log through this LSN.
     end_lsn: Lsn,
@@ -70,7 +71,7 @@ impl Checker {
             log,
             max_staleness: parameters.max_staleness,
             retention_period: parameters.retention,
-            has_mismatched_replies: parameters.link_conditions.mismatch_probability > 0.0,
+
             model: Model::new(&parameters.pages, parameters.fill_seed),
             end_lsn: Lsn(0),
             record_times: Vec::new(),
@@ -299,6 +300,9 @@ impl Checker {
     /// Checks bytes that were read from `offset` of `page` at `lsn`.
     pub fn check_slice(&self, lsn: Lsn, page: PageId, offset: usize, page_lsn: Lsn, bytes: &[u8]) {
         let (expected_lsn, image) = self.model.get_version(page, lsn);
+        let extended =
+            (offset + bytes.len() > image.len()).then(|| extend_image(&self.log, page, lsn, image));
+        let image = extended.as_deref().unwrap_or(image);
         require!(
             self.context,
             page_lsn == expected_lsn,
@@ -319,7 +323,7 @@ impl Checker {
         let is_allowed = match error {
             Error::Timeout { .. } | Error::Overloaded { .. } | Error::Unavailable(_) => true,
             Error::TooOld { .. } => lsn.is_some_and(|lsn| lsn < horizon),
-            Error::Corrupt(_) => self.has_mismatched_replies,
+
             _ => false,
         };
         require!(self.context, is_allowed, "read at {lsn:?} with horizon={horizon} gave: {error}");

@@ -7,6 +7,7 @@
 mod checker;
 mod commits;
 mod context;
+mod counting_redo;
 mod engine;
 mod faults;
 mod liveness;

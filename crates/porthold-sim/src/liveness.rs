@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use porthold_cache::Slice;
 use porthold_compute::{Operation, Position, Transaction};
-use porthold_core::{Deadline, Error, PAGE_SIZE, Result};
+use porthold_core::{Deadline, Error, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::engine::{Call, ClientTimeout};
@@ -98,7 +98,8 @@ async fn commit_once(world: &Arc<World>, attempt_count: u32) -> Option<Result<()
 async fn read_all_pages(call: Call) -> Result<()> {
     let deadline = Deadline::now() + REQUEST_TIMEOUT;
     let snapshot = call.open_snapshot(Position::Latest, deadline).await?;
+    let length = call.engine.cache().page_size();
     let pages = call.world.parameters.pages.iter();
-    let slices: Vec<_> = pages.map(|&page| Slice { page, offset: 0, length: PAGE_SIZE }).collect();
+    let slices: Vec<_> = pages.map(|&page| Slice { page, offset: 0, length }).collect();
     call.read_slices(snapshot, &slices, deadline).await
 }

@@ -10,6 +10,7 @@ use porthold_core::{Epoch, LogIndex, PatchRedo};
 use tokio::runtime::Handle;
 
 use crate::context::{Coverage, trace};
+use crate::counting_redo::{COUNTING_PAGE_SIZE, CountingPages, CountingRedo};
 use crate::engine::{Endpoint, Engine, replay_slowly};
 use crate::network::{Link, LinkConditions};
 use crate::parameters::draw_cache_config;
@@ -51,8 +52,7 @@ impl Node {
             log: world.log.clone(),
             writer_slot: writer_slot.clone(),
         };
-        let pages =
-            Arc::new(RemotePages { link: page_link.clone(), copies: world.page_copies.clone() });
+        let pages = RemotePages { link: page_link.clone(), copies: world.page_copies.clone() };
         let process = Process::new(context.now());
         let runtime = process.handle().clone();
         let _guard = runtime.enter();
@@ -62,13 +62,23 @@ impl Node {
             let mut config = world.parameters.draw_compute_config(context, node_index);
             trace!(context, "{node_name} starts with {config:?}");
             config.cache.shared_memory = shared_memory;
-            Engine::Compute(Compute::start(config, Arc::new(log), pages).expect("valid config"))
+            Engine::Compute(
+                Compute::start(config, Arc::new(log), Arc::new(pages)).expect("valid config"),
+            )
         } else {
             let (mut config, status) = (draw_cache_config(context), world.log.get_status());
             trace!(context, "{node_name} starts at lsn={} with {config:?}", status.end_lsn);
             config.shared_memory = shared_memory;
             let index = context.draw_bool(0.85).then(|| Arc::new(log.clone()) as Arc<dyn LogIndex>);
-            let services = CacheServices { pages, log: index, redo: Arc::new(PatchRedo) };
+            // Only idempotent records can be folded.
+            let services = if world.parameters.log_options.folds_page_changes {
+                CacheServices { pages: Arc::new(pages), log: index, redo: Arc::new(PatchRedo) }
+            } else {
+                config.page_size = COUNTING_PAGE_SIZE;
+                config.capacity_bytes *= 2;
+                let pages = Arc::new(CountingPages { pages, log: world.log.clone() });
+                CacheServices { pages, log: index, redo: Arc::new(CountingRedo) }
+            };
             let cache = Cache::new(config, status.end_lsn, services).expect("valid config");
             cache.set_horizon(status.retention.horizon);
             tokio::spawn(replay_slowly(cache.clone(), log, world.parameters.skip_probability));

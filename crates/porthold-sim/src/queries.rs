@@ -80,8 +80,9 @@ impl Call {
 
     fn draw_slice(&self) -> Slice {
         let context = &self.world.context;
-        let offset = context.choose(&[0, 0, 5, 40, PAGE_SIZE - 16]);
-        let length = context.choose(&[1, 16, 96, PAGE_SIZE]).min(PAGE_SIZE - offset);
+        let page_size = self.engine.cache().page_size();
+        let offset = context.choose(&[0, 0, 5, 40, PAGE_SIZE - 15]);
+        let length = context.choose(&[1, 16, 96, page_size]).min(page_size - offset);
         Slice { page: self.world.parameters.draw_page(context), offset, length }
     }
 
