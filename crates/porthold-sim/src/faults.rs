@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use porthold_core::{Deadline, Lsn};
 use porthold_memory::MemoryPages;
 
@@ -38,6 +39,7 @@ define_faults! {
     /// Cuts one or both directions of one or both of a node's links.
     Partition => "fault.partition",
     Promote => "fault.promote",
+Resign => "fault.resign",
     /// The log reports a live writer as silent, so that candidates take over from it.
     MissedHeartbeats => "fault.missed_heartbeats",
     ReplayPause => "fault.replay_pause",
@@ -105,6 +107,10 @@ impl Simulation {
             Fault::Promote => {
                 let call = Call { world: world.clone(), node_index, engine: node.engine.clone() };
                 tokio::spawn(async move { call.run_promotion(call.draw_deadline()).await });
+            }
+            Fault::Resign => {
+                let call = Call { world: world.clone(), node_index, engine: node.engine.clone() };
+                tokio::spawn(async move { call.run_resignation(call.draw_deadline()).await });
             }
             Fault::MissedHeartbeats => self.heartbeats_ignored_until = repair_time,
             Fault::ReplayPause => {
@@ -217,9 +223,19 @@ impl Simulation {
 }
 
 impl Call {
+    async fn run_resignation(&self, deadline: Deadline) {
+        if let Some(compute) = self.engine.as_compute() {
+            self.enforce_deadline("resign", deadline, compute.resign(deadline)).await;
+        }
+    }
+
     pub async fn run_promotion(&self, deadline: Deadline) {
         let Some(compute) = self.engine.as_compute() else { return };
-        let result = self.enforce_deadline("promote", deadline, compute.promote(deadline)).await;
+        let request = match self.world.context.draw_bool(0.8) {
+            true => compute.promote(deadline).left_future(),
+            false => compute.promote_if_vacant(deadline).right_future(),
+        };
+        let result = self.enforce_deadline("promote", deadline, request).await;
         trace!(self.world.context, "node-{} promote -> {result:?}", self.node_index);
         self.world.context.count_outcome("promote", &result);
     }

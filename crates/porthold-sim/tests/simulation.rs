@@ -13,7 +13,7 @@ const EXPECTED_EVENTS: &str = "
     fault.prewarm commit.bulk commit.chain commit.timeout commit.unknown fault.shutdown
     fault.cache_resize fault.cache_wipe fault.crash fault.log_truncation fault.missed_heartbeats
     fault.page_lag fault.partition fault.pause fault.prefetch fault.promote fault.replay_pause
-    log.epoch log.horizon_advanced log.overloaded log.subscription_truncated
+    fault.resign log.epoch log.horizon_advanced log.overloaded log.subscription_truncated
     network.abandoned_append network.duplicate_append network.interrupted_commit_ids network.loss
     network.mismatched_image network.partitioned_message network.refusal network.stall
     network.wrong_hint
