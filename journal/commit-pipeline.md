@@ -81,7 +81,7 @@ jobs kept the 32 cores at a load average of 50 to 80, so the latencies are not t
 | 8 | 986, 915, 944 | 10.2, 11.7, 11.6 | 31, 42, 51 |
 | 32 | 2,644, 2,648, 3,216 | 13.8, 14.2, 11.3 | 45, 60, 108 |
 
-Nothing separates 2 from 8, and 32 is no better. The default is 8, at which a commit waits on average a
+Nothing separates 2 from 8, and 32 is no better. The default was 8 (it is now 4; see `main-job.md`), at which a commit waits on average a
 sixteenth of a round trip for a free append. At 100,000 commits/s the same setup fell behind: a p50 of
 1.2 s in two runs, and `OVERLOADED` in the third. That needs a quiet machine before it means anything.
 

@@ -12,7 +12,7 @@ const STRIPE_COUNT: usize = 256;
 
 macro_rules! define_counters {
     ($($(#[$doc:meta])* $variant:ident => $name:literal,)*) => {
-        /// An event off the hit path.
+        /// A counted event.
         #[derive(Clone, Copy)]
         pub(crate) enum Counter {
             $($(#[$doc])* $variant,)*
@@ -23,6 +23,8 @@ macro_rules! define_counters {
 }
 
 define_counters! {
+    /// Slices read.
+    Reads => "cache_reads_total",
     /// Slices that were not resident at their LSN.
     Misses => "cache_misses_total",
     /// Misses that waited for another read's fetch.
@@ -66,10 +68,9 @@ define_counters! {
 }
 
 pub(crate) struct Metrics {
-    /// Each thread counts its reads in its own cache line, without an atomic read-modify-write.
-    /// Counts can be lost only when two running threads share a stripe.
-    read_stripes: Box<[CachePadded<AtomicU64>; STRIPE_COUNT]>,
-    counters: CachePadded<[AtomicU64; COUNTER_NAMES.len()]>,
+    /// Each thread counts in its own cache lines, without an atomic read-modify-write. Counts can be
+    /// lost only when two running threads share a stripe.
+    stripes: Box<[CachePadded<[AtomicU64; COUNTER_NAMES.len()]>; STRIPE_COUNT]>,
     estimated_misses: [AtomicU64; SIZE_FACTORS.len()],
 }
 
@@ -85,20 +86,16 @@ fn get_stripe_index() -> usize {
 impl Metrics {
     pub(crate) fn new() -> Self {
         Self {
-            read_stripes: Box::new(std::array::from_fn(|_| CachePadded::default())),
-            counters: CachePadded::default(),
+            stripes: Box::new(std::array::from_fn(|_| CachePadded::default())),
+
             estimated_misses: Default::default(),
         }
     }
 
     #[inline(always)]
-    pub(crate) fn count_reads(&self, slice_count: usize) {
-        let stripe = &self.read_stripes[get_stripe_index()];
-        stripe.store(stripe.load(Relaxed) + slice_count as u64, Relaxed);
-    }
-
     pub(crate) fn add(&self, counter: Counter, count: usize) {
-        self.counters[counter as usize].fetch_add(count as u64, Relaxed);
+        let total = &self.stripes[get_stripe_index()][counter as usize];
+        total.store(total.load(Relaxed) + count as u64, Relaxed);
     }
 
     pub(crate) fn add_estimated_misses(&self, counts: [u64; SIZE_FACTORS.len()]) {
@@ -108,16 +105,15 @@ impl Metrics {
     }
 
     pub(crate) fn collect(&self, output: &mut BTreeMap<String, f64>) {
-        let read_count: u64 = self.read_stripes.iter().map(|stripe| stripe.load(Relaxed)).sum();
-        output.insert("cache_reads_total".into(), read_count as f64);
         for (factor, total) in SIZE_FACTORS.iter().zip(&self.estimated_misses) {
             output.insert(
                 format!("cache_estimated_misses_total{{size_factor=\"{factor}\"}}"),
                 total.load(Relaxed) as f64,
             );
         }
-        for (name, counter) in COUNTER_NAMES.iter().zip(self.counters.iter()) {
-            output.insert((*name).into(), counter.load(Relaxed) as f64);
+        for (index, name) in COUNTER_NAMES.iter().enumerate() {
+            let total: u64 = self.stripes.iter().map(|stripe| stripe[index].load(Relaxed)).sum();
+            output.insert((*name).into(), total as f64);
         }
     }
 }

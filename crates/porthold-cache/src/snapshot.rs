@@ -83,7 +83,7 @@ impl<'a> Snapshot<'a> {
     #[inline]
     pub fn try_read(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
         let page_lsn = self.read_resident(page, offset, output)?;
-        self.cache.0.metrics.count_reads(1);
+        self.cache.0.metrics.add(Counter::Reads, 1);
         Some(page_lsn)
     }
 
@@ -111,7 +111,7 @@ impl<'a> Snapshot<'a> {
                 }
             }
         }
-        self.cache.0.metrics.count_reads(slices.len());
+        self.cache.0.metrics.add(Counter::Reads, slices.len());
         true
     }
 
@@ -169,7 +169,7 @@ impl<'a> Snapshot<'a> {
                 None => misses.push((slice, bytes, page_lsn)),
             }
         }
-        shared.metrics.count_reads(slices.len());
+        shared.metrics.add(Counter::Reads, slices.len());
         if misses.is_empty() {
             return Ok(());
         }
@@ -241,7 +241,7 @@ impl<'a> Snapshot<'a> {
         self.check_horizon().ok()?;
         self.cache.0.sample.record_read(page);
         let guard = self.cache.0.frames.pin(page, self.lsn)?;
-        self.cache.0.metrics.count_reads(1);
+        self.cache.0.metrics.add(Counter::Reads, 1);
         Some(guard)
     }
 

@@ -3,9 +3,6 @@
 
 use std::sync::atomic::{self, Ordering};
 
-/// About 50 microseconds.
-const SPIN_COUNT: usize = 2048;
-
 #[cfg(test)]
 thread_local! {
     /// Set on the thread that runs a Shuttle test.
@@ -82,16 +79,6 @@ impl<T> Mutex<T> {
         while IS_MODEL_CHECKING.get() && self.0.is_locked() {
             shuttle::thread::yield_now();
         }
-        // A hold lasts microseconds. Parking costs more than that, most of all on a virtual machine,
-        // and parked threads then queue behind each other's wake-ups.
-        for _ in 0..SPIN_COUNT {
-            if !self.0.is_locked()
-                && let Some(guard) = self.0.try_lock()
-            {
-                return guard;
-            }
-            std::hint::spin_loop();
-        }
-        self.0.lock()
+        porthold_core::lock_spinning(&self.0)
     }
 }

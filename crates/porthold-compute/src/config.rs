@@ -119,7 +119,7 @@ impl ComputeConfig {
             takeover_delay: Duration::from_millis(200),
             start_unix_ms: since_unix_epoch.as_millis() as u64,
             max_bytes_in_flight: 64 << 20,
-            max_appends_in_flight: 8,
+            max_appends_in_flight: 4,
             max_replay_lag_bytes: 256 << 20,
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
-use porthold_core::{Epoch, Error, LogService, Lsn, Result};
+use porthold_core::{Epoch, Error, LogService, Lsn, Result, lock_spinning};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
@@ -92,7 +92,7 @@ impl Shared {
     pub fn lock_sequencer(&self) -> Option<MappedMutexGuard<'_, Sequencer>> {
         let mut sequencer = MutexGuard::try_map(self.sequencer.lock(), Option::as_mut).ok()?;
         let buffer = std::mem::take(&mut sequencer.request_buffer);
-        let requests = self.inbox.lock().take_requests(buffer);
+        let requests = lock_spinning(&self.inbox).take_requests(buffer);
         sequencer.execute_requests(requests, &self.counters);
         Some(sequencer)
     }
@@ -107,7 +107,7 @@ impl Shared {
         let Some(mut sequencer) = self.lock_sequencer() else {
             return Err(self.create_read_only_error());
         };
-        let is_open = self.inbox.lock().find_epoch(epoch) == Some(sequencer.epoch);
+        let is_open = lock_spinning(&self.inbox).find_epoch(epoch) == Some(sequencer.epoch);
         let result = is_open.then(|| request(&mut sequencer));
         let must_wake = sequencer.queue.can_send_batch();
         drop(sequencer);
@@ -120,7 +120,7 @@ impl Shared {
     /// Queues `request`, if this compute accepts commits (in `epoch`, if given), and returns the
     /// epoch. Only a request that starts a commit is refused for lack of capacity.
     pub fn queue_request(&self, epoch: Option<Epoch>, request: Request) -> Result<Epoch> {
-        let mut inbox = self.inbox.lock();
+        let mut inbox = lock_spinning(&self.inbox);
         let Some(open_epoch) = inbox.find_epoch(epoch) else {
             drop(inbox);
             return Err(self.create_read_only_error());
@@ -138,7 +138,7 @@ impl Shared {
 
     pub fn open_sequencer(&self, sequencer: Sequencer) {
         let mut guard = self.sequencer.lock();
-        self.inbox.lock().open(sequencer.epoch);
+        lock_spinning(&self.inbox).open(sequencer.epoch);
         *guard = Some(sequencer);
         self.is_primary.store(true, Ordering::Relaxed);
     }
@@ -147,7 +147,7 @@ impl Shared {
     pub fn close_sequencer(&self) {
         let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Relaxed);
-        let mut inbox = std::mem::take(&mut *self.inbox.lock());
+        let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
         let sequencer = guard.take();
         drop(guard);
         for request in inbox.take_requests(Vec::new()) {

@@ -4,6 +4,7 @@ mod error;
 mod file_format;
 mod ids;
 mod initial_page;
+mod lock;
 mod log_service;
 mod page_service;
 mod patch;
@@ -14,6 +15,7 @@ pub use error::{Error, Result};
 pub use file_format::FileFormat;
 pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};
 pub use initial_page::fill_initial_page;
+pub use lock::lock_spinning;
 pub use log_service::{
     ChangedPages, CommitIdBatch, CommitIdEntry, LogIndex, LogService, LogStatus, LogWriter,
     PageChanges, PageChangesRequest, PageRecord, REMEMBERED_COMMIT_IDS, WriterIdentity,

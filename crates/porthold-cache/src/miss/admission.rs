@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use porthold_core::{Error, Priority, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -16,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::ReadOptions;
+use crate::sync::Mutex;
 
 const INITIAL_LIMIT: f64 = 1024.0;
 const MIN_LIMIT: f64 = 4.0;
@@ -157,7 +157,7 @@ impl Admission {
             receiver
         };
         let mut waiter = QueuedWaiter { admission: self, receiver };
-        let grant = tokio::time::timeout_at(options.deadline, &mut waiter.receiver).await;
+        let grant = Box::pin(tokio::time::timeout_at(options.deadline, &mut waiter.receiver)).await;
         Ok(grant.ok().map(|_| Permit::new(self, PermitKind::Slot)))
     }
 

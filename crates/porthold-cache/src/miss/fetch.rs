@@ -58,7 +58,7 @@ pub(super) async fn fetch_image(
                 }
             },
         };
-        tokio::time::sleep_until(deadline.min(Instant::now() + delay)).await;
+        Box::pin(tokio::time::sleep_until(deadline.min(Instant::now() + delay))).await;
     }
 }
 

@@ -11,6 +11,7 @@ use super::load::LoadPlan;
 use crate::cache::State;
 
 use crate::eviction::Placement;
+use crate::frames::prefetch_line;
 use crate::metrics::Counter;
 use crate::{Cache, ReadOptions, ReadSource, Snapshot};
 
@@ -58,6 +59,9 @@ impl Registration {
     /// Ends the flight, and caches `image` if it can be brought up to replay's position.
     fn install(mut self, mut image: PageImage, placement: Placement) -> Result<PageImage> {
         let shared = &self.cache.0;
+        // Another core received the image. Loading it first shortens the copy under the lock.
+        image.bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
+        shared.frames.prefetch_bucket(self.page);
         let state = &mut *shared.state.lock();
         state.flights.remove(self.page, self.id.take().expect("a flight ends once"));
         let Some(records) = state.history.list_records_after(self.page, image.through_lsn) else {
@@ -176,7 +180,9 @@ impl Snapshot<'_> {
             is_first_attempt = false;
             let image = if is_joined {
                 shared.metrics.add(Counter::SharedMisses, 1);
-                let Ok(Ok(image)) = tokio::time::timeout_at(options.deadline, future).await else {
+                let Ok(Ok(image)) =
+                    Box::pin(tokio::time::timeout_at(options.deadline, future)).await
+                else {
                     continue;
                 };
                 image

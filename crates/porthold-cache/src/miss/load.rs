@@ -83,10 +83,11 @@ impl LoadPlan {
     pub(super) async fn load(mut self, shared: &Shared) -> Result<PageImage> {
         let surviving_image = self.surviving_image.take();
         let is_surviving = surviving_image.is_some();
+        // Boxing the rare paths keeps the future of an ordinary miss small.
         let rolled = match surviving_image {
-            Some(base) => self.complete_base(shared, base).await,
+            Some(base) => Box::pin(self.complete_base(shared, base)).await,
             None if self.may_read_log && !self.is_service_ready() => {
-                self.fetch_with_records(shared).await?
+                Box::pin(self.fetch_with_records(shared)).await?
             }
             None => None,
         };

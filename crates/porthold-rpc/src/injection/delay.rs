@@ -15,7 +15,7 @@ use rand::Rng;
 use crate::timer::Timer;
 
 /// Due times are rounded to the nearest tick, so that one wakeup releases several items.
-const TICK_NANOS: u64 = 200_000;
+const TICK_NANOS: u64 = 400_000;
 
 /// A source of delays drawn uniformly from a range. Clones share their statistics.
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_config::NodeConfig;
-use porthold_core::{DatabaseId, Error, Lsn, Result};
+use porthold_core::{DatabaseId, Error, Lsn, Result, lock_spinning};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -96,7 +96,7 @@ impl ReadClient {
 
     /// Adds the client's measurements to any already present, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
-        let dispatcher = self.shared.dispatcher.lock();
+        let dispatcher = lock_spinning(&self.shared.dispatcher);
         let serving_nodes = dispatcher.router.nodes.iter().filter(|node| node.progress.is_some());
         let values = [
             ("requests_total", dispatcher.counters.requests),
@@ -117,7 +117,7 @@ impl ReadClient {
 impl Shared {
     /// Runs `change` under the lock, then wakes the tasks that it made ready.
     pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher) -> T) -> T {
-        let mut dispatcher = self.dispatcher.lock();
+        let mut dispatcher = lock_spinning(&self.dispatcher);
         let had_checks = dispatcher.has_checks();
         let output = change(&mut dispatcher);
         let has_first_check = !had_checks && dispatcher.has_checks();
@@ -173,7 +173,8 @@ impl Registration<'_> {
                 Some(self.shared.update(|dispatcher| dispatcher.submit(request, waker, now))?);
             return Poll::Pending;
         };
-        let outcome = std::task::ready!(self.shared.dispatcher.lock().poll_outcome(id, waker));
+        let outcome =
+            std::task::ready!(lock_spinning(&self.shared.dispatcher).poll_outcome(id, waker));
         self.id = None;
         Poll::Ready(outcome)
     }
@@ -182,7 +183,7 @@ impl Registration<'_> {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            self.shared.dispatcher.lock().cancel(id);
+            lock_spinning(&self.shared.dispatcher).cancel(id);
         }
     }
 }

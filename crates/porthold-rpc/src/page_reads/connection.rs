@@ -31,9 +31,9 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Keeps a message of requests far below gRPC's default limit of 4 MiB.
 const MAX_BATCH_REQUESTS: usize = 1024;
 /// A stream with this many unanswered requests is busy.
-const BUSY_REQUESTS: usize = 16;
+const BUSY_REQUESTS: usize = 8;
 /// A busy stream sends at most once in this interval, since a write costs more than a fetch.
-const SEND_TICK_NANOS: u64 = 200_000;
+const SEND_TICK_NANOS: u64 = 400_000;
 
 pub(super) async fn maintain_connection(
     shared: Arc<Shared>,

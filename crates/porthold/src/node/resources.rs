@@ -41,7 +41,11 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
         return cpu_count;
     }
     let peer_count = neighbors.filter(|other| other.role == node.role).count();
-    let limit = if node.role == Role::Primary { 8 } else { 4 };
+    let limit = match node.role {
+        Role::Primary => 8,
+        Role::Replica => 4,
+        Role::Log | Role::Page => 2,
+    };
     cpu_count.div_ceil(peer_count).clamp(2, limit).min(cpu_count)
 }
 
@@ -83,7 +87,7 @@ mod tests {
         assert_eq!(choose("replica-0", 6), 6);
         assert_eq!(choose("replica-1", 32), 2);
         assert_eq!(choose("primary", 32), 8);
-        assert_eq!(choose("log-0", 32), 4);
+        assert_eq!(choose("log-0", 32), 2);
         assert_eq!(choose("log-0", 1), 1);
     }
 }
