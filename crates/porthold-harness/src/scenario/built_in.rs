@@ -1,9 +1,10 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 6] = [
+pub const SCENARIOS: [(&str, &str); 7] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
+    ("four-replicas", include_str!("../../scenarios/four-replicas.toml")),
     ("mass-restart", include_str!("../../scenarios/mass-restart.toml")),
     ("overload", include_str!("../../scenarios/overload.toml")),
     ("chaos", include_str!("../../scenarios/chaos.toml")),
