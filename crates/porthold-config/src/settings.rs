@@ -50,9 +50,9 @@ impl Default for Settings {
         Self {
             cache_size: ByteSize::mib(256),
             log_memory: ByteSize::mib(256),
-            roll_forward: false,
-            warm_restart: false,
-            last_written: LastWritten::GlobalFloor,
+            roll_forward: true,
+            warm_restart: true,
+            last_written: LastWritten::default(),
             log_page_reads: true,
             max_staleness: Duration::from_secs(5),
             retention: Duration::from_secs(60),
