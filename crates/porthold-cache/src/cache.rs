@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Acquire;
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Deadline, Error, LogIndex, Lsn, PageId, PageService, Redo, Result};
+use porthold_core::{Deadline, Error, LogIndex, Lsn, PageService, Redo, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -171,15 +171,6 @@ impl Cache {
         let snapshot = Snapshot { cache: self, lsn };
         snapshot.check_horizon()?;
         Ok(snapshot)
-    }
-
-    /// Returns up to `limit` resident pages, most used first. Blocks for a scan of the frames.
-    pub fn list_hot_pages(&self, limit: usize) -> Vec<PageId> {
-        let mut pages = Vec::with_capacity(self.0.state.lock().pool.allocated_count() as usize);
-        self.sweep_frames(0, |pool, frames| pages.extend(pool.list_pages(frames)));
-        // The sort is stable: in a cache that filled from cold, hotter pages have lower frames.
-        pages.sort_by_key(|&(usage, _)| std::cmp::Reverse(usage));
-        pages.into_iter().take(limit).map(|(_, page)| page).collect()
     }
 
     /// Drops every cached page. Reads in progress and guards are unaffected.

@@ -8,7 +8,7 @@ use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseId;
-use porthold_rpc::{Credentials, NodeStatus};
+use porthold_rpc::{Credentials, HotListRequest, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,8 @@ use crate::{Cluster, Error, Result};
 /// The request header that names the intended node, so that a command never reaches another
 /// cluster's node on a reused port. Its value is [`format_node_identity`].
 pub const NODE_HEADER: &str = "porthold-node";
-const MAX_REPLY_BYTES: usize = 16 << 20;
+/// The largest reply is a hot list, of about 5 bytes for each page of a cache.
+const MAX_REPLY_BYTES: usize = 256 << 20;
 
 /// The reply to `GET /status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,13 +48,8 @@ impl Cluster {
         body: Option<&serde_json::Value>,
         timeout: Duration,
     ) -> Result<T> {
-        let port = AdminPort {
-            name: &node.name,
-            address: &node.admin_address,
-            identity: Some(format_node_identity(self.config.database, &node.name)),
-            credentials: &self.credentials,
-        };
-        port.send_request(path, body, timeout).await
+        let port = AdminPort::for_node(self.config.database, node, &self.credentials);
+        port.call_json(path, body, timeout).await
     }
 }
 
@@ -68,9 +64,25 @@ pub async fn fetch_cluster_config(
     timeout: Duration,
 ) -> Result<ClusterConfig> {
     let port = AdminPort { name: "the admin port", address, identity: None, credentials };
-    let config: ClusterConfig = port.send_request("/cluster", None, timeout).await?;
+    let config: ClusterConfig = port.call_json("/cluster", None, timeout).await?;
     config.validate()?;
     Ok(config)
+}
+
+/// Returns the encoded hot list of the compute `node`.
+///
+/// # Errors
+///
+/// [`Error::Unavailable`] if it does not answer or its cache is cold.
+pub async fn fetch_hot_list(
+    database: DatabaseId,
+    node: &NodeConfig,
+    credentials: &Credentials,
+    request: HotListRequest,
+    timeout: Duration,
+) -> Result<Bytes> {
+    let port = AdminPort::for_node(database, node, credentials);
+    port.send_request("/hot-pages", Some(&serde_json::json!(request)), timeout).await
 }
 
 struct AdminPort<'a> {
@@ -81,13 +93,30 @@ struct AdminPort<'a> {
     credentials: &'a Credentials,
 }
 
-impl AdminPort<'_> {
-    async fn send_request<T: DeserializeOwned>(
+impl<'a> AdminPort<'a> {
+    fn for_node(database: DatabaseId, node: &'a NodeConfig, credentials: &'a Credentials) -> Self {
+        let identity = Some(format_node_identity(database, &node.name));
+        Self { name: &node.name, address: &node.admin_address, identity, credentials }
+    }
+
+    async fn call_json<T: DeserializeOwned>(
         &self,
         path: &str,
         body: Option<&serde_json::Value>,
         timeout: Duration,
     ) -> Result<T> {
+        serde_json::from_slice(&self.send_request(path, body, timeout).await?).map_err(|error| {
+            let Self { name, address, .. } = self;
+            Error::Failed(format!("{name} at {address} sent a malformed reply: {error}"))
+        })
+    }
+
+    async fn send_request(
+        &self,
+        path: &str,
+        body: Option<&serde_json::Value>,
+        timeout: Duration,
+    ) -> Result<Bytes> {
         let prefix = format!("{} at {}", self.name, self.address);
         let (status, reply) = tokio::time::timeout(timeout, self.exchange_http(path, body))
             .await
@@ -96,9 +125,7 @@ impl AdminPort<'_> {
         let describe_refusal =
             || format!("{}: {}", self.name, String::from_utf8_lossy(&reply).trim());
         match status {
-            StatusCode::OK => serde_json::from_slice(&reply).map_err(|error| {
-                Error::Failed(format!("{prefix} sent a malformed reply: {error}"))
-            }),
+            StatusCode::OK => Ok(reply),
             StatusCode::SERVICE_UNAVAILABLE => Err(Error::Unavailable(describe_refusal())),
             status if status.is_client_error() => Err(Error::Invalid(describe_refusal())),
             _ => Err(Error::Failed(describe_refusal())),

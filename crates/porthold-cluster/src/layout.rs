@@ -57,15 +57,19 @@ impl Layout {
         config: &ClusterConfig,
         node: &NodeConfig,
     ) -> Result<()> {
-        let directory = self.node_directory(&node.name);
-        remove_shared_memory(&locate_shared_memory(&directory, config.database, &node.name))?;
-        remove_directory(&directory)
+        self.free_cache(config, node)?;
+        remove_directory(&self.node_directory(&node.name))
     }
 
-    /// Removes the local state of every compute. All of them must be stopped.
-    pub(crate) fn remove_compute_state(&self, config: &ClusterConfig) -> Result<()> {
+    fn free_cache(&self, config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
+        let directory = self.node_directory(&node.name);
+        remove_shared_memory(&locate_shared_memory(&directory, config.database, &node.name))
+    }
+
+    /// Frees the shared memory of every compute, and keeps its hot list. All must be stopped.
+    pub(crate) fn free_caches(&self, config: &ClusterConfig) -> Result<()> {
         let mut computes = config.nodes.iter().filter(|node| node.role.is_compute());
-        computes.try_for_each(|node| self.remove_node_state(config, node))
+        computes.try_for_each(|node| self.free_cache(config, node))
     }
 }
 

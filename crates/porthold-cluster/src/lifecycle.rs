@@ -178,7 +178,7 @@ impl Cluster {
         let layout = self.get_layout()?;
         match self.wait_for_lock(false).await {
             // A supervisor that was killed has not cleaned up.
-            Ok(_lock) => layout.remove_compute_state(&self.config),
+            Ok(_lock) => layout.free_caches(&self.config),
             // A temporary cluster deletes its directory.
             Err(_) if !layout.0.exists() => Ok(()),
             Err(error) => Err(error),

@@ -77,7 +77,7 @@ pub async fn run_supervisor(
         supervisor.stop_nodes(&nodes, if is_temporary { Signal::KILL } else { Signal::TERM });
     }
     supervisor.ports.clear();
-    supervisor.layout.remove_compute_state(&supervisor.config)?;
+    supervisor.layout.free_caches(&supervisor.config)?;
     if is_temporary {
         remove_directory(directory)?;
     }

@@ -98,6 +98,7 @@ impl ComputeConfig {
                 capacity_bytes: settings.cache_size.as_u64(),
                 log_memory_bytes: settings.log_memory.as_u64(),
                 roll_forward: settings.roll_forward,
+                readahead: settings.readahead,
                 last_written: match settings.last_written {
                     LastWritten::Window => LastWrittenKind::Window,
                     LastWritten::GlobalFloor => {

@@ -57,8 +57,8 @@ pub use compute::{Compute, ComputeStatus};
 pub use config::{ComputeConfig, StartRole};
 pub use pins::MAX_PIN_COUNT;
 pub use porthold_cache::{
-    Cache, CacheConfig, Explanation, LastWrittenKind, PageGuard, ReadOptions, ReadSource,
-    SharedMemoryConfig, Slice, Snapshot,
+    Cache, CacheConfig, CacheStatus, Explanation, HotSet, LastWrittenKind, PageGuard, ReadOptions,
+    ReadSource, SharedMemoryConfig, Slice, Snapshot,
 };
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, hash_commit_id};

@@ -30,6 +30,10 @@ pub struct Settings {
     pub roll_forward: bool,
     /// Whether a compute's cache is in shared memory, so that it outlives the process.
     pub warm_restart: bool,
+    /// Whether a cold compute loads a list of hot pages, and a candidate the primary's.
+    pub prewarm: bool,
+    /// Whether sequential scans are read ahead.
+    pub readahead: bool,
     /// The last-written structure.
     pub last_written: LastWritten,
     /// Whether the log service answers per-page reads.
@@ -52,6 +56,8 @@ impl Default for Settings {
             log_memory: ByteSize::mib(256),
             roll_forward: true,
             warm_restart: true,
+            prewarm: true,
+            readahead: true,
             last_written: LastWritten::default(),
             log_page_reads: true,
             max_staleness: Duration::from_secs(5),

@@ -20,6 +20,7 @@ mod peers;
 mod progress;
 mod protocol;
 mod read_back;
+mod recovery;
 mod report;
 mod request;
 mod run;

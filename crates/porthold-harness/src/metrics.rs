@@ -7,6 +7,7 @@ use porthold_config::Role;
 use serde::Serialize;
 
 use crate::clock::Clock;
+use crate::recovery::CacheSample;
 
 pub type Counters = BTreeMap<String, f64>;
 
@@ -23,6 +24,8 @@ pub struct NodeMetrics {
     /// The real time and the byte counters of each process's first samples.
     #[serde(skip)]
     pub start_samples: Vec<(u64, Counters)>,
+    #[serde(skip)]
+    pub cache_samples: Vec<CacheSample>,
     #[serde(skip)]
     process: Process,
 }
@@ -95,9 +98,21 @@ impl Metrics {
             let (counters, gauges): (Counters, _) = metrics
                 .into_iter()
                 .partition(|(name, _)| name.ends_with("_total") || name.contains("_total{"));
-            for (name, &value) in &counters {
-                let previous = node.process.counters.get(name).copied().unwrap_or(0.0);
-                let increase = if value >= previous { value - previous } else { value };
+            let compute_increase = |name: &str| {
+                let [value, previous] = [&counters, &node.process.counters]
+                    .map(|values| values.get(name).copied().unwrap_or(0.0));
+                if value >= previous { value - previous } else { value }
+            };
+            if role == Role::Replica {
+                node.cache_samples.push(CacheSample {
+                    real_us,
+                    read_count: compute_increase("cache_reads_total"),
+                    miss_count: compute_increase("cache_misses_total"),
+                    fetch_count: compute_increase("cache_fetches_total"),
+                });
+            }
+            for name in counters.keys() {
+                let increase = compute_increase(name);
                 let add_increase =
                     |sums: &mut Counters| *sums.entry(name.clone()).or_default() += increase;
                 if is_measured {

@@ -23,6 +23,7 @@ mod metrics;
 mod node;
 mod parser;
 mod port;
+mod prewarm;
 mod read;
 mod reply;
 mod session;

@@ -9,11 +9,13 @@ use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemo
 use porthold_config::Role;
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_rpc::{
-    AdminCommand, ExplainRequest, LogClient, Node, NodeContext, NodeState, NodeStatus, PageClient,
-    ReadExplanation,
+    AdminCommand, ExplainRequest, HotListRequest, LogClient, Node, NodeContext, NodeState,
+    NodeStatus, PageClient, ReadExplanation,
 };
+use tokio::task::AbortHandle;
 
 use crate::control::ControlCommand;
+use crate::prewarm::Prewarmer;
 use crate::{ClientPort, Limits};
 
 /// A promotion loads the remembered commit ids, which takes seconds on a busy machine.
@@ -28,6 +30,16 @@ struct ComputeNode {
     pages: Arc<PageClient>,
     compute: Compute,
     port: ClientPort,
+    /// The prewarmer and its task, unless `prewarm` is off.
+    prewarm: Option<(Arc<Prewarmer>, AbortHandle)>,
+}
+
+impl Drop for ComputeNode {
+    fn drop(&mut self) {
+        if let Some((_, task)) = &self.prewarm {
+            task.abort();
+        }
+    }
 }
 
 /// Starts a primary or a replica. It answers `LOADING` until it has reached the log's end.
@@ -36,23 +48,27 @@ struct ComputeNode {
 ///
 /// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
-    let NodeContext { cluster, node, transport, listener, shared_memory_path, .. } = context;
+    let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
     let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), &node.name)?);
     let pages = Arc::new(PageClient::new(cluster.clone(), transport.clone(), &node.name)?);
-    let mut config = ComputeConfig::for_node(&cluster, &node);
-    config.cache.shared_memory =
-        shared_memory_path.map(|path| SharedMemoryConfig { path, database: cluster.database });
+    let mut config = ComputeConfig::for_node(cluster, node);
+    config.cache.shared_memory = shared_memory_path
+        .clone()
+        .map(|path| SharedMemoryConfig { path, database: cluster.database });
     let compute = Compute::start(config, log.clone(), pages.clone())?;
+    let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let port = ClientPort::start(
-        listener,
+        context.listener,
         compute.clone(),
-        transport.credentials().clone(),
+        context.transport.credentials().clone(),
         Limits::default(),
     )
     .map_err(|error| {
-        Error::Unavailable(format!("cannot serve address={}: {error}", node.address))
+        Error::Unavailable(format!("cannot serve address={}: {error}", context.node.address))
     })?;
-    Ok(Arc::new(ComputeNode { log, pages, compute, port }))
+    let prewarm = (prewarmer.map(Arc::new))
+        .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
+    Ok(Arc::new(ComputeNode { log, pages, compute, port, prewarm }))
 }
 
 impl Node for ComputeNode {
@@ -63,6 +79,9 @@ impl Node for ComputeNode {
         self.log.collect_metrics(&mut metrics);
         self.pages.collect_metrics(&mut metrics);
         self.port.collect_metrics(&mut metrics);
+        if let Some((prewarmer, _)) = &self.prewarm {
+            prewarmer.collect_metrics(&mut metrics);
+        }
         NodeStatus {
             role: if status.is_primary { Role::Primary } else { Role::Replica },
             state: if status.is_ready { NodeState::Running } else { NodeState::Loading },
@@ -106,10 +125,22 @@ impl Node for ComputeNode {
         })
     }
 
+    fn export_hot_list(&self, request: HotListRequest) -> BoxFuture<'_, Result<Vec<u8>>> {
+        Box::pin(async move {
+            let (prewarmer, _) =
+                self.prewarm.as_ref().ok_or_else(|| Error::Invalid("prewarm is off".into()))?;
+            prewarmer.export_list(request).await
+        })
+    }
+
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             self.port.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
             self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+            if let Some((prewarmer, task)) = &self.prewarm {
+                task.abort();
+                prewarmer.save_list().await;
+            }
         })
     }
 }

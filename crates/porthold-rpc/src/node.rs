@@ -95,6 +95,15 @@ pub struct ReadExplanation {
     pub source: String,
 }
 
+/// Asks a compute for the pages in its cache, hottest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotListRequest {
+    /// The most pages to list.
+    pub limit: usize,
+    /// Whether to leave out the pages that were read only once.
+    pub is_reused_only: bool,
+}
+
 /// A running role.
 pub trait Node: Send + Sync + 'static {
     /// Returns the current status without blocking.
@@ -106,6 +115,11 @@ pub trait Node: Send + Sync + 'static {
     /// Explains a read without fetching its page, or fails with `Error::Invalid` on a service.
     fn explain_read(&self, _request: ExplainRequest) -> BoxFuture<'_, Result<ReadExplanation>> {
         Box::pin(async { Err(Error::Invalid("only a compute explains reads".into())) })
+    }
+
+    /// Returns a compute's encoded hot list, or fails with `Error::Unavailable` while it is cold.
+    fn export_hot_list(&self, _request: HotListRequest) -> BoxFuture<'_, Result<Vec<u8>>> {
+        Box::pin(async { Err(Error::Invalid("only a compute has a hot list".into())) })
     }
 
     /// Finishes or refuses the work in progress, before the process exits.

@@ -144,7 +144,7 @@ impl Simulation {
             Fault::Prewarm => {
                 let cache = node.engine.cache().clone();
                 if let Some(source) = &self.nodes[context.draw_index(parameters.node_count)] {
-                    let pages = source.engine.cache().list_hot_pages(64);
+                    let pages = source.engine.cache().list_hot_pages().pages.into_iter().take(64);
                     let concurrency = context.choose(&[1, 8]);
                     tokio::spawn(async move { cache.prewarm(pages, concurrency).await });
                 }

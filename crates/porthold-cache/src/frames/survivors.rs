@@ -47,6 +47,11 @@ impl FramePool {
         self.survivors.map(|survivors| survivors.lsn)
     }
 
+    /// Returns whether the survivors are frames of an earlier process.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.survivors.is_some_and(|survivors| survivors.restore_end > 0)
+    }
+
     /// Makes every survivor unusable. Eviction reclaims the frames.
     pub(crate) fn abandon_survivors(&mut self) {
         (self.survivors, self.saved_marker) = (None, None);

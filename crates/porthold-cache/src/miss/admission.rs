@@ -176,6 +176,12 @@ impl Admission {
         Ok(Permit::new(self, PermitKind::Wait))
     }
 
+    /// Returns the average latency of fetches, and whether the page service is overloaded.
+    pub(crate) fn get_load(&self) -> (Duration, bool) {
+        let state = self.0.lock();
+        (Duration::from_secs_f64(state.latency_seconds), state.is_overloaded(Instant::now()))
+    }
+
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
         let state = self.0.lock();
         let gauges = [

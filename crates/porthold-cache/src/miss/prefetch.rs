@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::{StreamExt, future, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use porthold_core::{Error, PageId, Priority, Result};
 use tokio::time::Instant;
@@ -92,7 +92,12 @@ impl Cache {
     /// priority, with at most `concurrency` fetches in flight. Stops when the cache is full, so it
     /// displaces nothing. Cancel safe.
     pub async fn prewarm(&self, pages: impl IntoIterator<Item = PageId>, concurrency: usize) {
-        let has_free_frame = |_: &PageId| future::ready(self.0.state.lock().pool.has_free_frame());
+        let has_free_frame = |_: &PageId| self.0.state.lock().pool.has_free_frame();
+        self.load_pages(pages.into_iter().take_while(has_free_frame), concurrency).await;
+    }
+
+    /// Loads `pages` as [`Self::prewarm`] does, but evicts other pages if the cache is full.
+    pub async fn load_pages(&self, pages: impl IntoIterator<Item = PageId>, concurrency: usize) {
         let load_page = |page| async move {
             for attempt in 0..MAX_PREWARM_ATTEMPTS {
                 let delay_ms = match self.load_in_background(page, Placement::Hot).await {
@@ -103,9 +108,6 @@ impl Cache {
                 tokio::time::sleep(Duration::from_millis(u64::from(delay_ms) << attempt)).await;
             }
         };
-        stream::iter(pages)
-            .take_while(has_free_frame)
-            .for_each_concurrent(concurrency.max(1), load_page)
-            .await;
+        stream::iter(pages).for_each_concurrent(concurrency.max(1), load_page).await;
     }
 }

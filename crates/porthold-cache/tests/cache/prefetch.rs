@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_cache::CacheConfig;
+use porthold_cache::{CacheConfig, HotSet};
 use porthold_core::{Deadline, Lsn, PageId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -60,12 +60,13 @@ async fn prewarm_loads_the_hottest_pages_until_the_cache_is_full() {
     // A read counts only if a miss has advanced the eviction clock since the page's last read.
     let repeats = [1000, 390, 380, 370, 1010, 390, 380, 1020, 390];
     read_pages(&source, (0..40).map(|index| index * 10).chain(repeats)).await;
-    let hot_pages = source.cache.list_hot_pages(30);
-    assert_eq!((&hot_pages[..3], hot_pages.len()), (&[390, 380, 370].map(PageId)[..], 30));
+    let HotSet { pages: hot_pages, reused_count } = source.cache.list_hot_pages();
+    assert_eq!(hot_pages[..reused_count], [390, 380, 370].map(PageId));
+    assert_eq!(hot_pages.len(), 43);
 
     let target = Fixture::new(create_config(4));
     target.cache.prewarm(hot_pages, 1).await;
-    assert_eq!(target.cache.list_hot_pages(30), [390, 380, 370].map(PageId));
+    assert_eq!(target.cache.list_hot_pages().pages, [390, 380, 370].map(PageId));
     assert_eq!(target.get_fetch_count(), 3);
 }
 

@@ -17,6 +17,7 @@ use crate::faults::FaultEvent;
 use crate::load::list_computes;
 use crate::metrics::{Counters, Metrics, NodeMetrics, SecondMetrics};
 use crate::read_back::ReadBack;
+use crate::recovery::{Recovery, measure_recovery};
 use crate::request::QueryClass;
 use crate::run::Observations;
 use crate::scenario::Scenario;
@@ -126,6 +127,8 @@ pub struct Restart {
     pub first_fresh_answer_ms: Option<f64>,
     /// The new process's byte counters at the first sample after that answer.
     pub byte_counters: Counters,
+    /// Missing if the hit ratio did not recover before the run ended.
+    pub recovery: Option<Recovery>,
 }
 
 #[derive(Debug, Serialize)]
@@ -327,6 +330,8 @@ fn list_restarts(
             at_s: event.map_or(0.0, |event| event.at_s),
             first_fresh_answer_ms: fresh_us.map(|fresh_us| (fresh_us - start_us) as f64 / 1e3),
             byte_counters: sample.map(|(_, counters)| counters.clone()).unwrap_or_default(),
+            recovery: (observations.metrics.nodes.get(&node))
+                .and_then(|metrics| measure_recovery(&metrics.cache_samples, start_us)),
             node,
         }
     };

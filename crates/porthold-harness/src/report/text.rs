@@ -127,6 +127,15 @@ impl Report {
             times_ms.iter().copied().fold(0.0, f64::max)
         );
         write_row(formatter, "restarts", text)?;
+        let recoveries = self.restarts.iter().filter_map(|restart| restart.recovery);
+        let mut text = format!("{} regained 95% of their hit ratio", recoveries.clone().count());
+        if let Some(slowest) = recoveries.max_by_key(|recovery| recovery.elapsed_ms) {
+            text += &format!(
+                ", the slowest within {} ms and {} fetches ({} at its earlier rate)",
+                slowest.elapsed_ms, slowest.fetch_count, slowest.steady_fetch_count
+            );
+        }
+        write_row(formatter, "", text)?;
         let mut maxima = BTreeMap::new();
         for (name, &value) in self.restarts.iter().flat_map(|restart| &restart.byte_counters) {
             let maximum = maxima.entry(name).or_insert(0);

@@ -1,11 +1,14 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 7] = [
+pub const SCENARIOS: [(&str, &str); 10] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
     ("four-replicas", include_str!("../../scenarios/four-replicas.toml")),
     ("mass-restart", include_str!("../../scenarios/mass-restart.toml")),
+    ("warm-restart", include_str!("../../scenarios/warm-restart.toml")),
+    ("prewarm", include_str!("../../scenarios/prewarm.toml")),
+    ("paused-page-copy", include_str!("../../scenarios/paused-page-copy.toml")),
     ("overload", include_str!("../../scenarios/overload.toml")),
     ("chaos", include_str!("../../scenarios/chaos.toml")),
 ];

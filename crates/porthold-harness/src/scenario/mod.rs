@@ -57,6 +57,8 @@ pub struct ClusterSection {
     pub last_written: Option<LastWritten>,
     pub log_page_reads: Option<bool>,
     pub warm_restart: Option<bool>,
+    pub prewarm: Option<bool>,
+    pub readahead: Option<bool>,
     #[serde(with = "humantime_serde")]
     pub max_staleness: Option<Duration>,
     #[serde(with = "humantime_serde")]
@@ -290,6 +292,8 @@ impl Scenario {
                 last_written: section.last_written.unwrap_or(settings.last_written),
                 log_page_reads: section.log_page_reads.unwrap_or(settings.log_page_reads),
                 warm_restart: section.warm_restart.unwrap_or(settings.warm_restart),
+                prewarm: section.prewarm.unwrap_or(settings.prewarm),
+                readahead: section.readahead.unwrap_or(settings.readahead),
                 max_staleness: section.max_staleness.unwrap_or(settings.max_staleness),
                 retention: section.retention.unwrap_or(settings.retention),
                 log_retention: section.log_retention.unwrap_or(settings.log_retention),

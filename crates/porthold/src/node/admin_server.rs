@@ -16,8 +16,8 @@ use porthold_cluster::Error;
 use porthold_cluster::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_rpc::{
-    Access, AdminCommand, ExplainRequest, Node, NodeState, ReadExplanation, Transport,
-    accept_connection,
+    Access, AdminCommand, ExplainRequest, HotListRequest, Node, NodeState, ReadExplanation,
+    Transport, accept_connection,
 };
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -75,6 +75,7 @@ impl AdminServer {
             .route("/cluster", get(get_cluster))
             .route("/metrics", get(get_metrics))
             .route("/explain", post(explain_read))
+            .route("/hot-pages", post(export_hot_list))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
             .with_state(self.clone());
@@ -204,6 +205,15 @@ async fn explain_read(
         ));
     }
     server.role.explain_read(request).await.map(Json).map_err(convert_error)
+}
+
+async fn export_hot_list(
+    State(server): Server,
+    headers: HeaderMap,
+    Json(request): Json<HotListRequest>,
+) -> Result<Vec<u8>, Refusal> {
+    server.authorize(&headers, Access::ReadOnly)?;
+    server.role.export_hot_list(request).await.map_err(convert_error)
 }
 
 async fn execute_command(

@@ -21,6 +21,16 @@ fn start_foreground(workspace: &Workspace) -> Process {
     up
 }
 
+#[track_caller]
+fn assert_no_shared_memory(workspace: &Workspace) {
+    let database = porthold_cluster::Cluster::open_local(workspace.locate("porthold-data"))
+        .unwrap()
+        .config()
+        .database;
+    let mut files = fs::read_dir("/dev/shm").into_iter().flatten().flatten();
+    assert!(!files.any(|file| file.file_name().to_string_lossy().contains(&database.to_string())));
+}
+
 #[test]
 fn serves_on_return_and_keeps_data_and_addresses_across_down() {
     let workspace = Workspace::start_cluster("--replicas 1");
@@ -40,7 +50,7 @@ fn serves_on_return_and_keeps_data_and_addresses_across_down() {
             .all(|node| node["state"] == "stopped" && node["pid"].is_null())
     );
     wait_until(|| list_processes(&workspace).is_empty());
-    assert!(!workspace.locate("porthold-data/replica-0").exists());
+    assert_no_shared_memory(&workspace);
     for path in ["porthold-data", "porthold-data/cluster.toml", "porthold-data/log-0/identity"] {
         assert_eq!(
             workspace.locate(path).metadata().unwrap().permissions().mode() & 0o77,
@@ -73,13 +83,7 @@ fn leaves_no_process_or_shared_memory_after_up_is_killed() {
     let mut up = start_foreground(&workspace);
     up.0.kill().unwrap();
     wait_until(|| list_processes(&workspace).is_empty());
-    assert!(!workspace.locate("porthold-data/primary").exists());
-    let database = porthold_cluster::Cluster::open_local(workspace.locate("porthold-data"))
-        .unwrap()
-        .config()
-        .database;
-    let mut files = fs::read_dir("/dev/shm").into_iter().flatten().flatten();
-    assert!(!files.any(|file| file.file_name().to_string_lossy().contains(&database.to_string())));
+    assert_no_shared_memory(&workspace);
 }
 
 #[test]

@@ -7,3 +7,4 @@ mod embedding;
 mod faults;
 mod fixture;
 mod lifecycle;
+mod prewarm;

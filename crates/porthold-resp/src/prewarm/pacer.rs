@@ -1,0 +1,107 @@
+//! Sizes the rounds of a prewarm, so that it takes only the page service's spare capacity.
+//!
+//! A round's pages are fetched in parallel. The size grows while the latency of the cache's fetches
+//! stays near its minimum, and halves otherwise. See `journal/prewarm.md`.
+
+use std::time::Duration;
+
+const MIN_ROUND_PAGES: usize = 8;
+/// With [`ROUND_INTERVAL`], bounds a compute to 51,200 pages a second.
+const MAX_ROUND_PAGES: usize = 512;
+const ROUND_INTERVAL: Duration = Duration::from_millis(10);
+const BACKOFF_DELAY: Duration = Duration::from_millis(100);
+/// Latency within this of the minimum is scheduling noise, not queueing.
+const LATENCY_TOLERANCE: Duration = Duration::from_micros(500);
+/// The time that a round may take beyond its fetches. A refused prefetch sleeps at least this long.
+const ROUND_TOLERANCE: Duration = Duration::from_millis(20);
+
+/// What one round observed.
+#[derive(Clone, Copy)]
+pub(super) struct Round {
+    pub(super) elapsed: Duration,
+    /// The moving average of all the cache's fetches, demand fetches included.
+    pub(super) fetch_latency: Duration,
+    /// Whether a demand fetch was refused recently.
+    pub(super) is_overloaded: bool,
+}
+
+pub(super) struct Pacer {
+    round_pages: usize,
+    min_latency: Option<Duration>,
+    delay: Duration,
+}
+
+impl Pacer {
+    pub(super) fn new() -> Self {
+        Self { round_pages: 4 * MIN_ROUND_PAGES, min_latency: None, delay: Duration::ZERO }
+    }
+
+    /// Returns the size of the next round.
+    pub(super) fn round_pages(&self) -> usize {
+        self.round_pages
+    }
+
+    /// Returns the delay before the next round.
+    pub(super) fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// Plans the next round. Returns whether `round` met congestion.
+    pub(super) fn record_round(&mut self, round: Round) -> bool {
+        let Round { elapsed, fetch_latency, is_overloaded } = round;
+        // The minimum rises slowly, so that a lasting change of latency does not stall a prewarm.
+        let min_latency =
+            self.min_latency.map_or(fetch_latency, |old| old.mul_f64(1.01).min(fetch_latency));
+        self.min_latency = Some(min_latency);
+        let is_congested = is_overloaded
+            || fetch_latency > 2 * min_latency + LATENCY_TOLERANCE
+            || elapsed > 3 * min_latency + ROUND_TOLERANCE;
+        (self.round_pages, self.delay) = if is_congested {
+            ((self.round_pages / 2).max(MIN_ROUND_PAGES), BACKOFF_DELAY)
+        } else {
+            let round_pages = (self.round_pages + MIN_ROUND_PAGES).min(MAX_ROUND_PAGES);
+            (round_pages, ROUND_INTERVAL.saturating_sub(elapsed))
+        };
+        is_congested
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAST_ROUND: Round = Round {
+        elapsed: Duration::from_millis(6),
+        fetch_latency: Duration::from_millis(3),
+        is_overloaded: false,
+    };
+
+    /// Returns the pages a second after `count` more rounds like `round`.
+    fn run_rounds(pacer: &mut Pacer, round: Round, count: usize) -> u128 {
+        (0..count).for_each(|_| _ = pacer.record_round(round));
+        pacer.round_pages() as u128 * 1000 / (round.elapsed + pacer.delay()).as_millis()
+    }
+
+    #[test]
+    fn backs_off_while_fetches_are_slow_or_refused_and_then_recovers() {
+        let congested_rounds = [
+            Round { is_overloaded: true, ..FAST_ROUND },
+            Round { fetch_latency: Duration::from_millis(9), ..FAST_ROUND },
+            Round { elapsed: Duration::from_millis(45), ..FAST_ROUND },
+        ];
+        let mut pacer = Pacer::new();
+        for round in congested_rounds {
+            assert_eq!(run_rounds(&mut pacer, FAST_ROUND, 100), 51_200);
+            assert!(run_rounds(&mut pacer, round, 6) < 80);
+        }
+    }
+
+    #[test]
+    fn adapts_to_a_lasting_rise_in_latency() {
+        let mut pacer = Pacer::new();
+        run_rounds(&mut pacer, FAST_ROUND, 10);
+        let latency = Duration::from_millis(20);
+        let round = Round { elapsed: 2 * latency, fetch_latency: latency, is_overloaded: false };
+        assert_eq!(run_rounds(&mut pacer, round, 300), 12_800);
+    }
+}
