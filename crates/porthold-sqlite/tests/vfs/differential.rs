@@ -110,9 +110,14 @@ fn run_seed(seed: u64) {
             0 => primary.database.compute().cache().clear(),
             1 if actual.is_autocommit() => {
                 wait_for_token(&reader, get_token(&actual));
-                let is_equal =
-                    run_statement(&reader, CONTENTS) == run_statement(&expected, CONTENTS);
-                assert!(is_equal, "{context}: the replica differs");
+                // Both writers run it: a query refreshes the schema that its connection caches.
+                let expected_rows = run_statement(&expected, CONTENTS);
+                for (name, connection) in [("replica", &reader), ("primary", &actual)] {
+                    assert!(
+                        run_statement(connection, CONTENTS) == expected_rows,
+                        "{context}: the {name} differs"
+                    );
+                }
             }
             2 if actual.is_autocommit() => {
                 let statements: Vec<_> =
