@@ -77,7 +77,11 @@ impl ScanDetector {
             scan.requested_end = start.max(scan.next_page.saturating_add(window));
             start..scan.requested_end
         });
-        self.scans[hash_to_index(PageId(scan.next_page), SLOT_COUNT)] = scan;
+        // A second read of a scan's last page looks like a new scan, and must not replace it.
+        let slot = &mut self.scans[hash_to_index(PageId(scan.next_page), SLOT_COUNT)];
+        if scan.read_count > 1 || slot.next_page != scan.next_page {
+            *slot = scan;
+        }
         requested
     }
 }
