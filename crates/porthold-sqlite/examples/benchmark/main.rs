@@ -15,6 +15,10 @@ mod workload;
 
 use clap::Parser;
 
+/// Fetched pages are allocated and freed on different threads, which is slow in glibc.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about = "Benchmarks SQLite on a local Porthold cluster")]
 enum Command {

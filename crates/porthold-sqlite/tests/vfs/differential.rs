@@ -50,8 +50,9 @@ fn generate_data_statement(random: &mut StdRng) -> String {
             format!("SELECT count(*), sum(length(text)), max(text) FROM a WHERE number > {number}")
         }
         9 => "SELECT id, key, length(b.text) FROM a JOIN b ON b.number = a.id ORDER BY 1".into(),
-        10 => "CREATE INDEX by_text ON a (substr(text, 1, 300), number)".into(),
-        _ => "DROP INDEX by_text".into(),
+        // Without the conditions, the error would depend on when a connection last read the schema.
+        10 => "CREATE INDEX IF NOT EXISTS by_text ON a (substr(text, 1, 300), number)".into(),
+        _ => "DROP INDEX IF EXISTS by_text".into(),
     }
 }
 
