@@ -23,7 +23,6 @@
 //! # }
 //! ```
 
-mod backward_scan;
 mod database;
 mod difference;
 mod error;
@@ -32,6 +31,7 @@ mod ffi;
 mod layout;
 mod options;
 mod queue;
+mod scan_buffer;
 mod session;
 mod store;
 mod view;

@@ -1,16 +1,16 @@
 //! One connection's transactions. A read transaction is a snapshot, and a write transaction is one
 //! atomic commit.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
-use porthold_core::{Error, Lsn, MAX_RECORD_BYTES, PAGE_SIZE, PageId};
+use porthold_core::{Error, Lsn, MAX_RECORD_BYTES, PAGE_SIZE};
 use porthold_embed::{CommitChain, PageGuard, Transaction};
 
-use crate::backward_scan::BackwardScan;
 use crate::difference::{encode_blocks, encode_version};
 use crate::error::{VfsError, VfsResult};
 use crate::layout::{BLOCK_BYTES, get_block_page};
 use crate::options::ConnectionOptions;
+use crate::scan_buffer::ScanBuffer;
 use crate::store::{Store, Version, create_commit_deadline};
 use crate::view::View;
 use crate::write_lock::{Ticket, WriteGuard};
@@ -33,7 +33,7 @@ pub(crate) struct Session<'a> {
     /// Whether SQLite's own page cache may differ from `view`.
     is_page_cache_stale: bool,
     is_reading: bool,
-    backward_scan: Cell<BackwardScan>,
+    scan_buffer: RefCell<ScanBuffer>,
     /// Present during a write transaction.
     changes: Option<WriteSet>,
     /// Present during a write transaction, except in a writer queue.
@@ -76,7 +76,7 @@ impl<'a> Session<'a> {
             commit_lsn: None,
             is_page_cache_stale: false,
             is_reading: false,
-            backward_scan: Cell::default(),
+            scan_buffer: RefCell::default(),
             changes: None,
             writer: None,
             ticket: None,
@@ -137,6 +137,7 @@ impl<'a> Session<'a> {
     pub fn end_read(&mut self) {
         self.end_write();
         self.is_reading = false;
+        self.scan_buffer.take();
     }
 
     /// Fills `output` and returns whether it lies within the file. The rest is zeroed.
@@ -148,12 +149,17 @@ impl<'a> Session<'a> {
         let may_fetch = self.pipeline.as_ref().is_none_or(|pipeline| pipeline.may_fetch);
         let read_snapshot = |page, offset, output: &mut [u8]| {
             let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn)?;
-            if snapshot.try_read(page, offset, output).is_none() {
-                if !may_fetch {
-                    return Err(VfsError::Miss(page));
-                }
-                self.prefetch_backwards(page);
-                self.store.read_page(snapshot, (page, offset), output, self.options.timeout)?;
+            if may_fetch {
+                let (file, timeout) = ((snapshot, self.view.file_size), self.options.timeout);
+                self.scan_buffer.borrow_mut().read_page(
+                    self.store,
+                    file,
+                    (page, offset),
+                    output,
+                    timeout,
+                )?;
+            } else {
+                snapshot.try_read(page, offset, output).ok_or(VfsError::Miss(page))?;
             }
             Ok::<_, VfsError>(())
         };
@@ -162,17 +168,6 @@ impl<'a> Session<'a> {
             self.view.read_block(layers, index, offset, &mut output[range], read_snapshot)?;
         }
         Ok(length == output.len())
-    }
-
-    fn prefetch_backwards(&self, missed_page: PageId) {
-        let compute = self.store.compute();
-        let window_limit = compute.config().cache.capacity_bytes / BLOCK_BYTES / 16;
-        let mut scan = self.backward_scan.get();
-        let pages = scan.observe_miss(missed_page.0, window_limit);
-        self.backward_scan.set(scan);
-        if !pages.is_empty() {
-            compute.cache().prefetch(pages.rev().map(PageId));
-        }
     }
 
     /// Returns the cached block that holds `length` bytes from `offset`, if no copy is needed.

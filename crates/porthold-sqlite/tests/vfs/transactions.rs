@@ -1,7 +1,7 @@
 use std::thread;
 use std::time::Duration;
 
-use porthold_core::Error;
+use porthold_core::{Error, PageId, Priority};
 use rusqlite::ffi::*;
 
 use crate::fixture::*;
@@ -47,7 +47,12 @@ fn small_update_logs_only_differences() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let connection = primary.create_accounts(100);
-    assert_eq!(get_total(&primary.connect()), 10_000);
+    // A difference needs the old image, which a read does not always leave in the cache.
+    let (cache, pages) = (primary.database.compute().cache(), [PageId(1), PageId(2)]);
+    wait_until(|| {
+        cache.prefetch(pages);
+        pages.iter().all(|&page| cache.snapshot().try_read(page, 0, &mut [0]).is_some())
+    });
     let start_lsn = get_token(&connection);
     connection.execute_batch(DEPOSIT).unwrap();
     let record_bytes = get_token(&connection).0 - start_lsn.0;
@@ -199,15 +204,24 @@ fn works_in_async_code() {
 }
 
 #[test]
-fn backward_scan_fetches_pages_concurrently() {
-    let cluster = Cluster::new();
-    cluster.start_primary().create_accounts(2_000);
-    let replica = cluster.start_replica();
-    let (reader, requests) = (replica.connect(), &replica.pages.gates().requests);
-    requests.hold_if(|request| (40..50).contains(&request.page.0));
-    let sql = "SELECT sum(balance) FROM (SELECT balance FROM accounts ORDER BY id DESC LIMIT 2000)";
-    let scan = thread::spawn(move || query_value::<i64>(&reader, sql));
-    wait_until(|| requests.get_held_count() > 1);
-    requests.open();
-    assert_eq!(scan.join().unwrap(), 200_000);
+fn scan_of_an_old_snapshot_fetches_pages_concurrently() {
+    for order in ["ASC", "DESC"] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_primary().create_accounts(2_000);
+        let token = get_token(&writer);
+        writer.execute_batch("UPDATE accounts SET balance = 101").unwrap();
+        let replica = cluster.start_replica();
+        let reader = replica.try_connect(&format!("&lsn={token}")).unwrap();
+        let requests = &replica.pages.gates().requests;
+        requests.hold_if(|request| {
+            request.priority == Priority::Demand && (40..50).contains(&request.page.0)
+        });
+        let sql = format!(
+            "SELECT sum(balance) FROM (SELECT * FROM accounts ORDER BY id {order} LIMIT 2000)"
+        );
+        let scan = thread::spawn(move || query_value::<i64>(&reader, &sql));
+        wait_until(|| requests.get_held_count() > 1);
+        requests.open();
+        assert_eq!(scan.join().unwrap(), 200_000);
+    }
 }
