@@ -1,7 +1,7 @@
 //! SQL payments on a local cluster. `docs/sqlite.md` describes the workload and has the figures.
 //!
 //! ```text
-//! cargo build --release --workspace --bins --examples
+//! cargo build --release --workspace --bins --lib --examples
 //! target/release/examples/benchmark payments [--faults]
 //! target/release/examples/benchmark compare
 //! ```

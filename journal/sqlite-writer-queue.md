@@ -1,0 +1,53 @@
+# The SQLite writer queue
+
+SQLite has one write lock. A commit takes about 2.4 ms to become durable on three log nodes, and a
+payment on a database of 10 times the cache misses 1.3 times, at 1 to 5 ms each. 30,000 payments a second
+leave 33 us under the lock, so neither wait can happen there. All figures are from a shared 32-core VM,
+by `examples/benchmark`.
+
+## Plain connections hold the lock until the commit is durable
+
+Releasing it earlier would let the next connection build on a commit that may be lost. But at
+`xLock(SHARED)` the VFS cannot know that a transaction will write, and even one that does returns rows
+and constraint errors at once. That breaks invariant 7, so it was not built. The cost is large: 414 to
+428 commits a second, against 1,432 to 1,526 on a local file.
+
+They do queue fairly. SQLite's busy handler calls `xSleep` between attempts, and the VFS waits for the
+lock there. A release reserves the lock for the oldest waiter instead of handing it over, because
+nothing promises that SQLite tries again.
+
+## The queue
+
+The queue controls when a result is returned, so it can run ahead of the log.
+
+| Choice | Alternative, not built | Reason |
+|---|---|---|
+| Each job is its own SQLite transaction, and the VFS merges their pages | Savepoints in one transaction | Deferred foreign keys, `ON CONFLICT ROLLBACK` and I/O errors act on a whole transaction, so one job would fail the others |
+| A miss fails the statement; the job is rolled back and queued again | The caller reads its rows first, on another connection | It needs nothing from the caller, and covers index and overflow pages |
+| Differences are taken once for each group, by another task | For each job, in the writer's thread | The header and hot pages are logged once: 108 to 115 bytes a payment, at 40 to 54 payments a commit |
+| The snapshot moves only to the queue's own acknowledged commits | The visible LSN | After a failover that LSN covers another primary's commits |
+| A group with no changes still commits | Reply at once | The log's fencing is what proves that its reads were current |
+
+A job that reads more than the cache holds would restart for ever, so after 64 misses it fetches under
+the lock. No payment in any run did.
+
+## Speed
+
+| State | Database | Load average | Payments/s |
+|---|---|---|---|
+| First version | 157 MB | 78 | 6,037; 8,745 at a higher priority |
+| Journal and blocks in reused buffers, and the cache's new miss path | 157 MB | 77 | 13,531 at a higher priority |
+| Fetch tasks started off the writer's thread | 726 MB | 38 | 24,304 |
+| mimalloc, and scans that complete | 726 MB | 24 | 33,012 |
+| The same, paced at 30,000 | 726 MB | 45 | 22,094 |
+
+The machine's load changed more than the code did, so these rows do not give each change's own gain.
+The profiles say more. At first glibc's allocator took 28% of the writer's thread: `journal_mode=MEMORY`
+allocates 1 KiB at a time, 17 times a payment, and each written block took 8 KiB. With reused buffers it
+took about 13%, and with mimalloc and no task allocation about 2%.
+
+Now that thread is 97% busy at 30 us a payment, and 40% of it is `memmove`: each of four 4 KiB pages is
+copied into the journal and the write set, and the cold ones into SQLite's cache. B-tree search takes
+11%. A payment runs 2.3 times, counting restarts. What is left to try: savepoints for jobs that cannot
+affect each other, which would copy hot pages once for each group, and a read-only first run on another
+thread, which would remove most restarts.
