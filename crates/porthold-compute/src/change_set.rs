@@ -113,7 +113,8 @@ impl ChangeSet {
                 self.remove_entry(page);
             }
         }
-        if pages.len() > MAX_SPARE_ENTRIES {
+        // Shrinking after each full batch would rehash the table on every append.
+        if self.entries.capacity() > 64 * MAX_SPARE_ENTRIES.max(self.entries.len()) {
             self.entries.shrink_to(MAX_SPARE_ENTRIES);
         }
     }

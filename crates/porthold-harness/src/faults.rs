@@ -148,6 +148,7 @@ impl FaultInjector<'_> {
                 is_acknowledged.resize(is_acknowledged.len().max(position + 1), false);
                 is_acknowledged[position] = true;
             }
+            self.load.record_acknowledged_lsn(progress.lsns.last().map_or(0, |lsn| lsn.0));
             let [written, target] = [progress.written_bytes, progress.target_bytes].map(ByteSize);
             self.progress
                 .show_status(format_args!("clock stopped: {written} of {target} of filler"));

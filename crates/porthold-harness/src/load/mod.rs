@@ -87,6 +87,12 @@ impl LoadState {
         self.acknowledged_lsn.load(Relaxed)
     }
 
+    /// Records a commit that the load threads did not send. Later commits name it in `SINCE`: an
+    /// older LSN would get `UNKNOWN` once filler has outnumbered the remembered ids.
+    pub fn record_acknowledged_lsn(&self, lsn: u64) {
+        self.acknowledged_lsn.fetch_max(lsn, Relaxed);
+    }
+
     /// Returns whether the generator is scheduling commits now.
     pub fn is_scheduling_commits(&self) -> bool {
         let now_us = self.clock.get_scenario_us();
