@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use crossbeam_utils::CachePadded;
 use porthold_core::{Deadline, Error, LogIndex, Lsn, PageService, Redo, Result};
@@ -55,6 +55,13 @@ pub(crate) struct Shared {
     pub(crate) runtime: Handle,
     /// Held for a whole resize. Taken before `state`.
     resize_lock: Mutex<()>,
+}
+
+impl Shared {
+    /// Returns whether a miss may ask the log for a page's records.
+    pub(crate) fn can_read_log(&self) -> bool {
+        self.config.roll_forward && self.has_page_reads.load(Relaxed)
+    }
 }
 
 /// Everything that replay, misses and eviction change.

@@ -13,6 +13,9 @@ use crate::metrics::Counter;
 const CHUNK_LENGTH: usize = 256;
 /// Chunks of the lag window between pauses, which leave the cores to reads.
 const CHUNKS_BETWEEN_PAUSES: usize = 64;
+/// A pause lasts this many times as long as the work before it took, so that computes which start
+/// together on busy cores slow each other little. Misses read the log in the meantime.
+const PAUSE_RATIO: u32 = 9;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -107,10 +110,14 @@ impl CatchUp {
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => return None,
             };
+            let mut work_start = Deadline::now();
             for (index, pages) in set.pages.chunks(CHUNK_LENGTH).enumerate() {
                 self.run_step(|state| state.history.record_page_set(pages, &[])).await?;
                 if (index + 1) % CHUNKS_BETWEEN_PAUSES == 0 {
-                    tokio::time::sleep(Duration::from_millis(1)).await;
+                    // Without per-page reads, misses wait until this work is done.
+                    let ratio = if self.shared.upgrade()?.can_read_log() { PAUSE_RATIO } else { 0 };
+                    tokio::time::sleep(work_start.elapsed() * ratio).await;
+                    work_start = Deadline::now();
                 }
             }
             for discards in set.discards.chunks(CHUNK_LENGTH) {

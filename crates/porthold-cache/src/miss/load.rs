@@ -57,7 +57,7 @@ impl LoadPlan {
             tail_records: records.iter().map(copy_record).collect(),
             surviving_image,
             applied_lsn,
-            may_read_log: roll_forward && shared.has_page_reads.load(Relaxed),
+            may_read_log: shared.can_read_log(),
             options,
         }
     }

@@ -46,7 +46,7 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
         Role::Replica => 4,
         Role::Log | Role::Page => 2,
     };
-    cpu_count.div_ceil(peer_count).clamp(2, limit).min(cpu_count)
+    cpu_count.div_ceil(peer_count).min(limit)
 }
 
 /// Binds `address`. Without credentials, only a loopback address is allowed.
@@ -85,7 +85,7 @@ mod tests {
             choose_thread_count(&cluster, cluster.find_node(name).unwrap(), cpu_count)
         };
         assert_eq!(choose("replica-0", 6), 6);
-        assert_eq!(choose("replica-1", 32), 2);
+        assert_eq!(choose("replica-1", 32), 1);
         assert_eq!(choose("primary", 32), 8);
         assert_eq!(choose("log-0", 32), 2);
         assert_eq!(choose("log-0", 1), 1);
