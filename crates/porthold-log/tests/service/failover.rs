@@ -74,13 +74,14 @@ async fn a_node_that_stops_ingest_gives_up_leading_and_later_catches_up() {
     let cluster = TestCluster::start().await;
     let mut history = History::open(&cluster.connect("primary")).await;
     let stopped = cluster.find_leader().await;
+    wait_until("it has the epoch record", || cluster.get_status(stopped).lsn == Lsn(17)).await;
     cluster.get_node(stopped).execute_command(AdminCommand::StopIngest).await.unwrap();
     wait_until("it steps down", || cluster.get_metric(stopped, "log_is_leader") == 0).await;
     history.write_commits(1000).await;
     for index in 0..NODE_COUNT {
         history.check_log(&cluster.connect(&format!("replica-{index}")), Lsn(0)).await;
     }
-    assert!(cluster.get_status(stopped).lsn <= Lsn(17));
+    assert_eq!(cluster.get_status(stopped).lsn, Lsn(17));
     cluster.get_node(stopped).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
     history.check_log(&cluster.connect_to_node(stopped), Lsn(0)).await;
 }
@@ -144,6 +145,8 @@ async fn acknowledges_nothing_while_two_disks_have_failed() {
     let mut history = History::open(&log).await;
     history.write_commits(10).await;
     let [leader, followers @ ..] = cluster.list_roles().await;
+    let end_lsn = history.get_end_lsn();
+    wait_until("the leader has every commit", || cluster.get_status(leader).lsn == end_lsn).await;
     // With its directory moved away, every file operation of a node fails.
     let moved = followers.map(|index| cluster.locate_directory(index).with_extension("moved"));
     for (index, moved) in followers.into_iter().zip(&moved) {
@@ -153,7 +156,7 @@ async fn acknowledges_nothing_while_two_disks_have_failed() {
     let mut append = history.send_commits(10);
     sleep(REFUSAL_PERIOD).await;
     assert_eq!((&mut append).now_or_never(), None);
-    assert!(cluster.get_status(leader).lsn <= history.commits[9].lsn);
+    assert_eq!(cluster.get_status(leader).lsn, end_lsn);
     for (index, moved) in followers.into_iter().zip(&moved) {
         cluster.stop_node(index).await;
         std::fs::rename(moved, cluster.locate_directory(index)).unwrap();
