@@ -2,7 +2,7 @@
 //! established that the other nodes hold what this one has lost.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
@@ -53,9 +53,12 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
     loop {
         let path = directory.locate_segment(start.get_segment());
         let mut file = match File::open(&path) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             outcome => outcome.map_err(describe_io("open", &path))?,
         };
+        if !directory.locate_segment(start.get_segment() + 1).exists() {
+            drop_cached_pages(&file).map_err(describe_io("fsync", &path))?;
+        }
         bytes.clear();
         // After a read error, the bytes so far are a prefix like any other.
         if let Err(error) = file.read_to_end(&mut bytes) {
@@ -73,6 +76,16 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
         table.add_segment(start.get_segment(), Arc::new(file));
         start = Position::first_in(start.get_segment() + 1);
     }
+}
+
+/// Makes reads of the last segment come from the device. After a failed fsync, Linux keeps the
+/// unwritten pages in its cache as clean, so a restarted node would load frames that no later fsync
+/// writes. See `journal/assumptions.md`.
+fn drop_cached_pages(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
 }
 
 /// Adds the frames of one segment file from `position`, up to the first that is invalid or does not
