@@ -26,6 +26,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// It is closed if the reply takes this long, which allows for a starved peer on a busy machine.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A server that resumes from a pause reads calls together with their cancellations. Past this many,
+/// 20 by default, it closes the connection.
+const MAX_UNACCEPTED_RESETS: usize = 1024;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// Keeps a persistent `accept` error, such as `EMFILE`, from consuming a core.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -155,6 +158,7 @@ impl Transport {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
+            .http2_max_pending_accept_reset_streams(Some(MAX_UNACCEPTED_RESETS))
             .layer(InterceptorLayer::new(authenticate))
             .add_routes(routes)
             .serve_with_incoming(incoming)
