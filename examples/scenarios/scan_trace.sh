@@ -3,5 +3,5 @@
 set -eu
 {
   echo "time_us,session,node,op,pages"
-  echo "0,scan,replica-0,query,$(seq -s ';' 1000000 $((1000000 + ${1:-10000} - 1)))"
+  echo "1000000,scan,replica-0,query,$(seq -s ';' 1000000 $((1000000 + ${1:-10000} - 1)))"
 } > "$(dirname "$0")/scan.csv"

@@ -67,7 +67,12 @@ impl Default for CacheConfig {
 }
 
 impl CacheConfig {
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Checks the settings against their ranges and this machine's memory.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`], which names the setting.
+    pub fn validate(&self) -> Result<()> {
         if !self.page_size.is_power_of_two() || !(64..=1 << 20).contains(&self.page_size) {
             return Err(Error::Invalid(format!(
                 "page_size={} is not a power of two from 64 to 1048576",

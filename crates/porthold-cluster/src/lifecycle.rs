@@ -164,7 +164,7 @@ impl Cluster {
         self.wait_until_serving(START_TIMEOUT).await
     }
 
-    /// Stops every node, keeps the database, and removes the computes' local state. A cluster that
+    /// Stops every node, keeps the database, and frees the computes' caches. A cluster that
     /// is already stopped is not an error.
     ///
     /// # Errors

@@ -132,7 +132,7 @@ impl Cluster {
         };
         if manifest.database == self.config.database {
             return refuse(
-                "it is the backup's source, and a restored database has a new identity".into(),
+                "it is the backup's source, and a restored database has a new identity; name a new directory with --dir".into(),
             );
         } else if manifest.fill_seed != self.config.fill_seed {
             return refuse(format!(

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use porthold_cache::CacheConfig;
 use porthold_cluster::{Cluster, NodeReport, ProcessState, StartOptions};
-use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role, split_address};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role, Settings, split_address};
 
 use super::output::print_line;
 use super::status::format_reports;
@@ -34,7 +35,9 @@ pub async fn run_up(arguments: UpArguments) -> Result<()> {
     let cluster = if directory.join(CLUSTER_FILE_NAME).exists() {
         reopen_cluster(directory, &arguments.spec).await?
     } else {
-        Cluster::create_local(directory, &arguments.spec.build_spec()?)?
+        let spec = arguments.spec.build_spec()?;
+        check_memory(&spec.settings)?;
+        Cluster::create_local(directory, &spec)?
     };
     let options = StartOptions { executable: std::env::current_exe()?, is_temporary: false };
     let started = tokio::select! {
@@ -60,6 +63,16 @@ pub async fn run_up(arguments: UpArguments) -> Result<()> {
         result = running.wait() => Ok(result?),
         () = termination => Ok(running.stop().await?),
     }
+}
+
+/// Refuses sizes that every compute would refuse, before they are stored in the cluster file.
+fn check_memory(settings: &Settings) -> Result<()> {
+    let config = CacheConfig {
+        capacity_bytes: settings.cache_size.as_u64(),
+        log_memory_bytes: settings.log_memory.as_u64(),
+        ..CacheConfig::default()
+    };
+    Ok(config.validate()?)
 }
 
 /// Names the nodes that a long start is waiting for.
@@ -95,6 +108,7 @@ async fn reopen_cluster(directory: &Path, options: &SpecArguments) -> Result<Clu
         }
     }
     options.apply_settings(&mut config.settings, &mut config.injection)?;
+    check_memory(&config.settings)?;
     if options.no_primary {
         config.nodes.retain(|node| node.role != Role::Primary);
     }

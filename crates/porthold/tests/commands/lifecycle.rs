@@ -167,3 +167,10 @@ fn adds_and_removes_a_replica_and_reports_health_and_metrics() {
     workspace.run("remove-replica replica-0");
     assert_eq!((workspace.list_nodes("").len(), list_processes(&workspace).len()), (6, 7));
 }
+
+#[test]
+fn refuses_a_cache_larger_than_memory_and_creates_nothing() {
+    let workspace = Workspace::new();
+    workspace.assert_refused("up --cache-size 900TiB", "exceeds the machine's");
+    assert!(!workspace.locate("porthold-data").exists());
+}
