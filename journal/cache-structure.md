@@ -4,7 +4,7 @@
 
 A hit must run near the memory system's limit on many threads while replay changes 120,000 pages a
 second. A read one microsecond behind replay must still be exact, and a fetch must never install an
-old image over a change (F2). The peers lose on the first point: every quick_cache, moka or foyer hit
+old image over a change. The peers lose on the first point: every quick_cache, moka or foyer hit
 writes a shared line (a reader lock or a reference count), so one hot page runs at 2 to 17 million
 reads/s on 12 threads.
 
@@ -13,11 +13,11 @@ reads/s on 12 threads.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Reader protocol | A sequence lock in each frame; the reader copies its slice out | Epoch or hazard pointers need a new image for each write: 1 GB/s of copying at 30,000 commits/s. Not built |
-| Writer protocol | One mutex for replay, planning, install and eviction | Sharded locks. The undo ring, the tail and the policy each want a single writer, and one lock makes the F2 argument one sentence. The cost is a ceiling on misses, measured below |
+| Writer protocol | One mutex for replay, planning, install and eviction | Sharded locks. The undo ring, the tail and the policy each want a single writer, and one lock makes the argument against stale installs one sentence. The cost is a ceiling on misses, measured below |
 | Hash table | Chains of frame indexes, 4 buckets a frame; only a hint, since the reader validates the frame | Open addressing needs an overflow and a resize protocol that readers can see |
 | Older versions | Undo entries in a ring, a whole image every 64 entries, skew-binary jump pointers between images | Undo entries alone: 300,000 steps for a page at 60,000 writes/s and a 5 s old snapshot |
 | Zero-copy guards | A pin count, and copy on write when replay meets a pin | Waiting for the guard stalls replay |
-| F2 | At install, under the lock, apply the tail's records above the image's interval. If the tail cannot prove that it has them all, do not cache | Queueing records behind each fetch (Socrates) makes replay look up the in-flight table for every change. The tail is needed for roll-forward anyway |
+| A fetch that a write overtakes | At install, under the lock, apply the tail's records above the image's interval. If the tail cannot prove that it has them all, do not cache | Queueing records behind each fetch (Socrates) makes replay look up the in-flight table for every change. The tail is needed for roll-forward anyway |
 
 Rust has no bytewise atomic copy, so the optimistic copy is a plain one whose result is discarded
 unless the sequence number proves that it did not race. That is formally a data race, as in every
@@ -52,7 +52,7 @@ Each line was broken on purpose, and the break was then reverted.
 
 | Break | Caught by |
 |---|---|
-| Install ignores the tail (F2) | All four `fetch_completed_after_*` tests and the model test |
+| Install ignores the tail | All four `fetch_completed_after_*` tests and the model test |
 | The reader does not recheck the sequence number | Shuttle: frames reused, cache resized |
 | A pin does not recheck the sequence number | All four Shuttle tests |
 | The undo reader does not recheck the ring's live position | Shuttle: ring wraps, cache resized |

@@ -3,7 +3,7 @@
 ## Problem
 
 With the page service 2 GiB behind, 24 million changes are newer than its LSN. A miss on any other
-page must be one ordinary fetch (F1), within 64 MiB, while replay inserts 120,000 changes a second and
+page must be one ordinary fetch, within 64 MiB, while replay inserts 120,000 changes a second and
 50,000 misses a second look pages up under the cache's lock.
 
 ## Options

@@ -1,4 +1,4 @@
-//! Background work after a start or a skip (failure F3). Reads are served throughout, and ask the
+//! Background work after a start or a skip. Reads are served throughout, and ask the
 //! log for a page's records until this work makes that unnecessary.
 
 use std::sync::{Arc, Weak};

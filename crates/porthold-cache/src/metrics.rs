@@ -49,7 +49,7 @@ define_counters! {
     WaitLoads => "cache_wait_loads_total",
     /// Loads of a page that had not changed since the page service's LSN.
     UnchangedLoads => "cache_unchanged_loads_total",
-    /// Those of them that waited or read the log (failure F1).
+    /// Those of them that waited or read the log.
     NeedlessWaits => "cache_needless_waits_total",
     /// Loads started by `Cache::prefetch`.
     PrefetchLoads => "cache_prefetch_loads_total",

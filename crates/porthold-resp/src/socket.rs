@@ -81,7 +81,7 @@ impl Socket {
 
     /// Returns whether [`receive`](Self::receive) can make progress before the next event.
     pub(crate) fn is_readable(&self) -> bool {
-        // rustls wants no input while it holds plaintext, or after the peer's close_notify.
+        // rustls accepts no input while it holds plaintext, or after the peer's close_notify.
         self.tcp.is_readable
             || self.tls.as_ref().is_some_and(|tls| !tls.is_handshaking() && !tls.wants_read())
     }

@@ -43,7 +43,7 @@ impl Isolation {
 }
 
 /// A connection whose reads and writes stay pending during isolation. As with TCP across a
-/// partition, bytes are delayed, and lost only if either side gives up on the connection.
+/// partition, bytes are delayed, and lost only if either side closes the connection.
 ///
 /// One task must drive both directions, as HTTP/2 does, because one waker is kept.
 pub(crate) struct PeerStream {

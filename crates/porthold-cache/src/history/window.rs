@@ -1,4 +1,4 @@
-//! The last-written index over the page service's lag window (failure F1).
+//! The last-written index over the page service's lag window.
 //!
 //! A fixed hash table of 256-byte buckets. A page number splits into a bucket and an 11-bit tag, so
 //! the table is exact for page numbers below 2,047 times the bucket count, and a filter above that.

@@ -194,7 +194,7 @@ impl Admission {
     }
 }
 
-/// Returns a slot that was granted to a waiter which no longer wants it.
+/// Returns a slot that was granted to a waiter which was cancelled.
 struct QueuedWaiter<'a> {
     admission: &'a Admission,
     receiver: oneshot::Receiver<()>,

@@ -1,4 +1,4 @@
-//! Fetches against writes (failure F2, invariant 5).
+//! Fetches against writes (invariant 5).
 
 use futures::FutureExt;
 use porthold_core::Error;

@@ -1,4 +1,4 @@
-//! Misses while the page service lags (failures F1 and F3, promise P4).
+//! Misses while the page service lags (promise P4).
 
 use porthold_cache::{CacheConfig, LastWrittenKind, ReadSource};
 use porthold_core::{Error, Lsn, PageId};

@@ -25,7 +25,7 @@ const TRAILER_BYTES: u64 = 16;
 pub enum IoMode {
     /// It may.
     Blocking,
-    /// It gives up unless the data is in the kernel's page cache.
+    /// It fails unless the data is in the kernel's page cache.
     CachedOnly,
 }
 
