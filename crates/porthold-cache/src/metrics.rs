@@ -10,19 +10,7 @@ use crate::eviction::SIZE_FACTORS;
 
 const STRIPE_COUNT: usize = 256;
 
-macro_rules! define_counters {
-    ($($(#[$doc:meta])* $variant:ident => $name:literal,)*) => {
-        /// A counted event.
-        #[derive(Clone, Copy)]
-        pub(crate) enum Counter {
-            $($(#[$doc])* $variant,)*
-        }
-
-        const COUNTER_NAMES: &[&str] = &[$($name,)*];
-    };
-}
-
-define_counters! {
+porthold_core::define_counters! {
     /// Slices read.
     Reads => "cache_reads_total",
     /// Slices that were not resident at their LSN.

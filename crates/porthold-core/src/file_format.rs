@@ -69,4 +69,22 @@ impl FileFormat {
         }
         Ok(())
     }
+
+    /// Encodes a file that is written whole: the header, the CRC-32C of `body`, and `body`.
+    pub fn encode_file(self, database: DatabaseId, body: &[u8]) -> Vec<u8> {
+        [&self.encode_header(database)[..], &compute_checksum(body).to_le_bytes(), body].concat()
+    }
+
+    /// Returns the body of a file from [`Self::encode_file`].
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::check_header`], and [`Error::Corrupt`] if the body is damaged.
+    pub fn decode_file(self, bytes: &[u8], database: DatabaseId) -> Result<&[u8]> {
+        self.check_header(bytes, database)?;
+        match bytes[Self::HEADER_BYTES..].split_first_chunk() {
+            Some((checksum, body)) if compute_checksum(body).to_le_bytes() == *checksum => Ok(body),
+            _ => Err(Error::Corrupt("file checksum mismatch".into())),
+        }
+    }
 }

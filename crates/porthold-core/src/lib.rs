@@ -1,5 +1,6 @@
 //! Types, log records and service traits shared by every Porthold crate.
 
+mod counters;
 mod error;
 mod file_format;
 mod ids;

@@ -5,16 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use porthold_core::Error;
 
-macro_rules! define_counters {
-    ($($variant:ident => $name:literal,)*) => {
-        #[derive(Clone, Copy, Debug)]
-        pub(crate) enum Counter { $($variant),* }
-
-        const NAMES: &[&str] = &[$($name),*];
-    };
-}
-
-define_counters! {
+porthold_core::define_counters! {
     Commands => "port_commands_total",
     ImmediateReads => "port_immediate_reads_total",
     DeferredReads => "port_deferred_reads_total",
@@ -35,7 +26,7 @@ define_counters! {
 /// Counters with a single writer, on cache lines of their own.
 #[derive(Debug, Default)]
 #[repr(align(128))]
-pub(crate) struct Counters([AtomicU64; NAMES.len()]);
+pub(crate) struct Counters([AtomicU64; COUNTER_NAMES.len()]);
 
 impl Counters {
     /// Only the owning event loop calls it, so it needs no atomic addition.
@@ -61,7 +52,7 @@ impl Counters {
 
     /// Adds each counter to the entry of its name.
     pub(crate) fn accumulate(&self, output: &mut BTreeMap<String, f64>) {
-        for (name, value) in NAMES.iter().zip(&self.0) {
+        for (name, value) in COUNTER_NAMES.iter().zip(&self.0) {
             *output.entry((*name).to_owned()).or_default() += value.load(Ordering::Relaxed) as f64;
         }
     }

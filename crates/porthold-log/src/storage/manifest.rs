@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use porthold_core::{DatabaseId, Error, FileFormat, Result, compute_checksum};
+use porthold_core::{DatabaseId, Error, FileFormat, Result};
 use porthold_rpc::wire::LogManifest;
 use prost::Message;
 
@@ -15,12 +15,8 @@ use super::directory::describe_io;
 const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 1 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {
-    MANIFEST_FORMAT.check_header(bytes, database)?;
-    bytes[FileFormat::HEADER_BYTES..]
-        .split_first_chunk()
-        .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == compute_checksum(body))
-        .and_then(|(_, body)| LogManifest::decode(body).ok())
-        .ok_or_else(|| Error::Corrupt("manifest checksum mismatch".into()))
+    LogManifest::decode(MANIFEST_FORMAT.decode_file(bytes, database)?)
+        .map_err(|error| Error::Corrupt(format!("manifest: {error}")))
 }
 
 /// Returns the manifest, or `None` if there is none. A damaged one reads as that of a lost disk.
@@ -64,10 +60,8 @@ impl ManifestFile {
         let _update = self.update_lock.lock();
         let mut manifest = LogManifest::clone(&self.get_contents());
         change(&mut manifest)?;
-        let header = MANIFEST_FORMAT.encode_header(self.directory.database);
-        let body = manifest.encode_to_vec();
-        let parts = [&header[..], &compute_checksum(&body).to_le_bytes(), &body];
-        self.directory.replace_file(&self.directory.locate_manifest(), &parts)?;
+        let bytes = MANIFEST_FORMAT.encode_file(self.directory.database, &manifest.encode_to_vec());
+        self.directory.replace_file(&self.directory.locate_manifest(), &[&bytes])?;
         *self.current.lock() = Arc::new(manifest);
         Ok(())
     }

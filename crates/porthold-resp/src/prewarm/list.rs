@@ -7,7 +7,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use porthold_config::ClusterConfig;
-use porthold_core::{DatabaseId, Error, FileFormat, PageId, Result, compute_checksum};
+use porthold_core::{DatabaseId, Error, FileFormat, PageId, Result};
 use prost::Message;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"PHLDHOTL", version: 1 };
@@ -23,15 +23,12 @@ pub(super) fn encode_list(database: DatabaseId, pages: &[PageId]) -> Vec<u8> {
     let compute_delta =
         |page: &PageId| page.0.wrapping_sub(std::mem::replace(&mut previous, page.0)) as i64;
     let body = Body { deltas: pages.iter().map(compute_delta).collect() }.encode_to_vec();
-    [&FORMAT.encode_header(database)[..], &compute_checksum(&body).to_le_bytes(), &body].concat()
+    FORMAT.encode_file(database, &body)
 }
 
 pub(super) fn decode_list(cluster: &ClusterConfig, bytes: &[u8]) -> Result<Vec<PageId>> {
-    FORMAT.check_header(bytes, cluster.database)?;
-    let body = (bytes[FileFormat::HEADER_BYTES..].split_first_chunk())
-        .filter(|(checksum, body)| compute_checksum(body) == u32::from_le_bytes(**checksum))
-        .and_then(|(_, body)| Body::decode(body).ok())
-        .ok_or_else(|| Error::Corrupt("hot list checksum mismatch".into()))?;
+    let body = Body::decode(FORMAT.decode_file(bytes, cluster.database)?)
+        .map_err(|error| Error::Corrupt(format!("hot list: {error}")))?;
     let (mut page, page_count) = (0_u64, cluster.page_count);
     let apply_delta = |delta| {
         page = page.wrapping_add_signed(delta);
