@@ -2,29 +2,22 @@
 
 mod chart;
 mod html;
+mod summary;
 mod text;
 
 use std::collections::BTreeMap;
 
-use porthold_config::{ClusterConfig, Role};
 use serde::Serialize;
 
-use crate::check::{
-    COMMIT_LIMIT_US, Distribution, FRESH_AGE_US, Findings, Group, Outage, Statistics, Tally,
-    Violations,
-};
+use crate::check::{Distribution, Findings, Outage, Statistics, Tally, Violations};
 use crate::faults::FaultEvent;
-use crate::load::list_computes;
-use crate::metrics::{Counters, Metrics, NodeMetrics, SecondMetrics};
+use crate::metrics::{Counters, NodeMetrics, SecondMetrics};
 use crate::read_back::ReadBack;
-use crate::recovery::{Recovery, measure_recovery};
+use crate::recovery::Recovery;
 use crate::request::QueryClass;
 use crate::run::Observations;
 use crate::scenario::Scenario;
 use crate::search::Search;
-
-const MIN_COMMIT_SUCCESS_SHARE: f64 = 0.99;
-const REPORTED_OUTAGE_COUNT: usize = 10;
 
 pub struct RunResults {
     pub observations: Observations,
@@ -159,219 +152,4 @@ pub struct Second {
 /// Returns 0 for a `denominator` of 0, since JSON has no NaN.
 fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
     if denominator > 0.0 { numerator / denominator } else { 0.0 }
-}
-
-fn get_counter(roles: &BTreeMap<String, Counters>, role: Role, name: &str) -> f64 {
-    roles.get(&role.to_string()).and_then(|counters| counters.get(name)).copied().unwrap_or(0.0)
-}
-
-impl Report {
-    pub fn new(scenario: &Scenario, config: &ClusterConfig, results: RunResults) -> Self {
-        let RunResults { observations, findings, statistics, read_back, check_seconds } = results;
-        let warmup_s = scenario.workload.warmup.as_secs_f64();
-        let measured_s = (observations.end_us as f64 / 1e6 - warmup_s).max(0.0);
-        let replica_count = config.list_nodes(Role::Replica).count();
-        let queries = summarize_queries(&statistics, measured_s * replica_count.max(1) as f64);
-        let get_cache_counter =
-            |name| get_counter(&observations.metrics.roles, Role::Replica, name);
-        let mut report = Self {
-            name: scenario.name.clone().unwrap_or_default(),
-            valid: false,
-            invalid_reasons: Vec::new(),
-            meets_latency_limit: queries.over_limit_share <= 0.01,
-            latency_limit_ms: scenario.workload.latency_limit.as_secs_f64() * 1e3,
-            violations: findings.violations,
-            violation_examples: findings.examples,
-            cache: Cache {
-                miss_ratio: compute_ratio(
-                    get_cache_counter("cache_misses_total"),
-                    get_cache_counter("cache_reads_total"),
-                ),
-                fetches_per_query: compute_ratio(
-                    get_cache_counter("cache_fetches_total"),
-                    queries.measured.scheduled as f64,
-                ),
-                max_rss_bytes: observations.metrics.replica_max_rss_bytes,
-            },
-            queries,
-            commits: summarize_commits(&statistics, measured_s),
-            read_back,
-            search: None,
-            restarts: list_restarts(config, &statistics, &observations),
-            intervals: list_intervals(statistics.intervals, &observations),
-            generator: Generator {
-                thread_count: observations.load_thread_count,
-                cpu_seconds: observations.load_cpu_seconds,
-                lateness: statistics.measured.lateness,
-                check_seconds,
-            },
-            timeline: list_seconds(statistics.seconds, &observations.metrics),
-            resume_error: observations.resume_error,
-            notes: observations.notes,
-            error_examples: observations.error_examples,
-            faults: observations.events,
-            counters: observations.metrics.roles,
-            nodes: observations.metrics.nodes,
-            warmup_s,
-            measured_s,
-            replica_count,
-            scenario: scenario.clone(),
-        };
-        report.update_validity();
-        report
-    }
-
-    pub fn has_violation(&self) -> bool {
-        self.violations != Violations::default() || self.resume_error.is_some()
-    }
-
-    /// Returns the ways in which the run did not measure or check what its scenario describes.
-    fn list_check_gaps(&self) -> Vec<String> {
-        let mut gaps = Vec::new();
-        if self.queries.measured.scheduled + self.commits.measured.scheduled == 0 {
-            gaps.push("no request was scheduled after the warm-up".into());
-        }
-        if self.commits.unsettled > 0 {
-            gaps.push(format!("the outcome of {} commits is unknown", self.commits.unsettled));
-        }
-        if let Some(ReadBack { error: Some(error), .. }) = &self.read_back {
-            gaps.push(format!("the read-back failed: {error}"));
-        }
-        // A random fault may fail because of another one, as a promotion does without a log.
-        let scripted_faults = self.faults.iter().filter(|_| self.scenario.chaos.is_none());
-        gaps.extend(
-            scripted_faults
-                .filter(|fault| fault.error.is_some())
-                .map(|fault| format!("the fault at {fault}")),
-        );
-        gaps
-    }
-
-    /// Sets `valid` and `invalid_reasons` from the other fields.
-    pub fn update_validity(&mut self) {
-        let Commits { measured: commits, p99_ms, .. } = &self.commits;
-        let age_ms = self.queries.snapshot_age_p99_ms;
-        let (commit_limit_ms, age_limit_ms) = (COMMIT_LIMIT_US / 1000, FRESH_AGE_US / 1000);
-        let conditions = [
-            (self.violations != Violations::default(), "a promise was broken".into()),
-            (
-                (commits.verified as f64) < MIN_COMMIT_SUCCESS_SHARE * commits.scheduled as f64,
-                format!("{} of {} commits failed", commits.failed, commits.scheduled),
-            ),
-            (
-                *p99_ms > commit_limit_ms as f64,
-                format!("commit p99 is {p99_ms:.1} ms, over {commit_limit_ms} ms"),
-            ),
-            (
-                age_ms > age_limit_ms as f64,
-                format!("snapshot age p99 is {age_ms:.1} ms, over {age_limit_ms} ms"),
-            ),
-        ];
-        self.invalid_reasons = (conditions.into_iter())
-            .filter_map(|(is_broken, reason)| is_broken.then_some(reason))
-            .chain(self.resume_error.clone())
-            .chain(self.list_check_gaps())
-            .collect();
-        self.valid = self.invalid_reasons.is_empty();
-    }
-}
-
-fn summarize_queries(statistics: &Statistics, replica_seconds: f64) -> Queries {
-    let Group { queries, classes, snapshot_age, .. } = statistics.measured.clone();
-    let tallies = || statistics.seconds.iter().map(|second| &second.queries);
-    Queries {
-        scheduled: tallies().map(|tally| tally.scheduled).sum(),
-        verified: tallies().map(|tally| tally.verified).sum(),
-        failed: tallies().map(|tally| tally.failed).sum(),
-        unchecked: statistics.unchecked_queries,
-        over_limit_share: compute_ratio(queries.over_limit as f64, queries.scheduled as f64),
-        p50_ms: queries.latency.compute_quantile_ms(0.5),
-        p99_ms: queries.latency.compute_quantile_ms(0.99),
-        p999_ms: queries.latency.compute_quantile_ms(0.999),
-        per_second_per_replica: compute_ratio(queries.verified as f64, replica_seconds),
-        snapshot_age_p99_ms: snapshot_age.compute_quantile_ms(0.99),
-        snapshot_age,
-        measured: queries,
-        classes,
-    }
-}
-
-fn summarize_commits(statistics: &Statistics, measured_s: f64) -> Commits {
-    let measured = statistics.measured.commits.clone();
-    let outages = statistics.list_outages(REPORTED_OUTAGE_COUNT);
-    Commits {
-        scheduled: statistics.seconds.iter().map(|second| second.commits.scheduled).sum(),
-        acknowledged: statistics.seconds.iter().map(|second| second.commits.verified).sum(),
-        unsettled: statistics.unsettled_commits,
-        filler: statistics.filler_commits,
-        per_second: compute_ratio(measured.verified as f64, measured_s),
-        p99_ms: measured.latency.compute_quantile_ms(0.99),
-        longest_outage_ms: outages.first().map_or(0, |outage| outage.duration_ms),
-        outages,
-        measured,
-    }
-}
-
-fn list_restarts(
-    config: &ClusterConfig,
-    statistics: &Statistics,
-    observations: &Observations,
-) -> Vec<Restart> {
-    let computes = list_computes(config);
-    let describe_start = |(&(index, applied_us), &fresh_us): (&(u16, u64), &Option<u64>)| {
-        let node = computes[usize::from(index)].name.clone();
-        let event = observations.events.iter().find(|event| event.applied_us == applied_us);
-        let start_us = event.map_or(applied_us, |event| event.real_us);
-        let sample = fresh_us.and_then(|fresh_us| {
-            let samples = &observations.metrics.nodes.get(&node)?.start_samples;
-            samples.iter().find(|(sample_us, _)| *sample_us >= fresh_us)
-        });
-        Restart {
-            at_s: event.map_or(0.0, |event| event.at_s),
-            first_fresh_answer_ms: fresh_us.map(|fresh_us| (fresh_us - start_us) as f64 / 1e3),
-            byte_counters: sample.map(|(_, counters)| counters.clone()).unwrap_or_default(),
-            recovery: (observations.metrics.nodes.get(&node))
-                .and_then(|metrics| measure_recovery(&metrics.cache_samples, start_us)),
-            node,
-        }
-    };
-    statistics.first_fresh_us.iter().map(describe_start).collect()
-}
-
-fn list_intervals(groups: Vec<(u64, Group)>, observations: &Observations) -> Vec<Interval> {
-    let ends_us =
-        Vec::from_iter(groups.iter().skip(1).map(|group| group.0).chain([observations.end_us]));
-    let describe_interval = |((start_us, group), end_us): ((u64, Group), u64)| {
-        let first_second = start_us.div_ceil(1_000_000);
-        let seconds = first_second..(end_us / 1_000_000).max(first_second);
-        let fetch_count: f64 = (observations.metrics.seconds.range(seconds.clone()))
-            .flat_map(|(_, second)| {
-                [Role::Primary, Role::Replica]
-                    .map(|role| get_counter(&second.counters, role, "cache_fetches_total"))
-            })
-            .sum();
-        Interval {
-            from_s: start_us as f64 / 1e6,
-            until_s: end_us as f64 / 1e6,
-            queries: group.queries,
-            classes: group.classes,
-            commits: group.commits,
-            snapshot_age: group.snapshot_age,
-            fetches_per_second: (!seconds.is_empty()).then(|| fetch_count / seconds.count() as f64),
-        }
-    };
-    groups.into_iter().zip(ends_us).map(describe_interval).collect()
-}
-
-fn list_seconds(groups: Vec<Group<2>>, metrics: &Metrics) -> Vec<Second> {
-    let describe_second = |(second, group): (u64, Group<2>)| Second {
-        second,
-        snapshot_age_p99_ms: group.snapshot_age.compute_quantile_ms(0.99),
-        lateness_p99_ms: group.lateness.compute_quantile_ms(0.99),
-        queries: group.queries,
-        classes: group.classes,
-        commits: group.commits,
-        metrics: metrics.seconds.get(&second).cloned().unwrap_or_default(),
-    };
-    (0..).zip(groups).map(describe_second).collect()
 }
