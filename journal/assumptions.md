@@ -1,0 +1,61 @@
+# What the code assumes of RESP clients, Raft, gRPC and fsync
+
+The tests exercise these four only in the states that the tests reach. So each assumption below was read
+against the source or the manual of the version in use. Three were wrong or incomplete, and are marked.
+
+## RESP clients
+
+Sources: redis-py 8.2.1 (`_parsers/base.py`, `exceptions.py`, `client.py`, `_defaults.py`) and ioredis 6.2.0
+(`RedisOptions.js`, `Redis.js`). `tests/clients/run` also runs both, and version 5 of each, against a cluster.
+
+| Assumption | What the source says |
+|---|---|
+| A client may resend a command unasked, so a commit needs an id | redis-py retries 10 times by default. ioredis has `autoResendUnfulfilledCommands: true` |
+| The handshake may be RESP 3 | Both versions default to protocol 3 |
+| A pipeline may be wrapped in `MULTI` | redis-py: `pipeline(transaction=True)` |
+| `INFO` must have `loading` | ioredis's ready check holds back commands while it is not `0` |
+| An error's first word is its kind | redis-py splits at the first space. It maps `LOADING` and `NOAUTH` to subclasses of `ConnectionError` and `READONLY` to `ReadOnlyError`, and removes those words from the message |
+| An LSN or a pin id fits the client's integer | ioredis has `stringNumbers: false`, so integers are exact below 2^53. Both are log offsets, so that is 9 PB of log |
+| **Incomplete:** "after any other error, that attempt did not commit" | True, but with silent resends the application sees only the last attempt's error. The examples already resend the id; `docs/protocol.md` now says why |
+
+## The Raft crate
+
+Source: raft 0.7.0 (`raw_node.rs`, `raft.rs`, `raft_log.rs`, `read_only.rs`) and protobuf-build 0.14.1.
+
+| Assumption | What the source says |
+|---|---|
+| `advance_append_async` may precede the fsync | Yes, if `Storage` can already read the entries. The driver appends to its table first |
+| `on_persist_ready(n)` covers every earlier number | Documented. The driver merges empty readies into the last pending write on that basis |
+| Only a leader's messages may leave before the fsync | `is_persisted_msg = state != Leader`. The driver makes one exception, the heartbeat response, which carries no index that the leader counts |
+| A leader counts itself only for durable entries | Its own progress moves in `on_persist_entries` |
+| A new leader has nothing unpersisted | `become_leader` asserts it. It holds because vote requests wait for every earlier write |
+| ReadIndex asks a quorum and uses no clock | `ReadOnlyOption::Safe` is the default |
+| A ReadIndex request can vanish | It is dropped silently until the leader commits in its term, and on every `reset`. The driver sends one only after that commit, and drops its readers with the leadership |
+| A leader accepts every proposal | The refusals are for a removed node, a transfer, a configuration change and the uncommitted-size limit. The driver uses none of them |
+| A heartbeat's commit index is within the follower's log | `commit_to` panics otherwise, which a replaced disk could cause. The driver checks first |
+| The build needs no installed `protoc` | protobuf-build runs a bundled, dynamically linked binary unless `PATH` has a 3.x. This tree builds on a machine with none. It panics if `PROTOC` names another version, and has no binary for macOS on Arm |
+
+## gRPC
+
+Source: tonic 0.14.11 and h2 0.4.21.
+
+| Assumption | What the source says |
+|---|---|
+| Messages fit the decoder's limit | The default is 4 MiB. Log packets go in 1 MiB fragments, and the clients of page reads and listings raise the limit |
+| Sockets have `TCP_NODELAY` | `serve_with_incoming` ignores tonic's TCP settings. `Credentials` sets it on both ends |
+| Long-lived streams do not use up a stream limit | tonic passes `max_concurrent_streams: None` |
+| A slow reader's small frames do not close the connection | h2 charges up to 256 bytes for each unread small frame, against half the connection window. With 64 MiB that is over 130,000 frames. With the protocol's default window it would be about 130 |
+| **Wrong:** cancelling a call affects only that call | A server that reads more than 20 resets of streams that it has not yet accepted sends `GOAWAY`. A node that resumes from a pause can be in that state. The clients reconnect, so the cost was time. The limit is now 1,024. This was found by reading and not reproduced |
+
+## fsync
+
+Sources: the Linux manual pages `fsync(2)` and `posix_fadvise(2)`, and the message of PostgreSQL's commit "PANIC on
+fsync() failure" (November 2018).
+
+| Assumption | What the source says |
+|---|---|
+| `fdatasync` is enough for an append | It flushes a change of size |
+| A new or renamed file needs an fsync of its directory | Yes. The log and the page store do it after each |
+| A failed fsync cannot be retried | The kernel may drop the dirty pages and let the next call succeed. A log node stops serving, and the page store discards the unfinished file |
+| **Wrong:** after a restart, whatever can be read and then synced is durable | Pages whose write-back failed can stay in the page cache as clean. A restarted log node would load them, sync nothing, and acknowledge them. It now syncs its last segment and drops it from the page cache before reading it. No test covers this, because it needs a device that fails writes |
+| The device honors flushes | Cannot be checked from here. Three copies on different machines are the only defense |
