@@ -6,9 +6,9 @@ cargo build --quiet --release
 for _ in 1 2 3; do
   for model in tokio-multi tokio-grouped tokio-nested tokio-per-core epoll uring; do
     printf '%-15s' "$model"
-    taskset -c "${SERVER_CORES:-0-3}" target/release/port-runtimes serve "$model" | {
+    taskset -c "${SERVER_CORES:-0-3}" ../target/release/port-runtimes serve "$model" | {
       read -r address pid
-      taskset -c "${CLIENT_CORES:-4-15}" target/release/port-runtimes load "$address" "$pid" "$1" "$2"
+      taskset -c "${CLIENT_CORES:-4-15}" ../target/release/port-runtimes load "$address" "$pid" "$1" "$2"
     }
   done
 done

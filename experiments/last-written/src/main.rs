@@ -8,6 +8,7 @@
 #[path = "../../../crates/porthold-cache/src/history/global_floor.rs"]
 mod global_floor;
 #[path = "../../../crates/porthold-cache/src/history/window.rs"]
+#[allow(clippy::redundant_closure, reason = "the crate's own `prefetch_line` takes a pointer")]
 mod window;
 mod frames {
     pub fn prefetch_line<T: Copy>(value: &T) {
