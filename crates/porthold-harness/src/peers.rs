@@ -39,7 +39,11 @@ pub enum Message {
     },
     /// To the coordinator: every connection is open.
     Ready,
-    Run(Interval),
+    /// `acknowledged_lsn` moves this machine's `SINCE` past the coordinator's filler commits.
+    Run {
+        interval: Interval,
+        acknowledged_lsn: u64,
+    },
     /// To the coordinator, followed by the file's bytes.
     File {
         length: u64,

@@ -129,9 +129,11 @@ impl Bench {
         coordinator.send_message(&Message::Ready).await?;
         self.progress.show_stage("running");
         while clock.get_interval().limit_us != u64::MAX {
-            let Message::Run(interval) = coordinator.receive_message().await? else {
+            let Message::Run { interval, acknowledged_lsn } = coordinator.receive_message().await?
+            else {
                 bail!("the coordinator ended the run early");
             };
+            active.load.state.record_acknowledged_lsn(acknowledged_lsn);
             clock.set_interval(interval);
         }
         active.finish().await?;
@@ -195,11 +197,13 @@ impl Bench {
         let intervals = broadcast::Sender::<Interval>::new(16);
         let serve_peers = try_join_all(Vec::from_iter(peers.iter_mut().map(|peer| {
             let (mut receiver, history) = (intervals.subscribe(), &self.history);
+            let state = active.load.state.clone();
             async move {
                 let mut limit_us = 0;
                 while limit_us != u64::MAX {
                     let interval = receiver.recv().await?;
-                    peer.send_message(&Message::Run(interval)).await?;
+                    let acknowledged_lsn = state.get_acknowledged_lsn();
+                    peer.send_message(&Message::Run { interval, acknowledged_lsn }).await?;
                     limit_us = interval.limit_us;
                 }
                 peer.receive_file(&history.locate_commits(run_number, peer.share_index)).await?;
