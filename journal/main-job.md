@@ -11,7 +11,7 @@ A query is four request and reply pairs on loopback TCP, and about one fetch.
 |---|---|---|
 | Client port | 10 us a request for a server that does nothing, 97% of it in the kernel | 2.0 cores |
 | Fetch client | 5 to 6 us at saturation, 14 us on one busy thread | 0.3 to 0.7 |
-| Cache: eight lookups and an install | Under 5 us | 0.25 |
+| Cache: eight lookups and an install | Under 5 us (an estimate) | 0.25 |
 | Replay | 0.8 us a commit with batches, plus the stream | 0.1 to 0.2 |
 
 So the target needs about 3 of 4 cores with no waste at all, and a p99 that survives 75% utilization.
@@ -32,7 +32,7 @@ The first full run acknowledged 0 to 4 commits a second of 30,000, with half the
 The clue was a run that reached 30,000/s in the second in which its cache became full. On this VM a
 thread commits fresh memory at about 240 MB/s, and a cold primary fills 370 MB/s. Allocation overtook the
 thread that commits memory ahead, and then took 8 ms huge-page faults while holding the cache's lock. The
-cache now counts as full until more memory is committed, by two threads. By itself that took the primary
+cache now counts as full until more memory is committed, by two threads. With no other change, on a VM that was also quieter, that took the primary
 from 18,000 to 30,000 commits/s, with no failure after the second second.
 
 ## What remains
@@ -49,7 +49,7 @@ our own is 1.6%. CPU follows the number of messages and threads, not the work:
 
 | Tried | Result | Kept |
 |---|---|---|
-| Two threads for each service node on a shared machine, not four | 3.5 against 3.9 cores of page service at 68,000 fetches/s, within the noise | Yes |
+| Two threads for each service node on a shared machine, not four | 3.6 against 3.8 cores of page service at 68,000 fetches/s, within the noise | Yes |
 | 400 us ticks on busy fetch streams, not 200 | Not measured alone | Yes |
 | 2, 3, 4 or 8 appends in flight | 2 fell behind in one run. 8 sent 2.5 times the appends of 3 for the same latency | 4 |
 | Per-thread counters, smaller miss futures, spinning on the dispatcher's lock | Not separable from the noise | Yes |
