@@ -15,6 +15,9 @@ use super::{Prewarmer, run_blocking};
 
 /// Bounds the requests of a fleet that restarts together.
 const MAX_ASKED_REPLICAS: usize = 3;
+/// If other replicas are cold too, the page service has little to spare, and each takes only this
+/// share of its capacity from the primary's list. See `journal/prewarm.md`.
+const COLD_FLEET_DIVISOR: usize = 64;
 /// Covers listing and sending the pages of a 48 GB cache.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -31,16 +34,16 @@ impl Prewarmer {
         let replicas = self.cluster.nodes.iter().filter(is_replica);
         let replicas = replicas.choose_multiple(&mut rand::rng(), MAX_ASKED_REPLICAS);
         let limit = self.compute.cache().get_status().capacity_pages;
-        let is_primary = self.compute.get_status().is_primary;
-        for peer in replicas.into_iter().chain(primary) {
-            // The other role has other traffic, so the pages that it read once predict nothing.
-            let is_reused_only = is_primary || Some(peer) == primary;
+        // The other role has other traffic, so the pages that it read once predict nothing.
+        let is_reused_only = self.compute.get_status().is_primary;
+        for replica in &replicas {
             let request = HotListRequest { limit, is_reused_only };
-            if let Some(pages) = self.fetch_list(peer, request).await {
+            if let Some(pages) = self.fetch_list(replica, request).await {
                 return Some(pages);
             }
         }
-        None
+        let limit = if replicas.is_empty() { limit } else { limit / COLD_FLEET_DIVISOR };
+        self.fetch_list(primary?, HotListRequest { limit, is_reused_only: true }).await
     }
 
     /// Returns the log's writer, if it is another node of the cluster file.
