@@ -3,11 +3,11 @@
 //! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
 //! inherited by attached databases.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 
 use rusqlite::ffi::{
-    SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3,
+    SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_OK, SQLITE_TXN_WRITE, sqlite3,
     sqlite3_file,
 };
 
@@ -51,6 +51,28 @@ impl RawConnection {
     pub fn execute_sql(self, sql: &CStr) -> c_int {
         // SAFETY: see `new`. The callback and the message are optional.
         unsafe { (get_api().exec)(self.0, sql.as_ptr(), null_mut(), null_mut(), null_mut()) }
+    }
+
+    /// Returns whether attached databases inherit `locking_mode=EXCLUSIVE`, or the query's error
+    /// code. SQLite has no C function for it, and rejects a schema's name while it loads a schema.
+    pub fn is_default_locking_exclusive(self) -> Result<bool, c_int> {
+        unsafe extern "C" fn read_row(
+            is_exclusive: *mut c_void,
+            _: c_int,
+            values: *const *const c_char,
+            _: *const *const c_char,
+        ) -> c_int {
+            // SAFETY: the row has one column, and `is_exclusive` is the caller's variable.
+            unsafe { *is_exclusive.cast() = borrow_text(*values) == Some(c"exclusive") };
+            SQLITE_OK
+        }
+        let mut is_exclusive = false;
+        let (sql, output) = (c"PRAGMA locking_mode".as_ptr(), (&raw mut is_exclusive).cast());
+        // SAFETY: see `new`. The statement starts no transaction, so it locks no file.
+        match unsafe { (get_api().exec)(self.0, sql, read_row as _, output, null_mut()) } {
+            SQLITE_OK => Ok(is_exclusive),
+            code => Err(code),
+        }
     }
 
     /// Refuses a commit of `file` that would not be atomic.
@@ -110,6 +132,8 @@ impl RawConnection {
 
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
+pub(super) const EXCLUSIVE_LOCKING_REASON: &str =
+    "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 
 /// Tells `RETURNING` from the pragmas that write and return rows.
@@ -126,9 +150,7 @@ pub(super) fn find_pragma_refusal(name: &CStr, value: &CStr) -> Option<&'static 
         b"journal_mode" if !value.is_empty() && b"off".starts_with(&value) => {
             Some(JOURNAL_OFF_REASON)
         }
-        b"locking_mode" if value == b"exclusive" => {
-            Some("locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection")
-        }
+        b"locking_mode" if value == b"exclusive" => Some(EXCLUSIVE_LOCKING_REASON),
         _ => None,
     }
 }

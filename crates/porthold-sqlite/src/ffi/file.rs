@@ -7,7 +7,7 @@ use porthold_embed::PageGuard;
 use rusqlite::ffi::*;
 
 use super::api::{allocate_message, borrow_text, get_table};
-use super::connection::{RawConnection, find_pragma_refusal};
+use super::connection::{EXCLUSIVE_LOCKING_REASON, RawConnection, find_pragma_refusal};
 use super::fork::{check_process, is_forked};
 use super::report::{format_message, report_error};
 use super::vfs::{VFS_NAME, set_contended_lock};
@@ -44,6 +44,8 @@ pub(super) struct OpenFile {
     mmap_size: i64,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
+    /// Cleared once the main database is known to be Porthold's, which refuses the pragma itself.
+    may_inherit_locking_mode: bool,
 }
 
 static METHODS: sqlite3_io_methods = sqlite3_io_methods {
@@ -96,6 +98,7 @@ pub(super) unsafe fn open_database_file(
             must_invalidate_page_cache: false,
             mmap_size: 0,
             is_commit_allowed: None,
+            may_inherit_locking_mode: true,
         })
     });
     let is_read_only = state.as_ref().is_ok_and(|file| file.session.options.is_read_only);
@@ -162,6 +165,25 @@ impl OpenFile {
         // SAFETY: SQLite sends `SQLITE_FCNTL_PDB` as it opens the file, and calls a method of the
         // file only on the thread that is using that connection.
         unsafe { RawConnection::new(*self.connection.as_ref().expect("SQLite named the owner")) }
+    }
+
+    /// Fails with a result code and a reason if SQLite would never release the next shared lock.
+    fn check_locking_mode(&mut self) -> Result<(), (c_int, &'static str)> {
+        if !self.may_inherit_locking_mode {
+            return Ok(());
+        }
+        let connection = self.get_connection();
+        let main: *mut sqlite3_file = connection.get_pointer(c"main", SQLITE_FCNTL_FILE_POINTER);
+        // SAFETY: a pager always has a file object, and only its methods are read.
+        if std::ptr::eq(unsafe { (*main).pMethods }, &METHODS) {
+            self.may_inherit_locking_mode = false;
+            return Ok(());
+        }
+        match connection.is_default_locking_exclusive() {
+            Ok(false) => Ok(()),
+            Ok(true) => Err((SQLITE_PERM, EXCLUSIVE_LOCKING_REASON)),
+            Err(code) => Err((code, "cannot run PRAGMA locking_mode for an attached database")),
+        }
     }
 
     fn acquire_lock(&mut self, level: c_int) -> VfsResult<()> {
@@ -265,8 +287,16 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         VfsError::Cluster(Error::ReadOnly { .. }) => SQLITE_READONLY,
         _ => SQLITE_IOERR_LOCK,
     };
+    let lock = |file: &mut OpenFile| {
+        if level == SQLITE_LOCK_SHARED
+            && let Err((code, reason)) = file.check_locking_mode()
+        {
+            return Ok(report_error(&VfsError::Refused(reason.into()), code));
+        }
+        file.acquire_lock(level).map(|()| SQLITE_OK)
+    };
     // SAFETY: SQLite passes an open file.
-    unsafe { run_method(file, get_code, |file| file.acquire_lock(level).map(|()| SQLITE_OK)) }
+    unsafe { run_method(file, get_code, lock) }
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {

@@ -42,12 +42,54 @@ fn refuses_a_commit_with_an_inherited_journal_mode_off() {
 }
 
 #[test]
+fn refuses_to_attach_with_inherited_exclusive_locking() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let _writer = primary.create_accounts(10);
+    let directory = tempfile::tempdir().unwrap();
+    for path in [":memory:".into(), directory.path().join("local.db")] {
+        let connection = Connection::open(path).unwrap();
+        query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
+        let sql = format!("ATTACH '{}' AS bank", primary.database.get_uri());
+        assert_fails(&connection, &sql, SQLITE_PERM);
+        assert_last_error("locking_mode=EXCLUSIVE");
+        query_value::<String>(&connection, "PRAGMA locking_mode=NORMAL");
+        connection.execute_batch(&sql).unwrap();
+        assert_eq!(get_total(&connection), 1_000);
+    }
+}
+
+#[test]
+fn refuses_a_read_after_an_attached_database_inherits_exclusive_locking() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, connection) = (primary.create_accounts(10), attach_database(&primary));
+    assert_eq!(get_total(&connection), 1_000);
+    query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
+    for _ in 0..2 {
+        assert_fails(&connection, "SELECT sum(balance) FROM accounts", SQLITE_PERM);
+        assert_last_error("locking_mode=EXCLUSIVE");
+        writer.execute_batch(DEPOSIT).unwrap();
+    }
+    query_value::<String>(&connection, "PRAGMA locking_mode=NORMAL");
+    assert_eq!(get_total(&connection), 1_002);
+    // The main database alone may be exclusive.
+    query_value::<String>(&connection, "PRAGMA main.locking_mode=EXCLUSIVE");
+    for expected in [1_003, 1_004] {
+        writer.execute_batch(DEPOSIT).unwrap();
+        assert_eq!(get_total(&connection), expected);
+    }
+}
+
+#[test]
 fn inherited_exclusive_locking_leaves_no_reader_stale() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let (reader, connection) = (primary.create_accounts(10), attach_database(&primary));
+    // Set under the lock, after the VFS has checked the mode.
+    connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
     query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
-    connection.execute_batch(DEPOSIT).unwrap();
+    connection.execute_batch("COMMIT").unwrap();
     assert_eq!(get_total(&reader), 1_001);
     assert_fails(&connection, DEPOSIT, SQLITE_IOERR_WRITE);
     assert_last_error("locking_mode must be NORMAL");
