@@ -30,7 +30,7 @@ The same mechanism makes a connection reread a WAL-mode header that the VFS has 
 | Cause | Detected by |
 |---|---|
 | `journal_mode=OFF` | The pager's journal (`SQLITE_FCNTL_JOURNAL_POINTER`) is closed in phase one |
-| `locking_mode=EXCLUSIVE` | The VFS releases the lock itself at commit, so the next write arrives without one |
+| `locking_mode=EXCLUSIVE` | The VFS releases the lock itself at commit, so the next write arrives without one. Under a main database of another VFS, each shared lock also queries the pragma |
 | Several databases | `sqlite3_txn_state` of every schema, in phase one. The super-journal alone is not enough: `journal_mode=MEMORY` skips it |
 | `RETURNING` in autocommit | A running statement that writes and has columns, when the write lock is requested |
 | `fork` | A `pthread_atfork` handler sets a flag, which costs a load for each call instead of a `getpid` |
@@ -38,8 +38,15 @@ The same mechanism makes a connection reread a WAL-mode header that the VFS has 
 No way was found to make `RETURNING` safe: the changed pages are in SQLite's cache until the statement
 ends, and `sqlite3_db_cacheflush` skips referenced pages, page 1 among them. Letting a forked child
 start a new compute was rejected: `parking_lot`'s process-wide table lists the parent's parked threads.
-One route stays open, a read-only connection that inherits exclusive locking from another VFS. SQLite
-makes no call at all between its transactions.
+
+A connection that inherited exclusive locking from another VFS's main database read a total of 1,000
+after another had committed 1,001. In that mode SQLite makes no call between transactions, so the mode
+is now checked as the shared lock is taken. The query is unqualified, because SQLite rejects a schema's
+name while it loads a schema. One route stays open: setting the mode while the lock is already held.
+Only an authorizer would see that, and a connection has one, which belongs to the application.
+
+A marker file beside the cluster file used to protect the database from the `lag` fault's filler. An
+open by `address` could not create it, so the fault now reads the superblock's magic number instead.
 
 Three more causes turned up while reading the source. Shared-cache mode matches files by path, so two
 clusters with a database called `bank` would have been one: every open now gets a unique path. A file

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role, SQLITE_MARKER_FILE_NAME};
+use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role};
 use porthold_core::DatabaseId;
 use porthold_rpc::{AdminCommand, Credentials, ExplainRequest, ReadExplanation};
 use serde_json::{Value, json};
@@ -146,22 +146,6 @@ impl Cluster {
                 Err(Error::Invalid(format!("{name:?} matches {} nodes, expected 1", nodes.len())))
             }
         }
-    }
-
-    pub(crate) fn locate_sqlite_marker(&self) -> PathBuf {
-        self.cluster_file.with_file_name(SQLITE_MARKER_FILE_NAME)
-    }
-
-    /// Fails on a SQLite database, which `cause` would corrupt.
-    pub(crate) fn refuse_sqlite(&self, cause: &str) -> Result<()> {
-        let marker = self.locate_sqlite_marker();
-        if marker.exists() {
-            return Err(Error::Invalid(format!(
-                "{cause} would corrupt this SQLite database (marked by {})",
-                marker.display()
-            )));
-        }
-        Ok(())
     }
 
     pub(crate) fn get_layout(&self) -> Result<&Layout> {

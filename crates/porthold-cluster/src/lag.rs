@@ -23,7 +23,7 @@ impl Cluster {
         filler: &mut Filler,
         on_progress: impl FnMut(FillerProgress<'_>),
     ) -> Result<()> {
-        self.refuse_sqlite("the filler that lag with bytes writes")?;
+        self.refuse_sqlite("the filler that lag with bytes writes").await?;
         let primary = self.wait_for_primary(Instant::now() + FAILOVER_TIMEOUT).await?;
         let result = async {
             self.broadcast_command(nodes, AdminCommand::StopIngest).await?;

@@ -16,6 +16,7 @@ mod layout;
 mod lifecycle;
 mod ports;
 pub mod resp;
+mod sqlite_guard;
 mod status;
 mod supervisor;
 mod supervisor_client;

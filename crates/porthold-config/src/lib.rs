@@ -19,8 +19,8 @@ pub use validation::split_address;
 
 /// The name of the cluster file in a local cluster's directory.
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-/// A file of this name beside the cluster file marks a SQLite database, which filler would corrupt.
-pub const SQLITE_MARKER_FILE_NAME: &str = "sqlite";
+/// The first bytes of page 0 in a SQLite database, which filler or raw pages would corrupt.
+pub const SQLITE_MAGIC: [u8; 8] = *b"PHSQLITE";
 
 /// Consecutive pages on one shard, so that the misses of one read usually share a message.
 const STRIPE_PAGES: u64 = 64;

@@ -1,6 +1,6 @@
 //! Connects a compute to a running cluster's services.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +35,6 @@ pub struct ClusterHandle {
     /// The time allowed for opening, and for each call on a [`BlockingCompute`]. Default: 10 s.
     pub timeout: Duration,
     cluster: Arc<ClusterConfig>,
-    cluster_file: Option<PathBuf>,
     credentials: Credentials,
 }
 
@@ -50,7 +49,7 @@ impl ClusterHandle {
         let file = if path.is_dir() { &path.join(CLUSTER_FILE_NAME) } else { path };
         let cluster = ClusterConfig::load(file)?;
         let credentials = Credentials::load_for_client(&cluster, file)?;
-        Ok(Self { cluster_file: Some(file.into()), ..Self::new(cluster, credentials) })
+        Ok(Self::new(cluster, credentials))
     }
 
     /// Asks any node for its cluster's description. `admin_address` is the `host:port` of the
@@ -95,7 +94,6 @@ impl ClusterHandle {
             config: ComputeConfig::for_cluster(&cluster, &name),
             timeout: DEFAULT_TIMEOUT,
             cluster: Arc::new(cluster),
-            cluster_file: None,
             credentials,
         }
     }
@@ -103,11 +101,6 @@ impl ClusterHandle {
     /// Returns the cluster's description.
     pub fn cluster(&self) -> &ClusterConfig {
         &self.cluster
-    }
-
-    /// Returns the path of the cluster file, if the handle was loaded from one.
-    pub fn cluster_file(&self) -> Option<&Path> {
-        self.cluster_file.as_deref()
     }
 
     /// Starts a compute on the current Tokio runtime, and waits until it serves in `mode`.

@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_config::SQLITE_MARKER_FILE_NAME;
 use porthold_core::{Deadline, Error};
 use porthold_embed::{BlockingCompute, ClusterHandle, Compute, OpenMode, Position};
 use rusqlite::Connection;
@@ -110,19 +109,12 @@ impl Database {
                 ClusterHandle::discover_blocking(address, options.credentials_directory.as_deref())
             })?,
         };
-        let marker =
-            cluster.cluster_file().map(|file| file.with_file_name(SQLITE_MARKER_FILE_NAME));
         let store = open_store(name, cluster, options, fork_guard)?;
         // A wrong name must be refused before it can fence the primary.
         check_store(&store, name, options)?;
         let is_primary = options.mode != OpenMode::Replica;
         if is_primary {
             acquire_primary_role(&store, options.mode, timeout)?;
-        }
-        if let (true, Some(marker)) = (is_primary, marker) {
-            // The marker makes `porthold fault lag` refuse to write filler commits. It may exist,
-            // or a copy of the cluster file may be in a read-only directory.
-            let _ = std::fs::File::create_new(marker);
         }
         Ok(Self::create_handle(store, is_primary, !is_primary))
     }

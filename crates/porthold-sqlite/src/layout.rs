@@ -2,6 +2,7 @@
 //! page each, whatever SQLite's own page size is. Bytes past the file's size are unspecified.
 
 use bytes::{Buf, BufMut};
+use porthold_config::SQLITE_MAGIC;
 use porthold_core::{DatabaseId, Error, FileFormat, PAGE_SIZE, PageId, Result, compute_checksum};
 
 /// Every commit rewrites this page, so its `page_lsn` is the version of the whole file.
@@ -9,7 +10,7 @@ pub(crate) const SUPERBLOCK_PAGE: PageId = PageId(0);
 pub(crate) const BLOCK_BYTES: u64 = PAGE_SIZE as u64;
 pub(crate) const MAX_NAME_BYTES: usize = 64;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"PHSQLITE", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: SQLITE_MAGIC, version: 1 };
 const CHECKSUM_OFFSET: usize = FileFormat::HEADER_BYTES + size_of::<u64>() + MAX_NAME_BYTES;
 
 /// The format header, the file's size, its zero-padded name, and a checksum of all three.

@@ -130,13 +130,7 @@ impl Cluster {
         let config = &self.config;
         let (database, page_count, fill_seed) =
             (config.database, config.page_count, config.fill_seed);
-        let manifest = Manifest {
-            database,
-            lsn,
-            page_count,
-            fill_seed,
-            is_sqlite: self.locate_sqlite_marker().exists(),
-        };
+        let manifest = Manifest { database, lsn, page_count, fill_seed };
         let mut writer = BackupWriter::new(output, &manifest).describe("write", path)?;
         // Without a fill seed, a discarded page equals an unwritten one.
         let discards = match fill_seed {

@@ -3,7 +3,7 @@
 //! | Part | Encoding |
 //! |---|---|
 //! | Header | [`FileFormat`], with the source database |
-//! | Manifest | `u64` LSN, `u64` page count, `u64` fill seed, `u8` flags (1: has a fill seed, 2: SQLite), `u32` CRC-32C |
+//! | Manifest | `u64` LSN, `u64` page count, `u64` fill seed, `u8` flags (1: has a fill seed), `u32` CRC-32C |
 //! | Records | Checksummed commit records that turn an unwritten database into the source. Each one's digest is its index. Discards come first |
 //! | End | An empty commit record |
 
@@ -34,8 +34,6 @@ pub struct Manifest {
     pub page_count: u64,
     /// The source's seed of unwritten pages.
     pub fill_seed: Option<u64>,
-    /// Whether the source was marked as a SQLite database.
-    pub is_sqlite: bool,
 }
 
 /// Returns the patch that turns `base` into `image`.
@@ -66,7 +64,7 @@ impl<W: Write> BackupWriter<W> {
         for number in [manifest.lsn.0, manifest.page_count, manifest.fill_seed.unwrap_or(0)] {
             fields.put_u64_le(number);
         }
-        fields.put_u8(u8::from(manifest.fill_seed.is_some()) | u8::from(manifest.is_sqlite) << 1);
+        fields.put_u8(u8::from(manifest.fill_seed.is_some()));
         fields.put_u32_le(compute_checksum(&fields));
         output.write_all(&BACKUP_FORMAT.encode_header(manifest.database))?;
         output.write_all(&fields)?;
@@ -119,8 +117,7 @@ impl<R: Read> BackupReader<R> {
         let [lsn, page_count, seed] = [(); 3].map(|()| fields.get_u64_le());
         let flags = fields.get_u8();
         let fill_seed = (flags & 1 != 0).then_some(seed);
-        let manifest =
-            Manifest { database, lsn: Lsn(lsn), page_count, fill_seed, is_sqlite: flags & 2 != 0 };
+        let manifest = Manifest { database, lsn: Lsn(lsn), page_count, fill_seed };
         Ok(Self {
             input,
             manifest,
@@ -172,13 +169,8 @@ mod tests {
 
     #[test]
     fn detects_every_changed_byte_and_truncation() {
-        let manifest = Manifest {
-            database: DatabaseId(7),
-            lsn: Lsn(9),
-            page_count: 50,
-            fill_seed: Some(0),
-            is_sqlite: true,
-        };
+        let manifest =
+            Manifest { database: DatabaseId(7), lsn: Lsn(9), page_count: 50, fill_seed: Some(0) };
         let mut bytes = Vec::new();
         let mut writer = BackupWriter::new(&mut bytes, &manifest).unwrap();
         writer.write_record(&[PageRange { first: PageId(1), count: 2 }], &[]).unwrap();

@@ -17,7 +17,6 @@ use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest};
 use super::listing::ShardListing;
 use crate::commit_writer::{CommitPool, Operations};
 use crate::error::PathContext;
-use crate::layout::write_file;
 use crate::{Cluster, Error, Result};
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
@@ -116,7 +115,7 @@ impl Cluster {
                 commit_backup(input, &mut pool, on_progress).await?;
             }
             None => {
-                self.refuse_sqlite("an import of raw pages")?;
+                self.refuse_sqlite("an import of raw pages").await?;
                 commit_raw_pages(input, first_page, &mut pool, on_progress).await?;
             }
         }
@@ -152,9 +151,6 @@ impl Cluster {
                     "its page {page} was already changed; restore into a new database"
                 ));
             }
-        }
-        if manifest.is_sqlite {
-            write_file(&self.locate_sqlite_marker(), b"", true)?;
         }
         Ok(())
     }

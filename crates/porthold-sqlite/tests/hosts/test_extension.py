@@ -85,6 +85,13 @@ class ExtensionTest(unittest.TestCase):
         uri = f"file:bank?vfs=porthold&address={nodes[0]['admin_address']}&role=replica"
         self.assertEqual(self.run_shell(uri, "SELECT sum(x) FROM t;"), "42")
 
+    def test_filler_is_refused_on_a_database_created_by_address(self):
+        nodes = json.loads(self.run_porthold("status", "--json").stdout)["nodes"]
+        uri = f"file:bank?vfs=porthold&address={nodes[0]['admin_address']}&role=primary"
+        self.assertEqual(self.run_shell(uri, "CREATE TABLE t (x);"), "")
+        refusal = self.run_porthold("fault", "lag", "--bytes", "1MiB", check=False)
+        self.assertIn("would corrupt this SQLite database", refusal.stderr)
+
     def test_second_primary_is_refused_unless_it_takes_over(self):
         primary, replica = self.connect("primary"), self.connect("replica")
         primary.execute("CREATE TABLE t (x)")

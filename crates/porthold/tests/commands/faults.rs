@@ -113,7 +113,9 @@ fn holds_and_releases_page_service_lag() {
     workspace.run("fault lag --bytes 0B");
     wait_until(|| workspace.get_lsn("page-0").min(workspace.get_lsn("replica-0")) >= lsn);
 
-    fs::write(workspace.locate("porthold-data/sqlite"), "").unwrap();
+    // The page service never ingests the magic number, so only the primary can report it.
+    workspace.run("fault lag");
+    workspace.call("primary", "TXN.COMMIT sqlite WRITE 0 0 PHSQLITE").unwrap();
     for (arguments, expected) in [
         ("fault lag --bytes 1MiB", "SQLite"),
         ("fault lag log-0 --bytes 1MiB", "applies to page nodes"),
