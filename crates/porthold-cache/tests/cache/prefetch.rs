@@ -31,6 +31,20 @@ async fn scan_is_read_ahead_without_evicting_the_hot_set() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scan_that_reads_each_page_twice_is_read_ahead() {
+    let mut durations = Vec::new();
+    for read_count in [1, 2] {
+        let fixture = Fixture::new(create_config(4096));
+        fixture.pages.gates().replies.set_delay(Duration::from_millis(3));
+        let pages = (0..2000).flat_map(|page| std::iter::repeat_n(page, read_count));
+        durations.push(read_pages(&fixture, pages).await);
+    }
+    // Without readahead, the scan takes 6 s.
+    assert!(durations[0] < Duration::from_millis(200), "{durations:?}");
+    assert_eq!(durations[1], durations[0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn random_reads_cause_few_extra_fetches() {
     for page_count in [1500, 5000, 1 << 30] {
         let mut fetch_counts = Vec::new();
@@ -58,11 +72,12 @@ async fn prefetched_pages_are_hits() {
 async fn prewarm_loads_the_hottest_pages_until_the_cache_is_full() {
     let source = Fixture::new(create_config(64));
     // A read counts only if a miss has advanced the eviction clock since the page's last read.
-    let repeats = [1000, 390, 380, 370, 1010, 390, 380, 1020, 390];
+    // The order by frequency is the reverse of the order by recency.
+    let repeats = [1000, 390, 1010, 390, 380, 1020, 390, 1030, 380, 1040, 370];
     read_pages(&source, (0..40).map(|index| index * 10).chain(repeats)).await;
     let HotSet { pages: hot_pages, reused_count } = source.cache.list_hot_pages();
     assert_eq!(hot_pages[..reused_count], [390, 380, 370].map(PageId));
-    assert_eq!(hot_pages.len(), 43);
+    assert_eq!(hot_pages.len(), 45);
 
     let target = Fixture::new(create_config(4));
     target.cache.prewarm(hot_pages, 1).await;

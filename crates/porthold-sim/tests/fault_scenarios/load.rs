@@ -46,6 +46,24 @@ async fn untouched_page_takes_one_ordinary_fetch_under_lag() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn page_changed_in_the_page_services_segment_is_read_under_lag_after_a_cold_start() {
+    let running = Fixture::new(create_config(64));
+    running.pages.set_applied_limit(running.write(P, b"untouched"));
+    for page in 1000..4000 {
+        running.write(page, &[1; 64]);
+    }
+    let restarted = Fixture::connect(create_config(64), &running.log, &running.pages);
+    wait_until_idle().await;
+
+    // The segment's page set cannot show that the page service has this write, so the log is asked.
+    for (fixture, log_request_count) in [(running, 0), (restarted, 1)] {
+        fixture.assert_reads(P, &[fixture.log.end_lsn()]).await;
+        assert_eq!(fixture.get_fetch_count(), 1);
+        assert_eq!(fixture.log.gates().page_changes.requests.get_count(), log_request_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn untouched_page_times_out_under_lag_with_only_a_global_floor() {
     let last_written = LastWrittenKind::GlobalFloor { entry_count: 1024 };
     let config = CacheConfig { roll_forward: false, last_written, ..create_config(64) };
@@ -59,11 +77,15 @@ async fn untouched_page_times_out_under_lag_with_only_a_global_floor() {
 #[tokio::test(start_paused = true)]
 async fn scan_takes_about_one_fetch_a_page_while_another_range_is_written() {
     const SCANNED_COUNT: u64 = 1000;
-    for config in list_configs() {
-        // The tail wraps many times during the scan, but outlasts one fetch. An image that is in
-        // flight for longer than the tail reaches cannot be proved current, and is fetched again.
-        let (capacity_bytes, log_memory_bytes) = (4 << 20, 4 << 10);
-        let fixture = Fixture::new(CacheConfig { capacity_bytes, log_memory_bytes, ..config });
+    // This tail wraps many times during the scan, but outlasts one fetch.
+    const WRAPPING_BYTES: u64 = 4 << 10;
+    let wrapping_configs = (list_configs().into_iter())
+        .map(|config| CacheConfig { log_memory_bytes: WRAPPING_BYTES, ..config });
+    for config in wrapping_configs.chain(list_configs()) {
+        // An image that is in flight for longer than the tail reaches cannot be proved current, and
+        // is fetched once more.
+        let max_percent = if config.log_memory_bytes < WRAPPING_BYTES { 210 } else { 110 };
+        let fixture = Fixture::new(CacheConfig { capacity_bytes: 4 << 20, ..config });
         fixture.pages.gates().replies.set_delay(Duration::from_millis(2));
 
         for page in 0..SCANNED_COUNT {
@@ -72,7 +94,10 @@ async fn scan_takes_about_one_fetch_a_page_while_another_range_is_written() {
         }
 
         let (fetch_count, config) = (fixture.get_fetch_count(), &fixture.config);
-        assert!(fetch_count <= SCANNED_COUNT * 11 / 10, "{fetch_count} fetches with {config:?}");
+        assert!(
+            fetch_count <= SCANNED_COUNT * max_percent / 100,
+            "{fetch_count} fetches with {config:?}"
+        );
         assert!(fixture.get_metric("cache_readahead_loads_total") > 0.0);
     }
 }

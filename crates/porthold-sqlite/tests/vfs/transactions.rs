@@ -60,6 +60,21 @@ fn small_update_logs_only_differences() {
 }
 
 #[test]
+fn repeated_update_of_uncached_blocks_converges_to_differences() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(100);
+    // SQLite's own cache now serves every read, so only a commit's prefetch can load the blocks.
+    connection.execute_batch(DEPOSIT).unwrap();
+    primary.database.compute().cache().clear();
+    wait_until(|| {
+        let start_lsn = get_token(&connection);
+        connection.execute_batch(DEPOSIT).unwrap();
+        (100..400).contains(&(get_token(&connection).0 - start_lsn.0))
+    });
+}
+
+#[test]
 fn concurrent_connections_lose_no_update() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
