@@ -92,6 +92,14 @@ class ExtensionTest(unittest.TestCase):
         refusal = self.run_porthold("fault", "lag", "--bytes", "1MiB", check=False)
         self.assertIn("would corrupt this SQLite database", refusal.stderr)
 
+    def test_attach_is_refused_only_with_exclusive_locking(self):
+        self.connect("primary").execute("CREATE TABLE t AS SELECT 42 AS x")
+        script = f"ATTACH '{self.get_uri('replica')}' AS bank;\nSELECT x FROM t;"
+        self.assertEqual(self.run_shell(":memory:", script), "42")
+        output = self.run_shell(":memory:", f"PRAGMA locking_mode=EXCLUSIVE;\n{script}")
+        self.assertIn("locking_mode=EXCLUSIVE would keep one snapshot", output)
+        self.assertIn("no such table: t", output)
+
     def test_second_primary_is_refused_unless_it_takes_over(self):
         primary, replica = self.connect("primary"), self.connect("replica")
         primary.execute("CREATE TABLE t (x)")
