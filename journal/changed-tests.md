@@ -1,0 +1,50 @@
+# Tests that were changed after they failed
+
+Someone who wrote neither the test nor the change checked each one: was the original wrong, and is the
+replacement as strict? Only the originals of the differential and prewarm tests are in the history.
+The others were reconstructed from the comments and [simulation.md](simulation.md).
+
+| Test | Original wrong? | As strict? | Action |
+|---|---|---|---|
+| `untouched_page_takes_one_ordinary_fetch_under_lag` | Yes | For its promise; one case was lost | Added that case |
+| `scan_takes_about_one_fetch_a_page_while_another_range_is_written` | Only below the minimum `log_memory` | No | Restored the sizes |
+| SQLite's `matches_a_plain_file` | Yes | Yes | None |
+| `small_update_logs_only_differences` | Yes | Same bound; one path was untested | Added a test |
+| `prewarm_loads_the_hottest_pages_until_the_cache_is_full` | Obsolete | No | Changed the workload |
+
+## The untouched page
+
+The promise is one fetch for a page untouched for hours. The original wrote it in the segment that holds
+the page service's LSN, which is a recent write. The replacement keeps the assertions, and its
+companion shows that a global floor still times out. But the original had found a real limit: after a
+cold start that page's bound is the segment's end. A new test keeps that order under the defaults, and
+requires exact bytes, one fetch and one log request. With `roll_forward=false` the read still waits.
+
+## The scan
+
+The original required at most 1.1 fetches a page with 0 bytes, 1,000 bytes and 1 MiB of log memory. The
+first two fail, because an image that outlasts the tail is fetched again. That costs time, not
+correctness, and a cluster file refuses less than 64 KiB, so the cache was not changed. But the
+replacement ran only 4 KiB: it dropped 1 MiB, which had passed, and the byte comparison at the small
+sizes. All four sizes now run, with 1.1 fetches a page from 4 KiB and 2.1 below.
+
+## Conditional DDL
+
+Reproduced on a plain file with two connections and no Porthold: after one drops an index, the other's
+`CREATE INDEX` fails with "already exists" from its cached schema. So the expected result was not a
+function of the data. The conditional statement rereads the schema and creates the index. The compared
+contents include `sqlite_schema` with root pages, so a lost or stale DDL change still fails the test.
+
+## The small update
+
+Without the wait for cached blocks, the record has 4,292 bytes in six runs of six. That is by design: a
+commit never fetches, so it logs an uncached block's sectors whole. The bound of 100 to 400 bytes stands.
+But the test's own prefetch hides the commit's, which is what ends that state.
+`repeated_update_of_uncached_blocks_converges_to_differences` covers it, and does not converge without it.
+
+## Prewarm
+
+The eviction policy counts a page's reads once a tick, so the original's consecutive reads count once.
+The assertions were kept. But in the original the order by frequency was the reverse of the order by
+recency, and in the replacement the two were equal, so a list of reused pages sorted by recency would
+have passed. The two orders are opposite again.
