@@ -1,0 +1,127 @@
+# The independent check
+
+The simulation and `porthold bench` were written together with the code that they check, and neither
+can cut a machine's power. This check was made by a model that wrote none of the product, with its own
+client and checker, on separate machines.
+
+**Result: no acknowledged commit was lost and no answer was wrong.** One run was inconclusive through
+the checker's own fault, and was repeated.
+
+## Promises, and how each is checked
+
+`tests/independent/record.py` sends transfers (`ADD`, `ADD`, `WRITE`; one in 16 has a `CHECKMIN`) over 100,000
+pages with log-uniform popularity, and reads on every compute with `LATEST`, `MIN token`, `MIN 0` and `AT`.
+It never resends silently. `check.py` replays the acknowledged commits in LSN order.
+
+| Promise | Check |
+|---|---|
+| P1: exactly the changes up to L | The bytes and `page_lsn` of every slice equal the model, also at old LSNs and inside a record |
+| P2: an acknowledged commit is never lost | The same, and a final read of every page after `CACHE.CLEAR` |
+| P3: no regression | `MIN` is at least its token. No compute goes below an LSN that it returned earlier, across restarts |
+| P4: wait or fail, never an older copy | P1 under lag and with the services down. The slowest error took 1.01 s, with `TIMEOUT 1000` |
+| P5: caches change speed only | P1 with 65,536 frames for 100,000 pages, and warm and cold restarts |
+| `LATEST` is linearizable | It is at least every LSN that any client received before it was sent |
+| Commits are atomic and serializable | LSNs are unique and in real-time order, and each `CHECKMIN` holds in the model |
+| An id commits at most once | Each batch repeats an acknowledged id, which must get its first LSN |
+| Only `UNKNOWN` or a lost reply is ambiguous | A refused commit is never resent, so it would change a balance if it had run. Ambiguous ids are resent until they settle |
+| A deposed primary acknowledges nothing | Every compute gets new commits all the time, and clients can reach it while it is cut off |
+| Past the failure budget, nodes refuse service | No acknowledgement until a disk is put back, and the history is unchanged afterwards |
+
+Not checked here: pins, `TOOOLD`, `SINCE`, `DISCARD`, whole-page slices, whether a `CONFLICT` was justified,
+`roll_forward = false` and SQLite. The tests in `docs/promises.md` cover them.
+
+## Setup
+
+Nine virtual machines (AMD EPYC, 2 ms or more for a round trip, traffic through user-space tunnels): three
+log nodes and two page nodes with 2 cores each, three computes with 4, and a client with 8. A power loss kills
+the processes without closing their connections, and drops the unsynced writes. TLS and tokens were on.
+
+```sh
+porthold init --primary-host P --replica-hosts R0,R1 --log-hosts L0,L1,L2 --page-hosts G0,G1 --listen 0.0.0.0 \
+  --replicas 2 --candidates 1 --cache-size 512MiB --set log_retention=20s   # then `candidate = true` on primary
+porthold credentials
+porthold node --cluster cluster.toml NAME --data-dir DIR --allow-faults [--create]
+python3 tests/independent/record.py cluster.toml history --commits-per-second 30000 --seconds 102 --first-page 2000000
+python3 tests/independent/check.py history
+```
+
+Runs 1 and 2 used commit `c1c7fe0`. In runs 3 and 4, restarted nodes ran `c9f5870`. Each fault was applied
+once unless the table lists several figures. An outage is the longest time without a new acknowledgement.
+
+## Run 1: failover
+
+30,000 commits/s were offered, and 23,700 achieved on average, outages included: a writer waits for its batch.
+2,421,185 commits, 123,500 reads, no violation. The replica that was never faulted had no gap over 0.3 s in its
+`MIN` reads.
+
+| Fault | Commit outage | Target |
+|---|---|---|
+| Power loss of the primary | 1.02 s | 3 s |
+| Primary paused | 1.30 s | 3 s |
+| Primary cut off: both ways, outbound, inbound | 1.50, 1.45, 1.48 s | 3 s |
+| Log leader killed, twice | Under 0.3 s | 2 s |
+| Log leader paused, twice | 0.55, 0.49 s | 2 s |
+
+## Run 2: power loss, partitions, lag and lost disks
+
+10,000 commits/s. 1,612,865 commits, 207,657 reads, no violation.
+
+| Fault | Commit outage |
+|---|---|
+| Power loss of each log node in turn | 0.51, 0.49, 0.41 s |
+| Power loss of all three, restarted after 2 s | 2.99 s |
+| Power loss of one page node | Under 0.3 s |
+| Power loss of both, restarted after 2 s | 2.5 s, but for commits that hit the cache |
+| Power loss of all eight nodes, restarted after 2 s | 4.32 s |
+| Each log node cut off in turn, with no pause between | 0.44, under 0.3, 0.67 s |
+| One-way partitions from and to a log node | 0.56, 0.76 s |
+| A log node, a page node and a compute cut off from the rest | 0.54 s |
+| A replica cut off from the log for 7 s | Under 0.3 s. It refused `MIN` after 5 s |
+| Page ingest stopped for 22 s, with a warm and a cold `SIGKILL` restart of a replica | Under 0.3 s |
+| `SIGKILL` of all three computes during that lag, restarted after 1 s | 3.98 s |
+| A log disk and a page disk wiped, twice, after the log was truncated | Under 0.3 s, 0.48 s |
+
+## Runs 3 and 4: full disks, and past the budget
+
+10,000 commits/s. The disks were filled until `write` failed with `ENOSPC`.
+
+| Run | Fault | Behavior |
+|---|---|---|
+| 3 | One log disk full | The node became `failed`, and commits went on. A restart repaired it |
+| 3 | All three full, then power loss of all three | `OVERLOADED` for the 14 s until space was freed |
+| 3 | One page disk full | The node reported `failed`. No read failed |
+| 3 | Power loss of all three log nodes, one returning with a disk 8 s old | Outage of 1.85 s |
+| 4 | Two log disks lost; then both nodes also started with `--create` | No acknowledgement for 16 s. `MIN` reads stopped after 5 s. Commits resumed within 1 s of putting one disk back |
+| 4 | Both page disks lost, after the log was truncated | Misses timed out until one disk was put back |
+
+Run 4 had 474,172 commits, 68,137 reads and no violation.
+
+**Run 3 failed its check, and the faults were wrong.** It was meant to end with run 4's faults. The old disk had
+been copied back without `sync`, so the next power loss emptied its files. That made three lost disks, and the
+log rightly refused service with only one put back. By the time a second was, the writers had given up on 387
+ambiguous commits, most of which then committed. The checker reported them, and 639 slices that differed from
+its model. All 639 were in the final read-back, on pages of those 387 commits. So the run is no evidence for those
+pages' last commits, although it shows that the checker can fail. Run 4 repeats its last part.
+
+## Findings
+
+| Finding | Action |
+|---|---|
+| `init --candidates 1` does not make `primary` a candidate. After one failover, the deployment in `docs/operations.md` has no node that takes over | The page now says to set it |
+| A disk that is copied back without `sync` counts as intact until the next power loss | The page now says to sync it |
+| The page promised `OVERLOADED` before a log disk fills. If another program fills it at once, the node can become `failed` first | The page now says so |
+| A replica that is cut off from the log, but not from the page service, took 0.5 s for many reads. That is the half of its timeout that a miss gives to the log. Why those misses asked the log was not established | Open. It costs time only |
+| With every compute restarted, commits resumed 2.7 s after the plain replica served again. Loading the 4 million commit ids is the likely cause | Open. A running candidate already holds them |
+
+## Review of five changed fault tests in `porthold-log`
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_node_that_stops_ingest_gives_up_leading_and_later_catches_up` | `lsn == 17` became `<= 17` | **Weaker:** a node that lost its log would pass. Restored, with a wait for that LSN before the fault |
+| `acknowledges_nothing_while_two_disks_have_failed` | `lsn == end` became `<= end` | **Weaker** in the same way, and restored in the same way |
+| `a_leader_without_a_majority_answers_no_status` | A long election timeout | Stricter: stepping down can no longer hide a status given without a majority |
+| `survives_torn_writes_on_every_node_at_once` | Keeps seven zero bytes after the last nonzero one | As strict. The old test could cut a synced frame on all three disks, which is past the budget |
+| `an_old_disk_does_not_vote_until_it_has_heard_from_both_others` | Stops the lagging node's ingest instead of cutting its links | Stricter: a healed link delivered the missing entries |
+
+`two_streams_of_one_writer_append_each_record_once` also got the long timeout. It injects no fault, and its
+assertions are unchanged.
