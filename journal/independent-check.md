@@ -103,6 +103,22 @@ ambiguous commits, most of which then committed. The checker reported them, and 
 its model. All 639 were in the final read-back, on pages of those 387 commits. So the run is no evidence for those
 pages' last commits, although it shows that the checker can fail. Run 4 repeats its last part.
 
+## Run 5: the repeat after the fixes
+
+Commit `03a1598`, on the same database. 30,000 commits/s were offered, and 20,500 achieved on average, outages
+included. 2,053,696 commits, 97,479 reads, no violation and no panic.
+
+| Fault | Commit outage |
+|---|---|
+| The primary: power loss, pause, inbound partition | 1.04, 1.46, 1.57 s |
+| Power loss of each log node, which was the leader each time | 0.48, 0.55, 0.46 s |
+| Power loss of all three, restarted after 1 s | 1.59 s |
+| The log leader and a page node cut off | 1.00 s |
+| Page ingest stopped, with a warm `SIGKILL` restart of a replica | Under 0.3 s |
+| Power loss of both page nodes during that lag, restarted after 1 s | 1.51 s |
+| The log leader's disk wiped, then a page disk | 0.45 s, under 0.3 s |
+| The log leader's disk full for 4 s | `OVERLOADED` for 4.03 s |
+
 ## Findings
 
 | Finding | Action |
@@ -110,6 +126,7 @@ pages' last commits, although it shows that the checker can fail. Run 4 repeats 
 | `init --candidates 1` does not make `primary` a candidate. After one failover, the deployment in `docs/operations.md` has no node that takes over | The page now says to set it |
 | A disk that is copied back without `sync` counts as intact until the next power loss | The page now says to sync it |
 | The page promised `OVERLOADED` before a log disk fills. If another program fills it at once, the node can become `failed` first | The page now says so |
+| One full log disk stopped all commits in run 5, although two nodes had space | Open. `docs/log-service.md` states this rule |
 | A replica that is cut off from the log, but not from the page service, took 0.5 s for many reads. That is the half of its timeout that a miss gives to the log. Why those misses asked the log was not established | Open. It costs time only |
 | With every compute restarted, commits resumed 2.7 s after the plain replica served again. Loading the 4 million commit ids is the likely cause | Open. A running candidate already holds them |
 
