@@ -43,6 +43,8 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
     let peer_count = neighbors.filter(|other| other.role == node.role).count();
     let limit = match node.role {
         Role::Primary => 8,
+        // The runtime cannot grow at a takeover. See `journal/chaos.md`.
+        Role::Replica if node.candidate => 8,
         Role::Replica => 4,
         Role::Log | Role::Page => 2,
     };
@@ -89,5 +91,16 @@ mod tests {
         assert_eq!(choose("primary", 32), 8);
         assert_eq!(choose("log-0", 32), 2);
         assert_eq!(choose("log-0", 1), 1);
+    }
+
+    #[test]
+    fn gives_a_candidate_as_many_threads_as_the_primary() {
+        let spec = ClusterSpec { replica_count: 3, candidate_count: 2, ..ClusterSpec::default() };
+        let mut ports = 1..;
+        let assign = |_, _| Ok([(); 2].map(|()| format!("localhost:{}", ports.next().unwrap())));
+        let cluster = spec.build_config(Default::default(), assign).unwrap();
+        let thread_counts = ["primary", "replica-1", "replica-2"]
+            .map(|name| choose_thread_count(&cluster, cluster.find_node(name).unwrap(), 32));
+        assert_eq!(thread_counts, [8, 8, 4]);
     }
 }

@@ -1,0 +1,71 @@
+# Faults under load at 30,000 commits/s
+
+The targets: 30 minutes of `chaos` with no violation and no hang; commits resume within 3 s of losing
+the primary and within 2 s of losing the log leader, while replica reads continue.
+
+**The 30 minutes were not reached.** 10.8 minutes were checked and clean. Another 7.3 minutes ran but
+were never checked. The failover targets were met.
+
+Every run: an otherwise idle 32-core VM (AMD EPYC, 125 GiB), a release build, and the cluster and
+workload of `chaos.toml`: 3 replicas of which 2 are candidates, 2 shards of 2 copies, 256 MiB caches,
+30,000 commits/s offered, 2,000 queries/s for each replica, a 1 s timeout, 1% of commit replies lost.
+
+## Chaos
+
+`porthold bench chaos --seed SEED --set duration=DURATION`
+
+| Commit | Seed | Duration | Fault actions | Commits/s acknowledged in time | Violations | Longest outage |
+|---|---|---|---|---|---|---|
+| 340b22b | 1 | 50 s | 55 | 23,644 | 0 | 4.5 s (every node was down for 3.8 s) |
+| c9f5870 | 2 | 600 s | 487 | 25,732 | 0 | 4.9 s (every log node was down for 3.3 s) |
+| 5cdd811 | 3 | 440 s | | | **not checked** | |
+
+Seed 2 checked 17.7 million commits (2.1 million of them filler) and 3.1 million queries.
+
+Seed 3 resumed after every round and reached the end of its workload. It then stayed in "settling open
+commits" for 43 s, until an outer `timeout` ended it. The harness itself gives up only after 61 s
+without progress. No node logged an error. This is a possible hang, and it is not diagnosed. The
+hypothesis: while the writer is saturated (see below), a load thread resends only 128 open commits at a
+time. One that waits for more than 4,000,000 commits, about 133 s, gets `UNKNOWN since=... is too old`
+for good, as specified, and the harness resends it without end. To confirm it, run seed 3 to completion
+and read `commits.unsettled`.
+
+## Single faults
+
+`chaos.toml` with `warmup = "10s"`, `duration = "40s"` and a fault list in place of `[chaos]`: log-0,
+log-1 and log-2 are each down for 3 s from 13, 20 and 27 s, the primary from 35 to 41 s, page-0 from
+43 to 45 s, and replica-2 from 46 to 47 s. The leader was not identified, but taking down each log node
+in turn includes it. An outage is the longest time without a commit acknowledged within its timeout.
+
+| Commit | Seed | Fault | Log outage | Primary outage | Commits/s | Failed queries | Violations |
+|---|---|---|---|---|---|---|---|
+| 340b22b | 0 | `kill` | 154 ms | 324 ms | 29,832 | 0 of 299,675 | 0 |
+| 5cdd811 | 1 | `kill` | 167 ms | 389 ms | 29,847 | 0 of 300,453 | 0 |
+| 340b22b | 0 | `pause` | 461 ms | 1,502 ms | 28,931 | 25,196 of 299,675 | 0 |
+
+No query failed during the log pauses. The failures began with the primary's pause.
+
+## A promoted replica drains its backlog slowly
+
+After the primary is paused, a third of all queries fail (one replica's share), and commit p50 stays
+near 400 ms in place of 8 ms, for more than 10 s. In seed 2 such periods lasted up to about 90 s. Three
+short runs paused the primary for good at 7 s, after 5 s of warm-up, with seed 0 and no violation:
+
+| Commit | Duration | Connections | Outage | Commit p50 | Commits/s | Failed queries |
+|---|---|---|---|---|---|---|
+| 4d214ce | 10 s | 512 | 1,537 ms | 417 ms | 26,140 | 12,782 |
+| 4d214ce | 10 s | 2,048 | 1,557 ms | 397 ms | 23,657 | 12,309 |
+| 5cdd811 | 14 s | 512 | 1,570 ms | 426 ms | 26,585 | 20,018 |
+
+The first guess was wrong: that the 512 connections were the limit, because a change between reads and
+commits on one connection waits for the earlier commands. Four times as many did not help.
+
+The new writer is short of CPU. It applied 34,000 commits/s at most, which leaves little for the
+backlog. Its four workers were 85 to 87% busy, and a thread named `porthold`, not identified, 99%. The
+original primary has eight workers and uses 4.5 to 5 cores at this rate, but a node's thread count came
+from its configured role. The profile is flat: `History::walk_tail` 9.6%, `Registration::install` 7.0%,
+`memmove` 6.8%. A query on that node has four steps, each pipelined behind commits, so it exceeds 1 s.
+
+A candidate now gets the primary's thread limit. **The effect of that has not been measured.** A replica
+that is not a candidate still has four workers after `porthold promote`, unless `process.thread_count`
+is set.
