@@ -43,14 +43,8 @@ impl Maintenance {
         let retained_lsn = self.find_truncation_lsn(shared, storage);
         truncate_log(shared, storage, retained_lsn.0.min(get_commit_id_end(&previous)))?;
         save_commit_ids(shared, storage)?;
-        let synced = storage.table.read().get_synced().0;
-        if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC)
-            && synced > previous.synced_position
-        {
-            storage.manifest.update(|manifest| {
-                manifest.synced_position = manifest.synced_position.max(synced);
-                Ok(())
-            })?;
+        if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC) {
+            save_synced_position(storage)?;
         }
         if *storage.manifest.get_contents() != *previous {
             storage.manifest.remove_obsolete_files()?;
@@ -81,6 +75,19 @@ impl Maintenance {
         // A copy that is rebuilding reports less than it once did.
         self.expired_lsn.min(lowest)
     }
+}
+
+/// Records how much of the log is durable, so that the next start counts damage to that part as a
+/// lost disk and not as a torn tail. Call it only after recovery.
+pub(crate) fn save_synced_position(storage: &Storage) -> Result<()> {
+    let synced = storage.table.read().get_synced().0;
+    if synced > storage.manifest.get_contents().synced_position {
+        storage.manifest.update(|manifest| {
+            manifest.synced_position = manifest.synced_position.max(synced);
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 fn truncate_log(shared: &Shared, storage: &Storage, lsn: u64) -> Result<()> {

@@ -14,7 +14,7 @@ use porthold_rpc::wire::{LogDiskCondition, LogManifest};
 use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
 use tokio::net::TcpListener;
 
-use crate::maintenance::Maintenance;
+use crate::maintenance::{Maintenance, save_synced_position};
 use crate::shared::Shared;
 use crate::storage::{Directory, ManifestFile, load_storage, prepare_spare_segment, read_manifest};
 use crate::{LogOptions, consensus, index, service};
@@ -184,8 +184,16 @@ impl Node for LogNode {
             self.shared.stop.cancel();
             let threads = std::mem::take(&mut *self.shared.threads.lock());
             threads.iter().for_each(|thread| thread.thread().unpark());
-            let join_threads = || threads.into_iter().for_each(|thread| drop(thread.join()));
-            tokio::task::spawn_blocking(join_threads).await.ok();
+            let shared = self.shared.clone();
+            let finish = move || {
+                threads.into_iter().for_each(|thread| drop(thread.join()));
+                if shared.consensus.get().is_some()
+                    && let Some(Err(error)) = shared.storage.get().map(save_synced_position)
+                {
+                    tracing::warn!(%error, "cannot record the log's durable end");
+                }
+            };
+            tokio::task::spawn_blocking(finish).await.ok();
         })
     }
 }
