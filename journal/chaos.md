@@ -69,3 +69,9 @@ from its configured role. The profile is flat: `History::walk_tail` 9.6%, `Regis
 A candidate now gets the primary's thread limit. **The effect of that has not been measured.** A replica
 that is not a candidate still has four workers after `porthold promote`, unless `process.thread_count`
 is set.
+
+## Seed 3, run to completion
+
+On `b36b0ea` and a 32-core VM, `porthold bench chaos --seed 3 --set duration=440s` finished in 488 s: 438 fault
+actions, 10.5 million acknowledged commits, none unsettled, and no violation. So the stall above did not recur,
+though its cause was never established. With this run, 18.2 minutes are checked and clean.

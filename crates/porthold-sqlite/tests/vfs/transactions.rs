@@ -168,6 +168,8 @@ fn read_fails_while_the_page_service_is_down() {
     let reader = replica.try_connect("&timeout_ms=2000").unwrap();
     assert_eq!(query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0"), 100);
     replica.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
+    // Readahead may have cached the whole table by now.
+    replica.database.compute().cache().clear();
     assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
     replica.pages.gates().requests.open();
     assert_eq!(get_total(&reader), 10_000);
