@@ -30,7 +30,7 @@ The same mechanism makes a connection reread a WAL-mode header that the VFS has 
 | Cause | Detected by |
 |---|---|
 | `journal_mode=OFF` | The pager's journal (`SQLITE_FCNTL_JOURNAL_POINTER`) is closed in phase one |
-| `locking_mode=EXCLUSIVE` | The VFS releases the lock itself at commit, so the next write arrives without one. Under a main database of another VFS, each shared lock also queries the pragma |
+| `locking_mode=EXCLUSIVE` | The VFS releases the lock itself at commit, so the next write arrives without one. With `allow_attach=1`, each shared lock also queries the pragma |
 | Several databases | `sqlite3_txn_state` of every schema, in phase one. The super-journal alone is not enough: `journal_mode=MEMORY` skips it |
 | `RETURNING` in autocommit | A running statement that writes and has columns, when the write lock is requested |
 | `fork` | A `pthread_atfork` handler sets a flag, which costs a load for each call instead of a `getpid` |
@@ -39,12 +39,6 @@ No way was found to make `RETURNING` safe: the changed pages are in SQLite's cac
 ends, and `sqlite3_db_cacheflush` skips referenced pages, page 1 among them. Letting a forked child
 start a new compute was rejected: `parking_lot`'s process-wide table lists the parent's parked threads.
 
-A connection that inherited exclusive locking from another VFS's main database read a total of 1,000
-after another had committed 1,001. In that mode SQLite makes no call between transactions, so the mode
-is now checked as the shared lock is taken. The query is unqualified, because SQLite rejects a schema's
-name while it loads a schema. One route stays open: setting the mode while the lock is already held.
-Only an authorizer would see that, and a connection has one, which belongs to the application.
-
 A marker file beside the cluster file used to protect the database from the `lag` fault's filler. An
 open by `address` could not create it, so the fault now reads the superblock's magic number instead.
 
@@ -52,6 +46,33 @@ Three more causes turned up while reading the source. Shared-cache mode matches 
 clusters with a database called `bank` would have been one: every open now gets a unique path. A file
 name that was ignored would have made `file:a` and `file:b` the same database. And selecting the VFS
 with no URI would have opened a local file without a word.
+
+## What SQLite keeps without telling the VFS
+
+A connection that inherited exclusive locking from another VFS's main database read a total of 1,000
+after another had committed 1,001. Querying the mode at each shared lock fixed that, but not a pragma
+that runs while the lock is held. `sqlite3Pragma` sends `SQLITE_FCNTL_PRAGMA` to the main file alone and
+then sets a flag in every pager. With that flag, `pager_unlock` and `sqlite3PagerSharedLock` call nothing.
+
+| Way to keep `ATTACH` | Why it fails |
+|---|---|
+| An authorizer, trace or progress callback | A connection has one of each, and the application can replace it |
+| Wrap the main file's methods | `:memory:` has no open file, and `sqlite3_deserialize` replaces the main database, even a Porthold one |
+| Check in `xFetch` or `xRead`, with `cache_size=0` | Page 1 is never fetched, and pragmas can undo both settings |
+| Join the transaction with a virtual table, and check in `xCommit` | Only a write statement joins, and an autocommit read can be suspended between rows |
+
+So `ATTACH` is refused by default, except at a fixed `lsn` and for `VACUUM INTO`. `allow_attach=1` keeps
+it, with the partial check, for joins across clusters. `xOpen` cannot tell an attached file from a main
+one, so the role is now taken later: a refused `ATTACH` with `takeover=1` would have fenced the primary.
+
+Every use of `exclusiveMode`, `noLock`, `tempFile` and the schema cookie was then read, for more of the kind:
+
+| Route | Result |
+|---|---|
+| `SQLITE_DEFAULT_LOCKING_MODE=1` | Applied after automatic extensions run. Such a build is now checked at each shared lock |
+| The writer queue's cached schema | SQLite had committed a `CREATE TABLE` that the log then lost. The next primary's table got the same schema cookie and root page, so a statement on the lost table changed the other. The queue now resets the schema after a failed commit. A plain connection does so itself, since its `COMMIT` fails |
+| A queued function that leaks a running statement | The shared lock outlived the queue's write lock, so the page cache was never validated. Refused |
+| `nolock` and `immutable` in `ATTACH`; other spellings of the pragma | Refused already, and now tested |
 
 ## Large transactions
 

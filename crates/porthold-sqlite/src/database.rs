@@ -1,7 +1,7 @@
 //! Handles to a database, and the process's table of open computes.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ struct Handle {
     id: u64,
     store: Arc<Store>,
     /// Whether `store.primary_count` includes this handle.
-    holds_primary_role: bool,
+    holds_primary_role: AtomicBool,
     is_read_only: bool,
 }
 
@@ -60,11 +60,11 @@ impl Database {
     pub fn new(name: &str, compute: BlockingCompute) -> Result<Self> {
         ffi::register_vfs()?;
         let store = Store::new(name, compute, ForkGuard::new()?)?;
-        Ok(Self::create_handle(Arc::new(store), false, false))
+        Ok(Self::create_handle(Arc::new(store), false))
     }
 
-    /// Returns a URI that opens this database in this process, with any SQLite driver or with
-    /// `ATTACH`. Further parameters may be appended to it.
+    /// Returns a URI that opens this database in this process, with any SQLite driver.
+    /// Further parameters may be appended to it.
     pub fn get_uri(&self) -> String {
         let name: String = self.store().name().bytes().map(|byte| format!("%{byte:02x}")).collect();
         format!("file:{name}?vfs=porthold&handle={}", self.0.id)
@@ -95,7 +95,6 @@ impl Database {
     /// Returns the database of a new connection, which sees every commit acknowledged so far.
     pub(crate) fn resolve_uri(name: &str, options: &UriOptions) -> VfsResult<Self> {
         let fork_guard = ForkGuard::new()?;
-        let timeout = options.connection.timeout;
         let cluster = match &options.location {
             Location::Handle(id) => {
                 let handle = HANDLES.lock().get(id).and_then(Weak::upgrade);
@@ -110,18 +109,23 @@ impl Database {
             })?,
         };
         let store = open_store(name, cluster, options, fork_guard)?;
-        // A wrong name must be refused before it can fence the primary.
         check_store(&store, name, options)?;
-        let is_primary = options.mode != OpenMode::Replica;
-        if is_primary {
-            acquire_primary_role(&store, options.mode, timeout)?;
-        }
-        Ok(Self::create_handle(store, is_primary, !is_primary))
+        Ok(Self::create_handle(store, options.mode == OpenMode::Replica))
     }
 
-    fn create_handle(store: Arc<Store>, holds_primary_role: bool, is_read_only: bool) -> Self {
+    /// Takes the role that a connection's URI asked for, until the handle is dropped.
+    pub(crate) fn acquire_role(&self, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
+        if mode != OpenMode::Replica {
+            acquire_primary_role(self.store(), mode, timeout)?;
+            self.0.holds_primary_role.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn create_handle(store: Arc<Store>, is_read_only: bool) -> Self {
         static HANDLE_COUNT: AtomicU64 = AtomicU64::new(0);
         let id = HANDLE_COUNT.fetch_add(1, Ordering::Relaxed);
+        let holds_primary_role = AtomicBool::new(false);
         let handle = Arc::new(Handle { id, store, holds_primary_role, is_read_only });
         HANDLES.lock().insert(id, Arc::downgrade(&handle));
         Self(handle)
@@ -141,7 +145,7 @@ impl Drop for Handle {
             return std::mem::forget(self.store.clone());
         }
         HANDLES.lock().remove(&self.id);
-        if self.holds_primary_role {
+        if *self.holds_primary_role.get_mut() {
             let mut primary_count = self.store.primary_count.lock();
             *primary_count -= 1;
             if *primary_count == 0 {

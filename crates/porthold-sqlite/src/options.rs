@@ -31,11 +31,16 @@ pub(crate) struct ConnectionOptions {
     pub timeout: Duration,
     pub is_read_only: bool,
     pub allows_autocommit_returning: bool,
+    /// Lets `ATTACH` open the database. It is off because a pragma can then fix the snapshot with no
+    /// call to the VFS. Turn it on only if the connection never runs an unqualified
+    /// `PRAGMA locking_mode=EXCLUSIVE` (journal/sqlite-vfs.md).
+    pub allows_attach: bool,
 }
 
 pub(crate) struct UriOptions {
     pub location: Location,
     pub credentials_directory: Option<PathBuf>,
+    /// The role to take in the cluster.
     pub mode: OpenMode,
     pub cache_size: Option<ByteSize>,
     pub connection: ConnectionOptions,
@@ -52,6 +57,7 @@ impl UriOptions {
             timeout: DEFAULT_TIMEOUT,
             is_read_only: false,
             allows_autocommit_returning: false,
+            allows_attach: false,
         };
         for (index, (key, value)) in parameters.iter().enumerate() {
             if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) {
@@ -84,6 +90,7 @@ impl UriOptions {
                 "autocommit_returning" => {
                     connection.allows_autocommit_returning = parameter.parse_flag()?;
                 }
+                "allow_attach" => connection.allows_attach = parameter.parse_flag()?,
                 // SQLite would skip the lock calls that begin and end a snapshot.
                 "nolock" | "immutable" if parameter.parse_flag()? => {
                     return refuse(&format!("{key}={value} is not supported"));
@@ -104,12 +111,15 @@ impl UriOptions {
         }
         let mode = match (is_primary, takes_over) {
             (Some(true), _) if lsn.is_some() => return refuse("lsn requires role=replica"),
+            (_, true) if is_primary != Some(true) => {
+                return refuse("takeover=1 requires role=primary");
+            }
+            // A handle has its role already.
+            _ if matches!(location, Location::Handle(_)) => OpenMode::Replica,
             (Some(true), false) => OpenMode::Primary,
-            (Some(true), true) => OpenMode::TakeOver,
-            (_, true) => return refuse("takeover=1 requires role=primary"),
+            (_, true) => OpenMode::TakeOver,
             (_, false) => OpenMode::Replica,
         };
-        // A handle has its role already.
         let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)));
         connection.is_read_only = !is_writable || lsn.is_some();
         connection.position = lsn.map_or(connection.position, Position::At);

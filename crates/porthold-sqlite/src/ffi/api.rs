@@ -71,6 +71,7 @@ declare_api! {
     156 backup_init / sqlite3_backup_init
         (*mut sqlite3, *const c_char, *mut sqlite3, *const c_char) -> *mut sqlite3_backup;
     159 backup_step / sqlite3_backup_step (*mut sqlite3_backup, c_int) -> c_int;
+    161 compileoption_used / sqlite3_compileoption_used (*const c_char) -> c_int;
     162 create_function_v2 / sqlite3_create_function_v2 (
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void,
         SqlFunction, *const c_void, *const c_void, *const c_void

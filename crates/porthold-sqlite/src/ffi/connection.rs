@@ -47,15 +47,21 @@ impl RawConnection {
         pointer
     }
 
+    /// Returns the file of `schema`, or null.
+    pub fn get_file(self, schema: &CStr) -> *mut sqlite3_file {
+        self.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER)
+    }
+
     /// Runs SQL that returns no rows of interest, and returns its result code.
     pub fn execute_sql(self, sql: &CStr) -> c_int {
         // SAFETY: see `new`. The callback and the message are optional.
         unsafe { (get_api().exec)(self.0, sql.as_ptr(), null_mut(), null_mut(), null_mut()) }
     }
 
-    /// Returns whether attached databases inherit `locking_mode=EXCLUSIVE`, or the query's error
-    /// code. SQLite has no C function for it, and rejects a schema's name while it loads a schema.
-    pub fn is_default_locking_exclusive(self) -> Result<bool, c_int> {
+    /// Refuses a shared lock that SQLite would never release, because the connection's default
+    /// locking mode is exclusive. SQLite has no C function for the mode, and rejects a schema's name
+    /// while it loads a schema.
+    pub fn check_locking_mode(self) -> VfsResult<()> {
         unsafe extern "C" fn read_row(
             is_exclusive: *mut c_void,
             _: c_int,
@@ -70,9 +76,23 @@ impl RawConnection {
         let (sql, output) = (c"PRAGMA locking_mode".as_ptr(), (&raw mut is_exclusive).cast());
         // SAFETY: see `new`. The statement starts no transaction, so it locks no file.
         match unsafe { (get_api().exec)(self.0, sql, read_row as _, output, null_mut()) } {
-            SQLITE_OK => Ok(is_exclusive),
-            code => Err(code),
+            SQLITE_OK if is_exclusive => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
+            SQLITE_OK => Ok(()),
+            code => Err(VfsError::Refused(format!("cannot run PRAGMA locking_mode: code={code}"))),
         }
+    }
+
+    /// Refuses a file that is being attached, unless it is the target of `VACUUM INTO`, which ends
+    /// before the application can run a pragma.
+    pub fn check_attach(self) -> VfsResult<()> {
+        if self.has_running_write(b"vacuum", false) {
+            return Ok(());
+        }
+        Err(VfsError::Refused(
+            "ATTACH is refused, because PRAGMA locking_mode=EXCLUSIVE could then fix the snapshot \
+             undetected; open this database as main and attach the others, or add allow_attach=1"
+                .into(),
+        ))
     }
 
     /// Refuses a commit of `file` that would not be atomic.
@@ -83,7 +103,7 @@ impl RawConnection {
             if unsafe { (api.txn_state)(self.0, schema.as_ptr()) } != SQLITE_TXN_WRITE {
                 continue;
             }
-            if self.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER) == file {
+            if self.get_file(schema) == file {
                 let journal: *mut sqlite3_file =
                     self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
                 // SAFETY: a pager always has a journal object, whose methods are null if closed.
@@ -104,41 +124,52 @@ impl RawConnection {
 
     /// Refuses a statement that would return rows and only then commit, which can still fail.
     pub fn check_returning(self) -> VfsResult<()> {
-        let api = get_api();
-        // SAFETY: see `new`. Statements are only inspected, and none is finalized meanwhile.
-        unsafe {
-            if (api.get_autocommit)(self.0) == 0 {
-                return Ok(());
-            }
-            let mut statement = (api.next_stmt)(self.0, null_mut());
-            while !statement.is_null() {
-                if (api.stmt_busy)(statement) != 0
-                    && (api.stmt_readonly)(statement) == 0
-                    && (api.column_count)(statement) > 0
-                    && borrow_text((api.sql)(statement)).is_some_and(mentions_returning)
-                {
-                    return Err(VfsError::Refused(
-                        "RETURNING would yield rows before their commit, which can still fail; \
-                         put the statement between BEGIN and COMMIT, or add autocommit_returning=1"
-                            .into(),
-                    ));
-                }
-                statement = (api.next_stmt)(self.0, statement);
-            }
+        // SAFETY: see `new`.
+        let is_autocommit = unsafe { (get_api().get_autocommit)(self.0) } != 0;
+        // The keyword tells `RETURNING` from the pragmas that write and return rows.
+        if is_autocommit && self.has_running_write(b"returning", true) {
+            return Err(VfsError::Refused(
+                "RETURNING would yield rows before their commit, which can still fail; \
+                 put the statement between BEGIN and COMMIT, or add autocommit_returning=1"
+                    .into(),
+            ));
         }
         Ok(())
+    }
+
+    /// Returns whether a running statement writes, contains `keyword`, and matches `returns_rows`.
+    fn has_running_write(self, keyword: &[u8], returns_rows: bool) -> bool {
+        let api = get_api();
+        let contains_keyword = |sql: &CStr| {
+            sql.to_bytes().windows(keyword.len()).any(|word| word.eq_ignore_ascii_case(keyword))
+        };
+        // SAFETY: see `new`. Statements are only inspected, and none is finalized meanwhile.
+        unsafe {
+            let get_next =
+                |statement| Some((api.next_stmt)(self.0, statement)).filter(|next| !next.is_null());
+            std::iter::successors(get_next(null_mut()), |&statement| get_next(statement)).any(
+                |statement| {
+                    (api.stmt_busy)(statement) != 0
+                        && (api.stmt_readonly)(statement) == 0
+                        && ((api.column_count)(statement) > 0) == returns_rows
+                        && borrow_text((api.sql)(statement)).is_some_and(contains_keyword)
+                },
+            )
+        }
     }
 }
 
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
-pub(super) const EXCLUSIVE_LOCKING_REASON: &str =
+const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 
-/// Tells `RETURNING` from the pragmas that write and return rows.
-fn mentions_returning(sql: &CStr) -> bool {
-    sql.to_bytes().windows(9).any(|word| word.eq_ignore_ascii_case(b"returning"))
+/// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.
+pub(super) fn is_exclusive_locking_compiled_in() -> bool {
+    // SAFETY: the argument is a C string.
+    let is_used = |option: &CStr| unsafe { (get_api().compileoption_used)(option.as_ptr()) } != 0;
+    is_used(c"DEFAULT_LOCKING_MODE") && !is_used(c"DEFAULT_LOCKING_MODE=0")
 }
 
 /// Returns why a pragma is refused. This only gives an early, clear message: a write is checked

@@ -71,10 +71,11 @@ unsafe extern "C" fn prepare_connection(
         let connection = RawConnection::new(handle);
         let reason = match find_file(connection, c"main") {
             Some(Err(error)) => Some(error.to_string()),
-            Some(Ok(_)) => {
+            Some(Ok(file)) => {
+                let result = file.complete_open(connection.get_file(c"main"));
                 // Any positive size makes SQLite borrow cached pages through `xFetch`.
                 connection.execute_sql(c"PRAGMA mmap_size=1073741824");
-                None
+                result.err().map(|error| error.to_string())
             }
             None => is_local_file_on_this_vfs(connection).then(|| {
                 "the name must be a URI such as file:NAME?vfs=porthold&dir=DIR&role=primary".into()

@@ -3,11 +3,11 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 use porthold_core::Error;
-use porthold_embed::PageGuard;
+use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::*;
 
 use super::api::{allocate_message, borrow_text, get_table};
-use super::connection::{EXCLUSIVE_LOCKING_REASON, RawConnection, find_pragma_refusal};
+use super::connection::{RawConnection, find_pragma_refusal, is_exclusive_locking_compiled_in};
 use super::fork::{check_process, is_forked};
 use super::report::{format_message, report_error};
 use super::vfs::{VFS_NAME, set_contended_lock};
@@ -44,7 +44,9 @@ pub(super) struct OpenFile {
     mmap_size: i64,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
-    /// Cleared once the main database is known to be Porthold's, which refuses the pragma itself.
+    /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
+    pending_mode: Option<OpenMode>,
+    /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
     may_inherit_locking_mode: bool,
 }
 
@@ -86,7 +88,7 @@ pub(super) unsafe fn open_database_file(
 ) -> c_int {
     let state = UriOptions::parse(parameters).and_then(|options| {
         let database = Database::resolve_uri(name, &options)?;
-        let mut options = options.connection;
+        let (mode, mut options) = (options.mode, options.connection);
         options.is_read_only |= database.is_read_only();
         // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
         let store = unsafe { &*std::sync::Arc::as_ptr(database.store()) };
@@ -98,7 +100,8 @@ pub(super) unsafe fn open_database_file(
             must_invalidate_page_cache: false,
             mmap_size: 0,
             is_commit_allowed: None,
-            may_inherit_locking_mode: true,
+            pending_mode: Some(mode),
+            may_inherit_locking_mode: false,
         })
     });
     let is_read_only = state.as_ref().is_ok_and(|file| file.session.options.is_read_only);
@@ -120,7 +123,7 @@ pub(super) unsafe fn find_file<'a>(
     connection: RawConnection,
     schema: &CStr,
 ) -> Option<&'a mut VfsResult<OpenFile>> {
-    let file: *mut sqlite3_file = connection.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER);
+    let file = connection.get_file(schema);
     // SAFETY: only `open_database_file` installs these methods.
     unsafe { std::ptr::eq(file.as_ref()?.pMethods, &METHODS).then(|| get_state(file)) }
 }
@@ -167,27 +170,32 @@ impl OpenFile {
         unsafe { RawConnection::new(*self.connection.as_ref().expect("SQLite named the owner")) }
     }
 
-    /// Fails with a result code and a reason if SQLite would never release the next shared lock.
-    fn check_locking_mode(&mut self) -> Result<(), (c_int, &'static str)> {
-        if !self.may_inherit_locking_mode {
-            return Ok(());
+    /// Completes the open, once SQLite has made the file one of its connection's databases.
+    pub fn complete_open(&mut self, file: *mut sqlite3_file) -> VfsResult<()> {
+        let Some(mode) = self.pending_mode else { return Ok(()) };
+        let (connection, options) = (self.get_connection(), self.session.options);
+        let is_attached = connection.get_file(c"main") != file;
+        // A database at a fixed LSN cannot become stale.
+        if !matches!(options.position, Position::At(_)) {
+            if is_attached && !options.allows_attach {
+                connection.check_attach()?;
+            }
+            self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
         }
-        let connection = self.get_connection();
-        let main: *mut sqlite3_file = connection.get_pointer(c"main", SQLITE_FCNTL_FILE_POINTER);
-        // SAFETY: a pager always has a file object, and only its methods are read.
-        if std::ptr::eq(unsafe { (*main).pMethods }, &METHODS) {
-            self.may_inherit_locking_mode = false;
-            return Ok(());
+        if self.may_inherit_locking_mode {
+            connection.check_locking_mode()?;
         }
-        match connection.is_default_locking_exclusive() {
-            Ok(false) => Ok(()),
-            Ok(true) => Err((SQLITE_PERM, EXCLUSIVE_LOCKING_REASON)),
-            Err(code) => Err((code, "cannot run PRAGMA locking_mode for an attached database")),
-        }
+        self.database.acquire_role(mode, options.timeout)?;
+        self.pending_mode = None;
+        Ok(())
     }
 
-    fn acquire_lock(&mut self, level: c_int) -> VfsResult<()> {
+    fn acquire_lock(&mut self, file: *mut sqlite3_file, level: c_int) -> VfsResult<()> {
         if level == SQLITE_LOCK_SHARED {
+            if self.may_inherit_locking_mode {
+                self.get_connection().check_locking_mode()?;
+            }
+            self.complete_open(file)?;
             self.session.begin_read()?;
             self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
         } else if level == SQLITE_LOCK_RESERVED {
@@ -287,14 +295,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         VfsError::Cluster(Error::ReadOnly { .. }) => SQLITE_READONLY,
         _ => SQLITE_IOERR_LOCK,
     };
-    let lock = |file: &mut OpenFile| {
-        if level == SQLITE_LOCK_SHARED
-            && let Err((code, reason)) = file.check_locking_mode()
-        {
-            return Ok(report_error(&VfsError::Refused(reason.into()), code));
-        }
-        file.acquire_lock(level).map(|()| SQLITE_OK)
-    };
+    let lock = |state: &mut OpenFile| state.acquire_lock(file, level).map(|()| SQLITE_OK);
     // SAFETY: SQLite passes an open file.
     unsafe { run_method(file, get_code, lock) }
 }

@@ -87,6 +87,12 @@ pub(super) fn run_writer(
 
 impl Writer<'_> {
     fn acquire_lock(&self, deadline: Deadline) -> Result<LockHold, Error> {
+        // SQLite validates its page cache only as it takes a shared lock.
+        if with_session(self.connection, |session| session.get_snapshot_lsn()).is_some() {
+            return Err(Error::Invalid(
+                "a statement of the queue's connection is not reset".into(),
+            ));
+        }
         let lock = &self.store.write_lock;
         let ticket = lock.issue_ticket();
         let (guard, timeout) = loop {
@@ -213,6 +219,11 @@ impl Writer<'_> {
             session.forget_version();
         });
         drop(hold.guard);
+        if hold.progress.lock().failure.is_some() {
+            // SQLite validates its cached schema by a counter, which a lost commit may have used.
+            let result = self.connection.execute_batch("PRAGMA writable_schema=RESET");
+            result.expect("the queue cannot continue unless its connection allows the pragma");
+        }
         hold.replies.append(&mut hold.progress.lock().last_replies);
         hold.replies.into_iter().for_each(Replies::send_all);
     }

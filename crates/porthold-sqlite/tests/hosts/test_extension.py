@@ -92,13 +92,40 @@ class ExtensionTest(unittest.TestCase):
         refusal = self.run_porthold("fault", "lag", "--bytes", "1MiB", check=False)
         self.assertIn("would corrupt this SQLite database", refusal.stderr)
 
-    def test_attach_is_refused_only_with_exclusive_locking(self):
+    def test_refused_attach_fences_nobody(self):
+        primary = self.connect("primary")
+        output = self.run_shell(":memory:", f"ATTACH '{self.get_uri('primary&takeover=1')}' AS bank;")
+        self.assertIn("ATTACH is refused", output)
+        primary.execute("CREATE TABLE t (x)")
+
+    def test_vacuum_into_imports_a_file(self):
+        script = f"CREATE TABLE t AS SELECT 42 AS x; VACUUM INTO '{self.get_uri('primary')}';"
+        self.assertEqual(self.run_shell(":memory:", script), "")
+        self.assertEqual(query_value(self.connect("replica"), "SELECT x FROM t"), 42)
+
+    def test_allowed_attach_is_refused_only_with_exclusive_locking(self):
         self.connect("primary").execute("CREATE TABLE t AS SELECT 42 AS x")
-        script = f"ATTACH '{self.get_uri('replica')}' AS bank;\nSELECT x FROM t;"
+        script = f"ATTACH '{self.get_uri('replica&allow_attach=1')}' AS bank;\nSELECT x FROM t;"
         self.assertEqual(self.run_shell(":memory:", script), "42")
         output = self.run_shell(":memory:", f"PRAGMA locking_mode=EXCLUSIVE;\n{script}")
         self.assertIn("locking_mode=EXCLUSIVE would keep one snapshot", output)
         self.assertIn("no such table: t", output)
+
+    def test_compiled_in_exclusive_locking_is_refused_until_it_is_unset(self):
+        metadata = json.loads(subprocess.check_output(["cargo", "metadata", "--format-version", "1"]))
+        package = next(item for item in metadata["packages"] if item["name"] == "libsqlite3-sys")
+        source_directory = Path(package["manifest_path"]).parent / "sqlite3"
+        host = self.scratch_directory / "host"
+        subprocess.check_call([
+            "cc", "-DSQLITE_DEFAULT_LOCKING_MODE=1", "-I", source_directory, "-o", host,
+            Path(__file__).with_name("exclusive_default.c"), source_directory / "sqlite3.c",
+        ])
+        result = subprocess.run(
+            [host, LIBRARY, self.get_uri("replica")],
+            check=True, capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
+        )
+        self.assertEqual(result.stdout, f"{sqlite3.SQLITE_PERM} {sqlite3.SQLITE_OK}")
+        self.assertIn("locking_mode=EXCLUSIVE would keep one snapshot", result.stderr)
 
     def test_second_primary_is_refused_unless_it_takes_over(self):
         primary, replica = self.connect("primary"), self.connect("replica")

@@ -171,3 +171,44 @@ fn idle_queue_has_released_the_write_lock_when_it_replies() {
     }
     assert_eq!(get_total(&writer), 1_500);
 }
+
+#[test]
+fn schema_of_a_lost_commit_is_forgotten() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let _reader = old.create_accounts(10);
+    let queue = WriterQueue::start(old.connect()).unwrap();
+    let create_table = |name| format!("CREATE TABLE {name} (x); INSERT INTO {name} VALUES (1)");
+    old.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    thread::scope(|scope| {
+        let sql = create_table("lost");
+        let lost = scope.spawn(|| queue.execute_blocking(move |queued| queued.execute_batch(&sql)));
+        let append = old.block_on(old.log.gates().append.requests.wait_for_held());
+        // This table gets the same schema version and root page.
+        cluster.start_primary().connect().execute_batch(&create_table("kept")).unwrap();
+        append.release();
+        lost.join().unwrap().unwrap_err();
+    });
+    old.log.gates().append.requests.open();
+    let old = old.promote();
+    let result = queue.execute_blocking(|connection| connection.execute("DELETE FROM lost", []));
+    assert_contains(result.unwrap_err(), "no such table: lost");
+    assert_eq!(query_value::<i64>(&old.connect(), "SELECT count(*) FROM kept"), 1);
+}
+
+#[test]
+fn refuses_transactions_while_a_leaked_statement_holds_the_shared_lock() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let writer = primary.create_accounts(10);
+    let queue = WriterQueue::start(primary.connect()).unwrap();
+    let leak_statement = |connection: &Connection| {
+        let statement = Box::leak(Box::new(connection.prepare("SELECT * FROM accounts")?));
+        std::mem::ManuallyDrop::new(statement.query([])?).next().map(drop)
+    };
+    queue.execute_blocking(leak_statement).unwrap();
+    writer.execute_batch("UPDATE accounts SET balance = 0").unwrap();
+    let result = queue.execute_blocking(|connection| deposit(connection, 1, 1));
+    assert_contains(result.unwrap_err(), "is not reset");
+    assert_eq!(get_total(&writer), 0);
+}

@@ -10,8 +10,76 @@ const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
 /// Returns an in-memory connection with the database attached, so that pragmas bypass its VFS.
 fn attach_database(node: &Node) -> Connection {
     let connection = Connection::open_in_memory().unwrap();
-    connection.execute("ATTACH ? AS bank", [node.database.get_uri()]).unwrap();
+    connection.execute("ATTACH ? AS bank", [get_attachable_uri(node)]).unwrap();
     connection
+}
+
+fn get_attachable_uri(node: &Node) -> String {
+    format!("{}&allow_attach=1", node.database.get_uri())
+}
+
+#[test]
+fn refuses_attach_by_default() {
+    let clusters = [Cluster::new(), Cluster::new()];
+    let [primary, other] = clusters.each_ref().map(Cluster::start_primary);
+    let _writer = primary.create_accounts(10);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("local.db").display().to_string();
+    for main in [":memory:", &path, &other.database.get_uri()] {
+        let connection = Connection::open(main).unwrap();
+        for schema in ["bank", "vacuum_db"] {
+            let sql = format!("ATTACH '{}' AS {schema}", primary.database.get_uri());
+            assert_fails(&connection, &sql, SQLITE_PERM);
+            assert_last_error("open this database as main");
+            assert_fails(&connection, "SELECT * FROM accounts", SQLITE_ERROR);
+        }
+    }
+}
+
+#[test]
+fn attaches_a_fixed_lsn_in_any_locking_mode() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, connection) = (primary.create_accounts(10), Connection::open_in_memory().unwrap());
+    let uri = format!("{}&lsn={}", primary.database.get_uri(), get_token(&writer));
+    writer.execute_batch(DEPOSIT).unwrap();
+    query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
+    connection.execute("ATTACH ? AS bank", [uri]).unwrap();
+    assert_eq!(get_total(&connection), 1_000);
+}
+
+#[test]
+fn refuses_exclusive_locking_inside_a_read_transaction() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, reader) = (primary.create_accounts(10), primary.connect());
+    reader.execute_batch("ATTACH ':memory:' AS local; BEGIN").unwrap();
+    assert_eq!(get_total(&reader), 1_000);
+    for sql in [
+        "PRAGMA locking_mode=EXCLUSIVE",
+        "PRAGMA main.locking_mode('exclusive')",
+        "EXPLAIN PRAGMA \"locking_mode\" = [EXCLUSIVE]",
+    ] {
+        assert_contains(reader.prepare(sql).unwrap_err(), "locking_mode=EXCLUSIVE would keep");
+    }
+    for schema in ["local", "temp"] {
+        query_value::<String>(&reader, &format!("PRAGMA {schema}.locking_mode=EXCLUSIVE"));
+    }
+    reader.execute_batch("COMMIT").unwrap();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(get_total(&reader), 1_001);
+}
+
+#[test]
+fn refuses_to_attach_without_locking() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (_writer, connection) = (primary.create_accounts(1), Connection::open_in_memory().unwrap());
+    for parameter in ["nolock=1", "nolock=on", "immutable=1", "immutable=2"] {
+        let uri = format!("{}&{parameter}", get_attachable_uri(&primary));
+        connection.execute("ATTACH ? AS bank", [uri]).unwrap_err();
+        assert_last_error(parameter);
+    }
 }
 
 #[test]
@@ -50,7 +118,7 @@ fn refuses_to_attach_with_inherited_exclusive_locking() {
     for path in [":memory:".into(), directory.path().join("local.db")] {
         let connection = Connection::open(path).unwrap();
         query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
-        let sql = format!("ATTACH '{}' AS bank", primary.database.get_uri());
+        let sql = format!("ATTACH '{}' AS bank", get_attachable_uri(&primary));
         assert_fails(&connection, &sql, SQLITE_PERM);
         assert_last_error("locking_mode=EXCLUSIVE");
         query_value::<String>(&connection, "PRAGMA locking_mode=NORMAL");
@@ -107,7 +175,7 @@ fn refuses_a_transaction_over_two_databases() {
     for connection in [&local, &other.connect()] {
         connection.execute_batch("CREATE TABLE notes (text)").unwrap();
     }
-    let [uri, other_uri] = [&primary, &other].map(|node| node.database.get_uri());
+    let [uri, other_uri] = [&primary, &other].map(get_attachable_uri);
     let path = path.to_str().unwrap();
     for [main, attached] in [[&*uri, path], [path, &uri], [&uri, &other_uri]] {
         // With `MEMORY`, SQLite commits one file after the other without a super-journal.
