@@ -41,7 +41,8 @@ What the source showed, and what followed:
   the previous entry's term, so a segment that lost its end cannot be joined to the next by mistake.
 - **Torn or damaged?** All three nodes can be torn by one power loss, so a torn tail must not count as
   a lost disk. The first design scanned for valid frames after the bad one. Saving the synced position
-  in the manifest every 2 s is simpler, and also detects deleted segments.
+  in the manifest every 2 s is simpler, and also detects deleted segments. The last 2 s were
+  closed later: see [lost-log-records.md](lost-log-records.md).
 - **Clients find the leader by asking all nodes**, and a follower holds the request until it leads.
   Nobody polls during an election.
 

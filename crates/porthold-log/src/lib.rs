@@ -7,6 +7,7 @@ mod consensus;
 mod index;
 mod maintenance;
 mod node;
+mod observations;
 mod options;
 mod service;
 mod shared;

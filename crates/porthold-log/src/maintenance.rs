@@ -15,7 +15,7 @@ use crate::storage::{
 
 /// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
 const MIN_FILE_ENTRIES: u64 = 32 << 10;
-/// The manifest's `synced_position` is refreshed once in this many steps.
+/// The manifest's `synced_position` and `observed_lsn` are refreshed once in this many steps.
 const STEPS_PER_MANIFEST_SYNC: u64 = 8;
 
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl Maintenance {
         truncate_log(shared, storage, retained_lsn.0.min(get_commit_id_end(&previous)))?;
         save_commit_ids(shared, storage)?;
         if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC) {
-            save_synced_position(storage)?;
+            save_progress(shared, storage)?;
         }
         if *storage.manifest.get_contents() != *previous {
             storage.manifest.remove_obsolete_files()?;
@@ -77,13 +77,16 @@ impl Maintenance {
     }
 }
 
-/// Records how much of the log is durable, so that the next start counts damage to that part as a
-/// lost disk and not as a torn tail. Call it only after recovery.
-pub(crate) fn save_synced_position(storage: &Storage) -> Result<()> {
+/// Records how much of the log is durable here, and how much is committed. Both outlive a power
+/// loss, so that the next start can tell if either was lost. Call it only after recovery.
+pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
     let synced = storage.table.read().get_synced().0;
-    if synced > storage.manifest.get_contents().synced_position {
+    let observed_lsn = shared.observations.replicated_lsn.load(Ordering::SeqCst);
+    let saved = storage.manifest.get_contents();
+    if synced > saved.synced_position || observed_lsn > saved.observed_lsn {
         storage.manifest.update(|manifest| {
             manifest.synced_position = manifest.synced_position.max(synced);
+            manifest.observed_lsn = observed_lsn;
             Ok(())
         })?;
     }

@@ -14,7 +14,8 @@ use porthold_rpc::wire::{LogDiskCondition, LogManifest};
 use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
 use tokio::net::TcpListener;
 
-use crate::maintenance::{Maintenance, save_synced_position};
+use crate::maintenance::{Maintenance, save_progress};
+use crate::observations::Observations;
 use crate::shared::Shared;
 use crate::storage::{Directory, ManifestFile, load_storage, prepare_spare_segment, read_manifest};
 use crate::{LogOptions, consensus, index, service};
@@ -53,6 +54,7 @@ pub async fn start_node_with_options(
     let directory = Directory { path: data_directory, database: cluster.database };
     let manifest = open_manifest(&directory, create)?;
     let shared = Arc::new(Shared {
+        observations: Observations::new(&cluster, manifest.observed_lsn),
         cluster,
         transport,
         options,
@@ -148,6 +150,7 @@ impl Node for LogNode {
             ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
             ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_index_bytes", shared.index.count_memory_bytes() as u64),
+            ("log_observed_lsn", shared.observations.get_highest_lsn()),
             ("log_indexed_lsn", shared.index.get_end_lsn().0),
         ];
         let mut lsn = Lsn(0);
@@ -188,7 +191,8 @@ impl Node for LogNode {
             let finish = move || {
                 threads.into_iter().for_each(|thread| drop(thread.join()));
                 if shared.consensus.get().is_some()
-                    && let Some(Err(error)) = shared.storage.get().map(save_synced_position)
+                    && let Some(storage) = shared.storage.get()
+                    && let Err(error) = save_progress(&shared, storage)
                 {
                     tracing::warn!(%error, "cannot record the log's durable end");
                 }

@@ -22,6 +22,9 @@ pub struct LogOptions {
     pub min_free_disk_bytes: u64,
     /// A follower stands for election after 1 to 1.5 times this long without a leader.
     pub election_timeout: Duration,
+    /// If a majority of the log nodes has restarted, each waits up to this long after its start for
+    /// every page node and compute to report how much of the log it has seen.
+    pub observation_timeout: Duration,
     /// How often commit ids are saved, the log is truncated and the free space is checked.
     pub maintenance_interval: Duration,
 }
@@ -36,6 +39,7 @@ impl Default for LogOptions {
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
             min_free_disk_bytes: 1 << 30,
             election_timeout: Duration::from_millis(400),
+            observation_timeout: Duration::from_secs(3),
             maintenance_interval: Duration::from_millis(250),
         }
     }

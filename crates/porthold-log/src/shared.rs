@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::LogOptions;
 use crate::consensus::ConsensusHandle;
 use crate::index::PageIndex;
+use crate::observations::Observations;
 use crate::storage::Storage;
 
 /// A node that has not been level with a leader for this long sends its subscribers elsewhere.
@@ -46,6 +47,7 @@ pub(crate) struct Shared {
     pub current_at: Mutex<Option<Instant>>,
     /// What each page node has reported since this node started.
     pub durable_reports: Mutex<BTreeMap<String, Lsn>>,
+    pub observations: Observations,
     pub is_disk_low: AtomicBool,
     pub is_ingest_stopped: AtomicBool,
     pub failure: OnceLock<Error>,

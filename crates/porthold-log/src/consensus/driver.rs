@@ -252,6 +252,7 @@ impl Driver<'_> {
             return Ok(());
         };
         let (header, payload) = packet;
+        self.shared.observations.replicated_lsn.fetch_max(header.committed_lsn, Ordering::SeqCst);
         let now = Instant::now();
         if let Some(peer) = self.peers.get_mut(&header.from) {
             peer.disk_low_at = header.is_disk_low.then_some(now);

@@ -69,6 +69,7 @@ pub(super) async fn encode_message(
         snapshot,
         sender_commit,
         is_disk_low: shared.is_disk_low.load(std::sync::atomic::Ordering::Relaxed),
+        committed_lsn: shared.committed_lsn.borrow().0,
     };
     Ok((header, payload))
 }

@@ -8,6 +8,9 @@
 //!   highest term and casts no vote in it.
 //! - Any committed entry that it has forgotten is on another node, and so in the most up-to-date
 //!   log. So is any entry that a leader still counts as acknowledged by this node.
+//!
+//! Both hold only if the other disks are current, which is certain for nodes that have not
+//! restarted. If a majority has, that log must also reach every LSN that was observed as committed.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -27,6 +30,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
 
 use super::messages::decode_entries;
+use crate::observations::LOSS_MESSAGE;
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, WriteRequest};
 
@@ -49,6 +53,9 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         checkpoint_index: table.get_checkpoint().index,
         commit_index: table.get_committed().index,
         term_ends: table.list_term_ends(),
+        is_recovering: shared.consensus.get().is_none(),
+        end_lsn: Some(table.get_end_lsn(table.get_last_index())),
+        observed_lsn: shared.observations.get_highest_lsn(),
     })
 }
 
@@ -83,6 +90,8 @@ fn get_last_entry(summary: &LogSummary) -> (u64, u64) {
 }
 
 async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Result<()> {
+    // In this order, so that `own` includes the observation of every node that has reported.
+    let unreported_node = shared.find_unreported_node();
     let own = summarize_log(shared)?;
     let answers = try_join_all(shared.peers.values().map(|peer| async {
         let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?);
@@ -93,6 +102,7 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     .await?;
     let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
     check_failure_budget(&summaries)?;
+    check_observations(&summaries, unreported_node)?;
 
     let term = summaries.iter().map(|summary| summary.term).max().unwrap_or(0);
     shared.term.store(term, Ordering::SeqCst);
@@ -130,6 +140,28 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Fails if a majority has restarted, and the most up-to-date log may end before a commit.
+fn check_observations(summaries: &[&LogSummary], unreported_node: Option<String>) -> Result<()> {
+    if summaries.iter().filter(|summary| summary.is_recovering).count() <= summaries.len() / 2 {
+        return Ok(());
+    }
+    let observed_lsn = summaries.iter().map(|summary| summary.observed_lsn).max().unwrap_or(0);
+    let best = summaries.iter().max_by_key(|summary| get_last_entry(summary));
+    if let Some(end_lsn) = best.and_then(|summary| summary.end_lsn)
+        && end_lsn < observed_lsn
+    {
+        return Err(Error::Unavailable(format!(
+            "{LOSS_MESSAGE}: observed_lsn={observed_lsn}, but the most up-to-date log has \
+             end_lsn={end_lsn}"
+        )));
+    }
+    // The nodes of a new database start before its computes.
+    match unreported_node.filter(|_| summaries.iter().any(|summary| summary.term > 0)) {
+        Some(node) => Err(Error::Unavailable(format!("waiting for the observation of {node}"))),
+        None => Ok(()),
+    }
 }
 
 /// Returns the index and term of the last entry that both logs retain.

@@ -44,8 +44,7 @@ pub(crate) fn create_routes(shared: &Arc<Shared>, page_reads: &ReadServer) -> Ro
 
 impl LogService {
     /// Returns the bounds of `request`, if it is for this database and the node has recovered.
-    fn accept_request(&self, request: Request<LogRequest>) -> Result<(Lsn, Lsn), Status> {
-        let request = request.into_inner();
+    fn accept_request(&self, request: &LogRequest) -> Result<(Lsn, Lsn), Status> {
         check_database(&request.database, self.shared.cluster.database).map_err(encode_status)?;
         self.shared.get_consensus().map_err(encode_status)?;
         Ok((Lsn(request.after_lsn), Lsn(request.through_lsn)))
@@ -61,16 +60,18 @@ impl Log for LogService {
     type ReadChangedPagesStream = FragmentStream;
 
     async fn read_status(&self, request: Request<Streaming<LogRequest>>) -> StreamResult {
+        let is_trusted = require_write_access(&request).is_ok();
         let (mut requests, presence) = (request.into_inner(), self.presence.clone());
         spawn_handler(&self.shared, |shared, replies| async move {
             let mut is_first = true;
             while let Some(request) = requests.message().await.map_err(decode_status)? {
                 check_database(&request.database, shared.cluster.database)?;
-                let consensus = shared.get_consensus()?;
                 if std::mem::take(&mut is_first) {
-                    consensus.wait_for_leadership().await?;
+                    let observation = shared.record_observation(request.observation, is_trusted);
+                    shared.get_consensus()?.wait_for_leadership().await?;
+                    observation.verify_last_record(&shared).await?;
                 }
-                let view = consensus.read_index().await?;
+                let view = shared.read_verified_view().await?;
                 let is_writer_active = presence.is_writer_active(&view)?;
                 let (end_lsn, state) = (view.committed.end_lsn, view.committed.state);
                 replies
@@ -90,21 +91,24 @@ impl Log for LogService {
     }
 
     async fn subscribe(&self, request: Request<LogRequest>) -> StreamResult {
-        let (start_lsn, _) = self.accept_request(request)?;
+        let (start_lsn, _) = self.accept_request(request.get_ref())?;
+        let is_trusted = require_write_access(&request).is_ok();
+        let observation =
+            self.shared.record_observation(request.into_inner().observation, is_trusted);
         spawn_handler(&self.shared, |shared, replies| {
-            subscribe::serve_subscription(shared, start_lsn, replies)
+            subscribe::serve_subscription(shared, start_lsn, observation, replies)
         })
     }
 
     async fn read_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
-        let (after_lsn, through_lsn) = self.accept_request(request)?;
+        let (after_lsn, through_lsn) = self.accept_request(request.get_ref())?;
         spawn_handler(&self.shared, |shared, replies| {
             commit_ids::serve_commit_ids(shared, after_lsn, through_lsn, replies)
         })
     }
 
     async fn read_changed_pages(&self, request: Request<LogRequest>) -> StreamResult {
-        let (after_lsn, through_lsn) = self.accept_request(request)?;
+        let (after_lsn, through_lsn) = self.accept_request(request.get_ref())?;
         spawn_handler(&self.shared, |shared, replies| async move {
             if after_lsn >= through_lsn {
                 return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
@@ -126,12 +130,14 @@ impl Log for LogService {
         request: Request<LogDurableReport>,
     ) -> Result<Response<LogEmpty>, Status> {
         require_write_access(&request)?;
-        let LogDurableReport { database, node, durable_lsn } = request.into_inner();
+        let LogDurableReport { database, node, durable_lsn, observation } = request.into_inner();
         check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
         if !self.shared.cluster.list_nodes(Role::Page).any(|page_node| page_node.name == node) {
             return Err(encode_status(Error::Invalid(format!("{node:?} is not a page node"))));
         }
         self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
+        let observation = self.shared.record_observation(observation, true);
+        observation.verify_last_record(&self.shared).await.map_err(encode_status)?;
         Ok(Response::new(LogEmpty {}))
     }
 }

@@ -11,6 +11,7 @@ use porthold_rpc::wire::LogInterval;
 use tokio::time::timeout;
 
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
 const MAX_BATCH_BYTES: u64 = 512 << 10;
@@ -54,6 +55,7 @@ pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
 pub(super) async fn serve_subscription(
     shared: Arc<Shared>,
     mut position: Lsn,
+    observation: ClientObservation,
     replies: Replies,
 ) -> Result<()> {
     let storage = shared.get_storage()?;
@@ -61,10 +63,11 @@ pub(super) async fn serve_subscription(
     let send_batch = |Lsn(after_lsn), bytes: Bytes| {
         replies.send(LogInterval { after_lsn, through_lsn: after_lsn + bytes.len() as u64 }, bytes)
     };
-    let mut heartbeat_delay = None;
+    let (mut heartbeat_delay, mut is_verified) = (None, false);
     loop {
         wakeups.mark_unchanged();
         let plan = storage.plan_log_read(position, MAX_BATCH_BYTES)?;
+        is_verified = is_verified || observation.verify_last_record(&shared).await?;
         // Only a node that is level with the leader may say that there is nothing new.
         if plan.is_none() && !shared.is_current() {
             return Err(report_behind(&shared));

@@ -14,6 +14,7 @@ use tonic::Streaming;
 
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use crate::consensus::{Event, View, report_not_leader};
+use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
 /// A writer is inactive after this much silence. It also has this long to find a new leader.
@@ -103,10 +104,11 @@ pub(super) async fn serve_writer(
     replies: Replies,
 ) -> Result<()> {
     let mut packets = PacketReader::<LogWrite>::new(shared.cluster.database, fragments);
-    let claim = packets.read_packet(CLAIM_TIMEOUT).await?.0.claim;
+    let (LogWrite { claim, observation, .. }, _) = packets.read_packet(CLAIM_TIMEOUT).await?;
+    let observation = shared.record_observation(observation, true);
     let claim = claim.ok_or_else(|| Error::Invalid("the first packet has no claim".into()))?;
     let mut views = shared.get_consensus()?.view.clone();
-    let session = open_session(&shared, &mut views, claim).await?;
+    let session = open_session(&shared, &mut views, claim, &observation).await?;
     let guard = presence.add_stream(session.term, session.epoch);
     tokio::select! {
         outcome = receive_appends(&shared, session, packets, guard) => outcome,
@@ -115,14 +117,16 @@ pub(super) async fn serve_writer(
 }
 
 async fn open_session(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     views: &mut watch::Receiver<View>,
     claim: LogWriterClaim,
+    observation: &ClientObservation,
 ) -> Result<Session> {
     let consensus = shared.get_consensus()?;
     consensus.wait_for_leadership().await?;
+    observation.verify_last_record(shared).await?;
     // A deposed leader could know an older epoch, and would fence the rightful writer.
-    let mut view = consensus.read_index().await?;
+    let mut view = shared.read_verified_view().await?;
     let term = view.get_leadership()?.term;
     let is_in_term =
         |view: &View| view.leadership.is_some_and(|leadership| leadership.term == term);

@@ -28,6 +28,10 @@ impl Directory {
         self.path.join("manifest")
     }
 
+    pub fn locate_synced_marker(&self) -> PathBuf {
+        self.path.join("synced")
+    }
+
     pub fn locate_spare_segment(&self) -> PathBuf {
         self.path.join("spare")
     }

@@ -12,6 +12,7 @@ use prost::Message;
 
 use super::directory::describe_io;
 use super::frame::{SEGMENT_FORMAT, parse_frame};
+use super::synced_marker::read_synced_marker;
 use super::{Directory, EntryTable, ManifestFile, Position, Storage, read_commit_id_file};
 
 /// Loads the longest valid prefix of the log that `manifest` describes.
@@ -28,9 +29,10 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     if start != Position::default() {
         load_segments(&directory, &mut table, start)?;
     }
-    // A log that ends after `synced_position` has at worst a torn tail or an old disk's. One that
+    // A log that ends at the synced position has at worst a torn tail or an old disk's. One that
     // ends before it has lost data, which counts against the failure budget.
-    if table.get_cursor() < Position(manifest.synced_position) {
+    let marked_position = read_synced_marker(&directory).unwrap_or_default();
+    if table.get_cursor() < marked_position.max(Position(manifest.synced_position)) {
         let (segment, offset) = (table.get_cursor().get_segment(), table.get_cursor().get_offset());
         tracing::warn!(segment, offset, "the log is damaged, so the disk counts as lost");
         manifest.set_condition(LogDiskCondition::Rebuilding);

@@ -7,6 +7,7 @@ mod frame;
 mod load;
 mod manifest;
 mod read;
+mod synced_marker;
 mod writer;
 
 use parking_lot::RwLock;

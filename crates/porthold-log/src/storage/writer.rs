@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use super::directory::describe_io;
 use super::frame::{Frame, SEGMENT_FORMAT};
+use super::synced_marker::SyncedMarker;
 use super::{Position, Storage, write_commit_id_file};
 use crate::shared::Shared;
 
@@ -79,6 +80,7 @@ impl DiskWriter {
 
 struct SegmentOutput<'a> {
     storage: &'a Storage,
+    marker: SyncedMarker<'a>,
     /// The segment of `end`, unless it has not been created.
     file: Option<Arc<File>>,
     /// The end of the last frame. `buffer` holds the bytes just before it.
@@ -99,6 +101,7 @@ impl<'a> SegmentOutput<'a> {
         file.iter().try_for_each(File::sync_data).map_err(describe_io("fsync", &path))?;
         // The manifest records any loss before the evidence of it is removed.
         storage.manifest.update(|_| Ok(()))?;
+        let marker = SyncedMarker::create(directory, end)?;
         if let Some(file) = &file {
             let truncated = file.set_len(end.get_offset()).and_then(|()| file.sync_all());
             truncated.map_err(describe_io("truncate", &path))?;
@@ -110,7 +113,8 @@ impl<'a> SegmentOutput<'a> {
         }
         storage.manifest.remove_obsolete_files()?;
         directory.sync()?;
-        Ok(Self { storage, file: file.map(Arc::new), end, buffer: Vec::new(), is_dirty: false })
+        let file = file.map(Arc::new);
+        Ok(Self { storage, marker, file, end, buffer: Vec::new(), is_dirty: false })
     }
 
     fn write_request(&mut self, request: &WriteRequest) -> Result<()> {
@@ -197,6 +201,7 @@ impl<'a> SegmentOutput<'a> {
         if std::mem::take(&mut self.is_dirty) {
             self.flush()?;
             self.use_file("fsync", File::sync_data)?;
+            self.marker.advance_to(self.end)?;
         }
         Ok(())
     }

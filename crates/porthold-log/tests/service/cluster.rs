@@ -46,6 +46,7 @@ pub fn create_small_options() -> LogOptions {
         tail_bytes: 32 << 10,
         index_run_bytes: 48 << 10,
         min_free_disk_bytes: 0,
+        observation_timeout: Duration::ZERO,
         maintenance_interval: Duration::from_millis(10),
         ..LogOptions::default()
     }
@@ -229,6 +230,13 @@ impl TestCluster {
             node.shut_down().await;
             tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
         }
+    }
+
+    /// Stops node `index` with no shutdown step, and leaves its files as they were at that moment.
+    pub async fn kill_node(&mut self, index: usize) {
+        let files = self.save_disk(index);
+        self.stop_node(index).await;
+        self.restore_disk(index, &files);
     }
 
     pub async fn stop_all(&mut self) {

@@ -39,6 +39,12 @@ impl History {
         Self { writer, bytes, commits: Vec::new(), sent_bytes }
     }
 
+    /// Continues from the start of `writer`. The earlier bytes are unknown, and left as zeros.
+    pub fn resume(writer: Box<dyn LogWriter>) -> Self {
+        let sent_bytes = writer.start_lsn().0 as usize;
+        Self { writer, bytes: vec![0; sent_bytes], commits: Vec::new(), sent_bytes }
+    }
+
     /// Opens the next epoch, once every append is acknowledged, and returns the previous writer.
     pub async fn open_next_epoch(&mut self, log: &dyn LogService) -> Box<dyn LogWriter> {
         let writer =

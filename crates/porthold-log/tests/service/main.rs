@@ -3,6 +3,7 @@
 mod cluster;
 mod failover;
 mod history;
+mod lost_records;
 mod page_index;
 mod random_faults;
 mod recovery;

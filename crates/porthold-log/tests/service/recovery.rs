@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::cluster::{NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline, wait_until};
 use crate::history::{History, read_commit_ids};
 
-fn flip_byte(path: &Path, offset: usize) {
+pub fn flip_byte(path: &Path, offset: usize) {
     let mut bytes = std::fs::read(path).unwrap();
     bytes[offset] ^= 0x10;
     std::fs::write(path, bytes).unwrap();
@@ -35,7 +35,7 @@ async fn start_with_history() -> (TestCluster, History) {
     (cluster, history)
 }
 
-async fn assert_refuses_service(cluster: &TestCluster, loading: &[usize]) {
+pub async fn assert_refuses_service(cluster: &TestCluster, loading: &[usize]) {
     let status = cluster.connect("test").read_status(Instant::now() + REFUSAL_PERIOD).await;
     assert!(matches!(status, Err(Error::Timeout { .. })), "{status:?}");
     for index in loading {

@@ -84,9 +84,12 @@ async fn two_streams_of_one_writer_append_each_record_once() {
     let address = &cluster.create_config(CLIENT).nodes[cluster.find_leader().await].address;
     let database = cluster.config.database;
     let encode_packet = |claim, start_lsn, bytes| {
-        split_packet(encode_database(database), (LogWrite { claim, start_lsn }, bytes))
-            .next()
-            .unwrap()
+        split_packet(
+            encode_database(database),
+            (LogWrite { claim, start_lsn, observation: None }, bytes),
+        )
+        .next()
+        .unwrap()
     };
     let mut streams = Vec::new();
     for _ in 0..2 {

@@ -2,11 +2,13 @@
 
 mod bulk_reads;
 mod nodes;
+mod observation;
 mod status;
 mod subscription;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -51,6 +53,7 @@ pub struct LogClient {
     reports: Reports,
     report_task: OnceLock<AbortOnDropHandle<()>>,
     _status_task: AbortOnDropHandle<()>,
+    _save_task: Option<AbortOnDropHandle<()>>,
 }
 
 impl LogClient {
@@ -73,7 +76,18 @@ impl LogClient {
             reports: Reports::default(),
             report_task: OnceLock::new(),
             _status_task: AbortOnDropHandle::new(status_task),
+            _save_task: None,
         })
+    }
+
+    /// Keeps the identity of the last record that a subscription returned in the file `path`. After
+    /// a restart, the log nodes can then still tell if they have lost what this client has seen.
+    #[must_use]
+    pub fn with_observation_file(self, path: PathBuf) -> Self {
+        let (observation, database) = (self.nodes.observation.clone(), self.nodes.cluster.database);
+        observation.load_last_record(&path, database);
+        let save_task = self.runtime.spawn(observation.save_last_records(path, database));
+        Self { _save_task: Some(AbortOnDropHandle::new(save_task)), ..self }
     }
 
     /// Adds the payload bytes received of each kind, and the counters of per-page reads.
@@ -179,6 +193,7 @@ impl LogService for LogClient {
     }
 
     fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
+        self.nodes.observation.observe_lsn(lsn);
         self.reports.lock().insert(node.into(), lsn);
         self.report_task.get_or_init(|| {
             let (nodes, reports) = (self.nodes.clone(), self.reports.clone());
@@ -197,8 +212,9 @@ async fn send_reports(nodes: &Nodes, index: usize, reports: &Reports) {
         while is_healthy {
             let latest = reports.lock().clone();
             for (node, Lsn(durable_lsn)) in latest {
-                let report =
-                    LogDurableReport { database: nodes.database.clone(), node, durable_lsn };
+                let (database, observation) =
+                    (nodes.database.clone(), Some(nodes.observation.encode()));
+                let report = LogDurableReport { database, node, durable_lsn, observation };
                 let outcome = timeout(ATTEMPT_TIMEOUT, stub.report_durable_lsn(report)).await;
                 is_healthy &= matches!(outcome, Ok(Ok(_)));
             }

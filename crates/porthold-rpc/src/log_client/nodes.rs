@@ -13,6 +13,7 @@ use prost::Message;
 use tokio::time::{sleep, timeout, timeout_at};
 use tonic::{Response, Status, Streaming};
 
+use super::observation::Observation;
 use crate::log_codec::{PacketReader, encode_database};
 use crate::wire::log_client::LogClient as Stub;
 use crate::wire::{LogFragment, LogRequest, decode_status};
@@ -31,6 +32,7 @@ pub(super) struct Nodes {
     pub database: Bytes,
     /// The node that this client reads from while every node is healthy.
     pub preferred_index: usize,
+    pub observation: Arc<Observation>,
     pub subscription_bytes: AtomicU64,
     pub subscription_connects: AtomicU64,
     pub page_set_bytes: AtomicU64,
@@ -54,6 +56,7 @@ impl Nodes {
         Ok(Self {
             database: encode_database(cluster.database),
             preferred_index: spread % addresses.len(),
+            observation: Arc::new(Observation::new(client)),
             cluster,
             addresses,
             transport,
@@ -77,7 +80,18 @@ impl Nodes {
 
     pub fn create_request(&self, after_lsn: Lsn, through_lsn: Lsn) -> LogRequest {
         let database = self.database.clone();
-        LogRequest { database, after_lsn: after_lsn.0, through_lsn: through_lsn.0 }
+        LogRequest {
+            database,
+            after_lsn: after_lsn.0,
+            through_lsn: through_lsn.0,
+            observation: None,
+        }
+    }
+
+    /// Returns the request that opens a status stream, or a subscription from `position`.
+    pub fn create_opening_request(&self, position: Lsn) -> LogRequest {
+        let observation = Some(self.observation.encode());
+        LogRequest { observation, ..self.create_request(position, position) }
     }
 
     pub fn create_reader<Header: Message + Default>(

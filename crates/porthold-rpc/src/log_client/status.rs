@@ -35,6 +35,9 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
                 continue;
             }
         };
+        if let Ok(status) = &status {
+            nodes.observation.observe_lsn(status.end_lsn);
+        }
         for waiter in waiters.drain(..) {
             waiter.send(status.clone()).ok();
         }
@@ -43,9 +46,8 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
 
 /// Cancel safe: `leader` is empty while a request is outstanding, so no late reply is ever read.
 async fn query_leader(nodes: &Nodes, leader: &mut Option<Connection>) -> Result<LogStatusReply> {
-    let request = &nodes.create_request(Lsn(0), Lsn(0));
     if let Some(mut connection) = leader.take()
-        && connection.requests.try_send(request.clone()).is_ok()
+        && connection.requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).is_ok()
         && let Ok((reply, _)) = connection.replies.read_packet(SILENCE_TIMEOUT).await
     {
         *leader = Some(connection);
@@ -53,7 +55,7 @@ async fn query_leader(nodes: &Nodes, leader: &mut Option<Connection>) -> Result<
     }
     let attempt = |index| async move {
         let (requests, receiver) = mpsc::channel(1);
-        requests.try_send(request.clone()).expect("the channel is new");
+        requests.try_send(nodes.create_opening_request(Lsn(0))).expect("the channel is new");
         let response = nodes.connect(index)?.read_status(ReceiverStream::new(receiver)).await;
         let mut replies = nodes.create_reader(response)?;
         let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;

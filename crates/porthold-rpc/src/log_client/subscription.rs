@@ -60,7 +60,7 @@ pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item =
 
 /// Subscribes on one node, which confirms with a heartbeat that it can serve `position`.
 async fn open_source(nodes: &Nodes, index: usize, position: Lsn) -> Result<Source> {
-    let response = nodes.connect(index)?.subscribe(nodes.create_request(position, position)).await;
+    let response = nodes.connect(index)?.subscribe(nodes.create_opening_request(position)).await;
     let mut packets = nodes.create_reader(response)?;
     packets.read_packet(ATTEMPT_TIMEOUT).await?;
     nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
@@ -111,6 +111,7 @@ impl Subscription {
                         source.silence_timeout = BUSY_SILENCE_TIMEOUT;
                         let bytes = bytes.slice(repeated_bytes..);
                         let batch = LogBatch { start_lsn: position, bytes };
+                        nodes.observation.observe_batch(&batch);
                         self.position = batch.end_lsn();
                         return Ok(batch);
                     }

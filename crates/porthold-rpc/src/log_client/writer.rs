@@ -16,6 +16,7 @@ use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, is_permanent};
+use super::observation::Observation;
 use crate::injection::Delay;
 use crate::log_codec::{Packet, PacketReader, split_packet};
 use crate::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
@@ -69,6 +70,7 @@ impl Writer {
             sent_count: 0,
             packet_ends: VecDeque::new(),
             is_overloaded: is_overloaded.clone(),
+            observation: nodes.observation.clone(),
         };
         let _task = AbortOnDropHandle::new(tokio::spawn(pipeline.run(nodes, claim, connection)));
         Ok(Self { epoch, start_lsn, end_lsn: Mutex::new(start_lsn), appends, is_overloaded, _task })
@@ -145,7 +147,8 @@ async fn connect_to_leader(
 ) -> Result<(Connection, LogAcknowledgement)> {
     let attempt = |index| async move {
         let (packets, receiver) = mpsc::channel(4);
-        let header = LogWrite { claim: Some(claim.clone()), start_lsn: 0 };
+        let observation = Some(nodes.observation.encode());
+        let header = LogWrite { claim: Some(claim.clone()), start_lsn: 0, observation };
         packets.try_send((header, Bytes::new())).expect("the channel is new");
         let database = nodes.database.clone();
         let fragments = ReceiverStream::new(receiver)
@@ -167,6 +170,7 @@ struct Pipeline {
     /// The end LSN of each unacknowledged packet on the current connection.
     packet_ends: VecDeque<Lsn>,
     is_overloaded: Arc<AtomicBool>,
+    observation: Arc<Observation>,
 }
 
 impl Pipeline {
@@ -259,11 +263,12 @@ impl Pipeline {
         let payload = if parts.len() == 1 { first.bytes.clone() } else { parts.concat().into() };
         self.sent_count += parts.len();
         self.packet_ends.push_back(Lsn(first.start_lsn.0 + payload.len() as u64));
-        (LogWrite { claim: None, start_lsn: first.start_lsn.0 }, payload)
+        (LogWrite { start_lsn: first.start_lsn.0, ..LogWrite::default() }, payload)
     }
 
     fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) {
         let durable_lsn = Lsn(acknowledgement.durable_lsn);
+        self.observation.observe_lsn(durable_lsn);
         self.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
         while self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn).is_some() {

@@ -1,0 +1,49 @@
+//! The file that tells damage to synced frames from a torn tail.
+//!
+//! It holds the end of the synced frames, and is overwritten after every fdatasync of a segment and
+//! before the acknowledgement. It is not synced itself, which would double the commit latency. So it
+//! is exact after a process crash, and a lower bound after a power loss.
+//!
+//! Format: a file header, the `u32` checksum of the rest, and the `u64` position.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use porthold_core::{FileFormat, Result};
+
+use super::directory::describe_io;
+use super::{Directory, Position};
+
+const MARKER_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGEND", version: 1 };
+
+fn encode_marker(directory: &Directory, position: Position) -> Vec<u8> {
+    MARKER_FORMAT.encode_file(directory.database, &position.0.to_le_bytes())
+}
+
+/// Returns `None` if the file is damaged, or missing as in a directory of version 0.1.0.
+pub(super) fn read_synced_marker(directory: &Directory) -> Option<Position> {
+    let bytes = std::fs::read(directory.locate_synced_marker()).ok()?;
+    let body = MARKER_FORMAT.decode_file(&bytes, directory.database).ok()?;
+    Some(Position(u64::from_le_bytes(body.try_into().ok()?)))
+}
+
+pub(super) struct SyncedMarker<'a> {
+    directory: &'a Directory,
+    file: File,
+}
+
+impl<'a> SyncedMarker<'a> {
+    /// Replaces the file durably, because `position` is below its contents after a repair.
+    pub fn create(directory: &'a Directory, position: Position) -> Result<Self> {
+        let path = directory.locate_synced_marker();
+        directory.replace_file(&path, &[&encode_marker(directory, position)])?;
+        let file = File::options().write(true).open(&path).map_err(describe_io("open", &path))?;
+        Ok(Self { directory, file })
+    }
+
+    /// Records that every frame before `position` is durable.
+    pub fn advance_to(&self, position: Position) -> Result<()> {
+        let outcome = self.file.write_all_at(&encode_marker(self.directory, position), 0);
+        outcome.map_err(|error| describe_io("write", &self.directory.locate_synced_marker())(error))
+    }
+}

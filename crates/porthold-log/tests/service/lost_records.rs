@@ -1,0 +1,241 @@
+//! Losses past the failure budget that leave every file valid. Each must end in a refusal.
+
+use futures::StreamExt;
+use porthold_core::{Epoch, LogService, Lsn};
+use porthold_rpc::{AdminCommand, LogClient, NodeState};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use crate::cluster::{
+    NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
+};
+use crate::history::{History, create_identity};
+use crate::recovery::{assert_refuses_service, flip_byte};
+
+/// Three nodes that have the same 100 commits, and a copy of each one's disk.
+struct Fixture {
+    cluster: TestCluster,
+    history: History,
+    backups: [TempDir; NODE_COUNT],
+    backup_lsn: Lsn,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        // With no maintenance step, no file changes while the log is idle.
+        let mut cluster = TestCluster::start_with(|cluster| {
+            cluster.options.maintenance_interval = 10 * TIMEOUT;
+            cluster.options.segment_bytes = 64 << 20;
+        })
+        .await;
+        let mut history = History::open(&cluster.connect("writer")).await;
+        history.write_commits(100).await;
+        let backup_lsn = history.get_end_lsn();
+        for index in 0..NODE_COUNT {
+            wait_until("the node has the log", || cluster.get_status(index).lsn == backup_lsn)
+                .await;
+        }
+        cluster.stop_all().await;
+        let backups = [0, 1, 2].map(|index| cluster.save_disk(index));
+        cluster.start_all().await;
+        cluster.wait_until_running().await;
+        Self { cluster, history, backups, backup_lsn }
+    }
+
+    /// Closes the writer, stops every node and restores the old disks. Returns the current disks.
+    async fn restore_old_disks(self) -> (TestCluster, [TempDir; NODE_COUNT]) {
+        let Self { mut cluster, history, backups, .. } = self;
+        drop(history);
+        cluster.stop_all().await;
+        let current_disks = [0, 1, 2].map(|index| cluster.save_disk(index));
+        (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &backups[index]));
+        (cluster, current_disks)
+    }
+
+    /// Commits on only two nodes, and returns them and the third.
+    async fn commit_without_follower(&mut self) -> [usize; NODE_COUNT] {
+        let roles = self.cluster.list_roles().await;
+        self.cluster.get_node(roles[2]).execute_command(AdminCommand::StopIngest).await.unwrap();
+        self.history.write_commits(100).await;
+        roles
+    }
+}
+
+async fn wait_until_majority_fails(cluster: &TestCluster) {
+    let has_failed = |index: &usize| cluster.get_status(*index).state == NodeState::Failed;
+    wait_until("a majority fails", || (0..NODE_COUNT).filter(has_failed).count() >= 2).await;
+    assert_refuses_service(cluster, &[]).await;
+}
+
+/// Writes other commits on a log that has only the first 100, until it is longer than before.
+async fn write_new_history(cluster: &TestCluster) {
+    let log = cluster.connect("new-writer");
+    let writer = log.open_writer(Epoch(1), create_identity("next"), create_deadline()).await;
+    let mut history = History::resume(writer.unwrap());
+    history.write_commits(300).await;
+}
+
+#[tokio::test]
+async fn damage_to_the_last_acknowledged_frame_counts_as_a_lost_disk_after_a_kill() {
+    let mut fixture = Fixture::start().await;
+    let [leader, follower, lagging] = fixture.commit_without_follower().await;
+    let Fixture { mut cluster, history, backups, .. } = fixture;
+    let History { writer, bytes, .. } = history;
+    drop(writer);
+    // No process remembers the commits, so only the two disks can show the loss.
+    for index in [lagging, leader, follower] {
+        cluster.kill_node(index).await;
+    }
+    cluster.restore_disk(lagging, &backups[lagging]);
+    let intact_disk = cluster.save_disk(follower);
+    for index in [leader, follower] {
+        let path = cluster.list_files(index, "segment").pop().unwrap();
+        let segment = std::fs::read(&path).unwrap();
+        let last_bytes = &bytes[bytes.len() - 300..];
+        flip_byte(&path, segment.windows(300).rposition(|window| window == last_bytes).unwrap());
+    }
+    cluster.start_all().await;
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+    cluster.stop_node(follower).await;
+    cluster.restore_disk(follower, &intact_disk);
+    cluster.start_node(follower).await;
+    let status = cluster.connect("test").read_status(create_deadline()).await.unwrap();
+    assert_eq!(status.end_lsn, Lsn(bytes.len() as u64));
+}
+
+#[tokio::test]
+async fn opens_directories_with_a_missing_or_damaged_synced_marker() {
+    let Fixture { mut cluster, mut history, .. } = Fixture::start().await;
+    cluster.stop_all().await;
+    for index in [0, 1] {
+        std::fs::remove_file(cluster.locate_directory(index).join("synced")).unwrap();
+    }
+    flip_byte(&cluster.locate_directory(2).join("synced"), 42);
+    cluster.start_all().await;
+    history.write_commits(10).await;
+    history.check_log(&cluster.connect("test"), Lsn(0)).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_lost_disk_are_refused_if_the_third_node_heard_of_a_later_commit() {
+    let mut fixture = Fixture::start().await;
+    let [leader, follower, lagging] = fixture.commit_without_follower().await;
+    let Fixture { mut cluster, history, backups, .. } = fixture;
+    let end_lsn = history.get_end_lsn();
+    drop(history);
+    let has_heard = || cluster.get_metric(lagging, "log_observed_lsn") == end_lsn.0;
+    wait_until("the third node hears of the commits", has_heard).await;
+    cluster.stop_node(leader).await;
+    cluster.stop_node(follower).await;
+    let current_disk = cluster.save_disk(follower);
+    cluster.wipe_disk(leader);
+    cluster.restore_disk(follower, &backups[follower]);
+    cluster.start_all().await;
+    assert_refuses_service(&cluster, &[leader, follower]).await;
+
+    // The third node's manifest keeps the observation.
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+    cluster.stop_node(follower).await;
+    cluster.restore_disk(follower, &current_disk);
+    cluster.start_node(follower).await;
+    let status = cluster.connect("test").read_status(create_deadline()).await.unwrap();
+    assert_eq!(status.end_lsn, end_lsn);
+}
+
+#[tokio::test]
+async fn old_disks_are_refused_if_the_writer_has_a_later_acknowledgement() {
+    let Fixture { mut cluster, mut history, backups, .. } = Fixture::start().await;
+    history.write_commits(100).await;
+    cluster.stop_all().await;
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &backups[index]));
+    // The configured nodes never report, so the writer has this long to reconnect.
+    cluster.options.observation_timeout = REFUSAL_PERIOD;
+    cluster.start_all().await;
+    for index in 0..NODE_COUNT {
+        let get_observed_lsn = || cluster.get_metric(index, "log_observed_lsn");
+        wait_until("the writer reports", || get_observed_lsn() == history.get_end_lsn().0).await;
+    }
+    assert!(timeout(2 * REFUSAL_PERIOD, history.send_commits(1)).await.is_err());
+    assert_refuses_service(&cluster, &[]).await;
+}
+
+#[tokio::test]
+async fn recovery_of_a_majority_waits_for_every_page_node_and_refuses_if_one_is_ahead() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let (end_lsn, backup_lsn) = (fixture.history.get_end_lsn(), fixture.backup_lsn);
+    let (mut cluster, current_disks) = fixture.restore_old_disks().await;
+    cluster.config.nodes.retain(|node| !node.role.is_compute());
+    cluster.options.observation_timeout = 10 * TIMEOUT;
+    cluster.start_all().await;
+    let page_nodes = ["page-0", "page-1"].map(|name| cluster.connect(name));
+    page_nodes[0].report_durable_lsn("page-0", backup_lsn);
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+    page_nodes[1].report_durable_lsn("page-1", end_lsn);
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+    // With two current disks the log has the commits, and the wait ends long before its timeout.
+    for index in [0, 1] {
+        cluster.stop_node(index).await;
+        cluster.restore_disk(index, &current_disks[index]);
+    }
+    cluster.start_all().await;
+    let status = cluster.connect("test").read_status(create_deadline()).await.unwrap();
+    assert_eq!(status.end_lsn, end_lsn);
+}
+
+#[tokio::test]
+async fn a_compute_that_reports_a_later_lsn_after_recovery_stops_the_log() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let compute = fixture.cluster.connect("replica-0");
+    compute.read_status(create_deadline()).await.unwrap();
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+    tokio::select! {
+        status = compute.read_status(create_deadline() + TIMEOUT) => panic!("{status:?}"),
+        () = wait_until_majority_fails(&cluster) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_subscriber_of_the_lost_history_gets_no_record_of_a_longer_new_one() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let mut batches = fixture.cluster.connect("replica-0").subscribe(Lsn(0));
+    fixture.history.check_stream(&mut batches, Lsn(0)).await;
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.start_all().await;
+    write_new_history(&cluster).await;
+    tokio::select! {
+        batch = batches.next() => panic!("{:?}", batch.map(|batch| batch.map(drop))),
+        () = wait_until_majority_fails(&cluster) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_page_node_that_was_down_during_a_new_history_stops_the_log_when_it_returns() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("last-record");
+    let connect = |cluster: &TestCluster| -> LogClient {
+        cluster.connect("page-0").with_observation_file(path.clone())
+    };
+    let (page_node, start_lsn) = (connect(&fixture.cluster), fixture.history.commits[150].lsn);
+    fixture.history.check_log(&page_node, start_lsn).await;
+    let is_saved = || std::fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 0);
+    wait_until("the last record is saved", is_saved).await;
+    drop(page_node);
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.start_all().await;
+    write_new_history(&cluster).await;
+    let page_node = connect(&cluster);
+    page_node.report_durable_lsn("page-0", Lsn(0));
+    wait_until_majority_fails(&cluster).await;
+}
