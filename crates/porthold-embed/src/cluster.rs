@@ -66,9 +66,17 @@ impl ClusterHandle {
         let credentials =
             credentials_directory.map(Credentials::load_from_directory).transpose()?;
         let credentials = credentials.unwrap_or_default();
+        let uses_tls = credentials_directory
+            .is_some_and(|directory| directory.join(Credentials::AUTHORITY_FILE).exists());
         match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
             Ok(cluster) => Ok(Self::new(cluster, credentials)),
-            Err(porthold_cluster::Error::Unavailable(text)) => Err(Error::Unavailable(text)),
+            Err(porthold_cluster::Error::Unavailable(text)) if uses_tls => {
+                Err(Error::Unavailable(text))
+            }
+            Err(porthold_cluster::Error::Unavailable(text)) => Err(Error::Unavailable(format!(
+                "{text}; a cluster that uses TLS needs a credentials directory with {}",
+                Credentials::AUTHORITY_FILE
+            ))),
             Err(error) => Err(Error::Invalid(error.to_string())),
         }
     }

@@ -1,37 +1,18 @@
-"""Tests the loadable extension in the stock shell and in Python, on a real cluster.
+"""Tests the loadable extension in the stock shell and in Python, on a real cluster."""
 
-Usage: python3 test_extension.py BUILD_DIRECTORY, after `cargo build --workspace`.
-"""
-
-import ctypes
 import json
 import os
 import sqlite3
 import subprocess
-import sys
 import tempfile
 import threading
 import unittest
 from pathlib import Path
 
-BUILD_DIRECTORY = Path(sys.argv.pop(1)).resolve()
-LIBRARY = str(BUILD_DIRECTORY / "libporthold_sqlite")
-TIMEOUT_SECONDS = 120
+import fixture
+from fixture import LIBRARY, TIMEOUT_SECONDS, query_value
 
-
-def load_extension():
-    """Loads the extension through ctypes, which also works without `enable_load_extension`."""
-    import _sqlite3
-
-    host = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
-    handle = ctypes.c_void_p()
-    host.sqlite3_open(b":memory:", ctypes.byref(handle))
-    host.sqlite3_enable_load_extension(handle, 1)
-    assert host.sqlite3_load_extension(handle, LIBRARY.encode(), None, None) == 0
-
-
-def query_value(connection, sql, *parameters):
-    return connection.execute(sql, parameters).fetchone()[0]
+setUpModule = fixture.load_extension
 
 
 class ExtensionTest(unittest.TestCase):
@@ -42,10 +23,7 @@ class ExtensionTest(unittest.TestCase):
         self.addCleanup(self.run_porthold, "down")
 
     def run_porthold(self, command, *arguments, check=True):
-        return subprocess.run(
-            [BUILD_DIRECTORY / "porthold", command, "--dir", self.cluster_directory, *arguments],
-            check=check, capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
-        )
+        return fixture.run_porthold(command, "--dir", self.cluster_directory, *arguments, check=check)
 
     def get_uri(self, role):
         return f"file:bank?vfs=porthold&dir={self.cluster_directory}&role={role}"
@@ -57,17 +35,8 @@ class ExtensionTest(unittest.TestCase):
         self.addCleanup(connection.close)
         return connection
 
-    def start_shell(self, uri):
-        shell = subprocess.Popen(
-            ["sqlite3", "-batch"], cwd=self.scratch_directory, text=True,
-            env={**os.environ, "LD_LIBRARY_PATH": str(BUILD_DIRECTORY)},
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-        )
-        shell.stdin.write(f".load libporthold_sqlite\n.open {uri}\n")
-        return shell
-
     def run_shell(self, uri, script):
-        return self.start_shell(uri).communicate(script, TIMEOUT_SECONDS)[0].strip()
+        return fixture.run_shell(self.scratch_directory, uri, script)
 
     def test_shell_commits_survive_a_restart_of_the_cluster(self):
         script = "CREATE TABLE t (x); INSERT INTO t VALUES (20), (22);"
@@ -143,7 +112,7 @@ class ExtensionTest(unittest.TestCase):
         with self.connect("primary") as primary:
             primary.execute("CREATE TABLE t (x)")
         primary.close()
-        shell = self.start_shell(self.get_uri("primary"))
+        shell = fixture.start_shell(self.scratch_directory, self.get_uri("primary"))
         shell.stdin.write("INSERT INTO t VALUES (1); BEGIN; INSERT INTO t VALUES (10); SELECT 7;\n")
         shell.stdin.flush()
         first_line = shell.stdout.readline()
@@ -209,8 +178,3 @@ class ExtensionTest(unittest.TestCase):
                 os._exit(1)
         self.assertEqual(os.waitpid(child, 0)[1], 0)
         self.assertEqual(query_value(primary, "SELECT count(*) FROM t"), 0)
-
-
-if __name__ == "__main__":
-    load_extension()
-    unittest.main()
