@@ -54,8 +54,8 @@ The first, second and fourth are built. Details that mattered:
 - **Clients' observations are not saved by the log,** and need the read-write token. One wrong number would
   otherwise stop a cluster for good.
 - **A lagging node learns the committed LSN from heartbeats,** which reach it even when entries do not.
-- **A page node saves its last record in a file of its own,** so the run format is unchanged. A compute saves
-  nothing, so a restarted one is no observer.
+- **Page nodes and computes save their last record in a file of its own,** so no format changed. At first
+  computes saved nothing, but a warm restart would then have joined a cache of the old history to the new one.
 
 ## Deliberate breaks
 

@@ -53,7 +53,9 @@ impl Replayer {
 
     /// Returns the highest horizon that the retention period allows.
     pub fn advance_retention_clock(&mut self) -> Lsn {
-        self.clock.advance(self.commit_lsn)
+        // The log's samples reach back before this compute's start.
+        let log_expired_lsn = self.shared.log.find_expired_lsn(self.shared.config.retention);
+        self.clock.advance(self.commit_lsn).max(log_expired_lsn.min(self.commit_lsn))
     }
 
     /// Follows the log. Cancel safe: the next call skips past a partly applied record.

@@ -1,5 +1,7 @@
 //! The interface of a durable log.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use futures::stream::BoxStream;
@@ -169,6 +171,13 @@ pub trait LogService: LogIndex {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxStream<'static, Result<CommitIdBatch>>;
+
+    /// Returns the LSN of a commit that is at least `retention` old, or 0. It never blocks.
+    ///
+    /// Without it, a primary raises the horizon only once it has itself run for `retention`.
+    fn find_expired_lsn(&self, _retention: Duration) -> Lsn {
+        Lsn(0)
+    }
 
     /// Tells the log that page node `node` has durably applied `lsn`. It never blocks.
     fn report_durable_lsn(&self, _node: &str, _lsn: Lsn) {}

@@ -9,6 +9,7 @@ mod maintenance;
 mod node;
 mod observations;
 mod options;
+mod retention_clock;
 mod service;
 mod shared;
 mod storage;

@@ -1,8 +1,6 @@
 //! Background work that keeps the disk level: saving commit ids, truncation, and the space check.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use porthold_config::Role;
 use porthold_core::{Lsn, Result};
@@ -15,16 +13,12 @@ use crate::storage::{
 
 /// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
 const MIN_FILE_ENTRIES: u64 = 32 << 10;
-/// The manifest's `synced_position` and `observed_lsn` are refreshed once in this many steps.
+/// [`save_progress`] runs once in this many steps.
 const STEPS_PER_MANIFEST_SYNC: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct Maintenance {
     step_count: u64,
-    /// When each LSN was first known to be durable on every page node, oldest first.
-    applied_history: VecDeque<(Instant, Lsn)>,
-    /// The highest LSN that has been in `applied_history` for `log_retention`.
-    expired_lsn: Lsn,
 }
 
 fn get_commit_id_end(manifest: &LogManifest) -> u64 {
@@ -39,8 +33,11 @@ impl Maintenance {
         shared
             .is_disk_low
             .store(free_bytes < shared.options.min_free_disk_bytes, Ordering::Relaxed);
+        let commit_lsn = storage.table.read().find_recent_commit_lsn().unwrap_or_default();
+        let Lsn(expired_lsn) = shared.retention_clocks.lock().committed.advance(commit_lsn);
+        shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);
         let previous = storage.manifest.get_contents();
-        let retained_lsn = self.find_truncation_lsn(shared, storage);
+        let retained_lsn = find_truncation_lsn(shared, storage);
         truncate_log(shared, storage, retained_lsn.0.min(get_commit_id_end(&previous)))?;
         save_commit_ids(shared, storage)?;
         if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC) {
@@ -51,42 +48,37 @@ impl Maintenance {
         }
         Ok(())
     }
+}
 
-    /// Returns the LSN that every page node has held durably for `log_retention`. A node that has
-    /// not reported blocks truncation, and leaves the history as it is.
-    fn find_truncation_lsn(&mut self, shared: &Shared, storage: &Storage) -> Lsn {
-        let reports = shared.durable_reports.lock().clone();
-        let nodes = shared.cluster.list_nodes(Role::Page);
-        // `None` is less than every report.
-        let Some(lowest) = nodes.map(|node| reports.get(&node.name).copied()).min().flatten()
-        else {
-            return Lsn(0);
-        };
-        let lowest = lowest.min(Lsn(storage.table.read().get_committed().end_lsn));
-        if self.applied_history.back().map_or(self.expired_lsn, |(_, lsn)| *lsn) < lowest {
-            self.applied_history.push_back((Instant::now(), lowest));
-        }
-        let retention = shared.cluster.settings.log_retention;
-        while let Some((_, lsn)) =
-            self.applied_history.pop_front_if(|(instant, _)| instant.elapsed() >= retention)
-        {
-            self.expired_lsn = lsn;
-        }
-        // A copy that is rebuilding reports less than it once did.
-        self.expired_lsn.min(lowest)
-    }
+/// Returns the LSN that every page node has held durably for `log_retention`. A node that has not
+/// reported blocks truncation.
+fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
+    let reports = shared.durable_reports.lock().clone();
+    let nodes = shared.cluster.list_nodes(Role::Page);
+    // `None` is less than every report.
+    let Some(lowest) = nodes.map(|node| reports.get(&node.name).copied()).min().flatten() else {
+        return Lsn(0);
+    };
+    let lowest = lowest.min(Lsn(storage.table.read().get_committed().end_lsn));
+    // A copy that is rebuilding reports less than it once did.
+    shared.retention_clocks.lock().applied.advance(lowest).min(lowest)
 }
 
 /// Records how much of the log is durable here, and how much is committed. Both outlive a power
-/// loss, so that the next start can tell if either was lost. Call it only after recovery.
+/// loss, so that the next start can tell if either was lost. It also saves the retention clocks.
+/// Call it only after recovery.
 pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
     let synced = storage.table.read().get_synced().0;
     let observed_lsn = shared.observations.replicated_lsn.load(Ordering::SeqCst);
+    let samples = Some(shared.retention_clocks.lock().encode());
     let saved = storage.manifest.get_contents();
-    if synced > saved.synced_position || observed_lsn > saved.observed_lsn {
+    if synced > saved.synced_position
+        || observed_lsn > saved.observed_lsn
+        || samples != saved.retention_samples
+    {
         storage.manifest.update(|manifest| {
             manifest.synced_position = manifest.synced_position.max(synced);
-            manifest.observed_lsn = observed_lsn;
+            (manifest.observed_lsn, manifest.retention_samples) = (observed_lsn, samples);
             Ok(())
         })?;
     }

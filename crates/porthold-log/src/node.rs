@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 
 use crate::maintenance::{Maintenance, save_progress};
 use crate::observations::Observations;
+use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
 use crate::storage::{Directory, ManifestFile, load_storage, prepare_spare_segment, read_manifest};
 use crate::{LogOptions, consensus, index, service};
@@ -53,7 +54,11 @@ pub async fn start_node_with_options(
     })?;
     let directory = Directory { path: data_directory, database: cluster.database };
     let manifest = open_manifest(&directory, create)?;
+    let mut retention_clocks = RetentionClocks::new(&cluster.settings);
+    manifest.retention_samples.iter().for_each(|samples| retention_clocks.merge_samples(samples));
     let shared = Arc::new(Shared {
+        retention_clocks: retention_clocks.into(),
+        expired_commit_lsn: Default::default(),
         observations: Observations::new(&cluster, manifest.observed_lsn),
         cluster,
         transport,

@@ -17,6 +17,7 @@ use crate::LogOptions;
 use crate::consensus::ConsensusHandle;
 use crate::index::PageIndex;
 use crate::observations::Observations;
+use crate::retention_clock::RetentionClocks;
 use crate::storage::Storage;
 
 /// A node that has not been level with a leader for this long sends its subscribers elsewhere.
@@ -47,6 +48,9 @@ pub(crate) struct Shared {
     pub current_at: Mutex<Option<Instant>>,
     /// What each page node has reported since this node started.
     pub durable_reports: Mutex<BTreeMap<String, Lsn>>,
+    pub retention_clocks: Mutex<RetentionClocks>,
+    /// The LSN of a commit that is at least `retention` old.
+    pub expired_commit_lsn: AtomicU64,
     pub observations: Observations,
     pub is_disk_low: AtomicBool,
     pub is_ingest_stopped: AtomicBool,

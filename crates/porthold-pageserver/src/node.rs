@@ -31,7 +31,7 @@ use crate::supervisor::supervise;
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let log =
         LogClient::new(context.cluster.clone(), context.transport.clone(), &context.node.name)?;
-    let log = log.with_observation_file(context.data_directory.join("last-record"));
+    let log = log.with_observation_file(&context.data_directory);
     start_node_with_log(context, Arc::new(log)).await
 }
 

@@ -49,7 +49,8 @@ impl Drop for ComputeNode {
 /// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
-    let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), &node.name)?);
+    let log = LogClient::new(cluster.clone(), transport.clone(), &node.name)?;
+    let log = Arc::new(log.with_observation_file(&context.data_directory));
     let pages = Arc::new(PageClient::new(cluster.clone(), transport.clone(), &node.name)?);
     let mut config = ComputeConfig::for_node(cluster, node);
     config.cache.shared_memory = shared_memory_path

@@ -45,8 +45,10 @@ const MAX_QUEUED_WRITES: u64 = 64;
 pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let storage = shared.get_storage()?;
     let condition = storage.manifest.get_contents().condition;
+    let retention_samples = Some(shared.retention_clocks.lock().encode());
     let table = storage.table.read();
     Ok(LogSummary {
+        retention_samples,
         condition,
         // Read under the table's lock, so that it is at least the term of every entry.
         term: shared.term.load(Ordering::SeqCst),
@@ -103,6 +105,9 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
     check_failure_budget(&summaries)?;
     check_observations(&summaries, unreported_node)?;
+    for samples in answers.iter().flat_map(|(_, summary)| &summary.retention_samples) {
+        shared.retention_clocks.lock().merge_samples(samples);
+    }
 
     let term = summaries.iter().map(|summary| summary.term).max().unwrap_or(0);
     shared.term.store(term, Ordering::SeqCst);

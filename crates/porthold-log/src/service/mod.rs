@@ -8,6 +8,7 @@ mod subscribe;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use porthold_config::Role;
@@ -73,10 +74,14 @@ impl Log for LogService {
                 }
                 let view = shared.read_verified_view().await?;
                 let is_writer_active = presence.is_writer_active(&view)?;
-                let (end_lsn, state) = (view.committed.end_lsn, view.committed.state);
-                replies
-                    .send(LogStatusReply { end_lsn, state, is_writer_active }, Bytes::new())
-                    .await?;
+                let reply = LogStatusReply {
+                    end_lsn: view.committed.end_lsn,
+                    state: view.committed.state,
+                    is_writer_active,
+                    expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
+                    retention_ms: shared.cluster.settings.retention.as_millis() as u64,
+                };
+                replies.send(reply, Bytes::new()).await?;
             }
             Ok(())
         })

@@ -106,6 +106,17 @@ impl EntryTable {
         }
     }
 
+    /// Returns the end of the last committed entry that holds only commits, if it is among the
+    /// last few. Every other kind of record gives its entry effects.
+    pub fn find_recent_commit_lsn(&self) -> Option<Lsn> {
+        let mut indexes = (self.checkpoint.index + 1..=self.committed.index).rev().take(64);
+        let index = indexes.find(|&index| {
+            self.get_end_lsn(index) > self.get_end_lsn(index - 1)
+                && !self.effects.contains_key(&index)
+        })?;
+        Some(Lsn(self.get_end_lsn(index)))
+    }
+
     /// Returns the last entry of each term, ascending, starting with the checkpoint's term.
     pub fn list_term_ends(&self) -> Vec<TermEnd> {
         let mut ends = Vec::new();

@@ -225,7 +225,7 @@ async fn a_page_node_that_was_down_during_a_new_history_stops_the_log_when_it_re
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("last-record");
     let connect = |cluster: &TestCluster| -> LogClient {
-        cluster.connect("page-0").with_observation_file(path.clone())
+        cluster.connect("page-0").with_observation_file(directory.path())
     };
     let (page_node, start_lsn) = (connect(&fixture.cluster), fixture.history.commits[150].lsn);
     fixture.history.check_log(&page_node, start_lsn).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use porthold_core::{Error, LogIndex, LogService, Lsn, PageId, Retention};
 use porthold_rpc::{AdminCommand, LogClient};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline, wait_until};
 use crate::history::{History, read_commit_ids};
@@ -160,4 +160,39 @@ async fn answers_at_once_at_the_end_of_an_idle_and_fully_truncated_log() {
     assert!(tokio::time::timeout(REFUSAL_PERIOD, stream.next()).await.is_err());
     history.write_commits(1).await;
     history.check_stream(&mut stream, end_lsn).await;
+}
+
+#[tokio::test]
+async fn retention_periods_expire_although_every_node_restarts_or_is_wiped_more_often() {
+    const PERIOD: Duration = Duration::from_secs(3);
+    let mut cluster = TestCluster::start_with(|cluster| {
+        let settings = &mut cluster.config.settings;
+        (settings.log_retention, settings.retention) = (PERIOD, PERIOD);
+    })
+    .await;
+    let (log, start) = (cluster.connect("primary"), Instant::now());
+    let mut history = History::open(&log).await;
+    write_segments(&mut history).await;
+    let commit_lsn = history.get_end_lsn();
+    history.add_retention(&Retention::default());
+    history.commit_batch().await;
+    report_both(&log, commit_lsn);
+    let (deadline, mut has_expired) = (create_deadline(), [false; 2]);
+    for wiped in (0..NODE_COUNT).cycle() {
+        sleep(PERIOD / 6).await;
+        log.read_status(create_deadline()).await.unwrap();
+        let expired_lsn = log.find_expired_lsn(PERIOD);
+        has_expired[0] |= cluster.get_metric(wiped, "log_start_lsn") > 0;
+        has_expired[1] |= expired_lsn == commit_lsn;
+        assert!(has_expired == [false; 2] || start.elapsed() >= PERIOD);
+        assert!(expired_lsn <= commit_lsn && log.find_expired_lsn(2 * PERIOD) == Lsn(0));
+        if has_expired == [true; 2] {
+            return;
+        }
+        assert!(Instant::now() < deadline, "has_expired={has_expired:?}");
+        cluster.stop_all().await;
+        cluster.wipe_disk(wiped);
+        cluster.start_all().await;
+        cluster.wait_until_running().await;
+    }
 }

@@ -8,7 +8,7 @@ mod subscription;
 mod writer;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -80,10 +80,11 @@ impl LogClient {
         })
     }
 
-    /// Keeps the identity of the last record that a subscription returned in the file `path`. After
-    /// a restart, the log nodes can then still tell if they have lost what this client has seen.
+    /// Keeps the last record that this client read or wrote in `last-record` in `directory`.
+    /// After a restart, the log nodes can then still tell if they have lost what it has seen.
     #[must_use]
-    pub fn with_observation_file(self, path: PathBuf) -> Self {
+    pub fn with_observation_file(self, directory: &Path) -> Self {
+        let path = directory.join("last-record");
         let (observation, database) = (self.nodes.observation.clone(), self.nodes.cluster.database);
         observation.load_last_record(&path, database);
         let save_task = self.runtime.spawn(observation.save_last_records(path, database));
@@ -190,6 +191,11 @@ impl LogService for LogClient {
         deadline: Deadline,
     ) -> BoxStream<'static, Result<CommitIdBatch>> {
         bulk_reads::read_commit_ids(self.nodes.clone(), after_lsn, through_lsn, deadline).boxed()
+    }
+
+    fn find_expired_lsn(&self, retention: Duration) -> Lsn {
+        let (log_retention, expired_lsn) = *self.nodes.expired_commit.lock();
+        if log_retention >= retention { expired_lsn } else { Lsn(0) }
     }
 
     fn report_durable_lsn(&self, node: &str, lsn: Lsn) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error, Lsn, Result, compute_checksum};
 use prost::Message;
@@ -33,6 +34,8 @@ pub(super) struct Nodes {
     /// The node that this client reads from while every node is healthy.
     pub preferred_index: usize,
     pub observation: Arc<Observation>,
+    /// From the last status: a retention period, and a commit that is at least that old.
+    pub expired_commit: Mutex<(Duration, Lsn)>,
     pub subscription_bytes: AtomicU64,
     pub subscription_connects: AtomicU64,
     pub page_set_bytes: AtomicU64,
@@ -60,6 +63,7 @@ impl Nodes {
             cluster,
             addresses,
             transport,
+            expired_commit: Mutex::default(),
             subscription_bytes: AtomicU64::new(0),
             subscription_connects: AtomicU64::new(0),
             page_set_bytes: AtomicU64::new(0),

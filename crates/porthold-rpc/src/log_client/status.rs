@@ -27,17 +27,20 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
     let mut waiters = Vec::new();
     // Invariant 9: a waiter gets only the reply to a request that was sent after it arrived.
     while queue.recv_many(&mut waiters, MAX_WAITERS).await > 0 {
-        let status = tokio::select! {
+        let reply = tokio::select! {
             biased;
-            reply = query_leader(&nodes, &mut leader) => reply.and_then(decode_status_reply),
+            reply = query_leader(&nodes, &mut leader) => reply,
             _ = join_all(waiters.iter_mut().map(Waiter::closed)) => {
                 waiters.clear();
                 continue;
             }
         };
-        if let Ok(status) = &status {
-            nodes.observation.observe_lsn(status.end_lsn);
+        if let Ok(reply) = &reply {
+            nodes.observation.observe_lsn(Lsn(reply.end_lsn));
+            *nodes.expired_commit.lock() =
+                (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
         }
+        let status = reply.and_then(decode_status_reply);
         for waiter in waiters.drain(..) {
             waiter.send(status.clone()).ok();
         }

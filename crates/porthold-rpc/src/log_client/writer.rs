@@ -271,9 +271,14 @@ impl Pipeline {
         self.observation.observe_lsn(durable_lsn);
         self.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
-        while self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn).is_some() {
+        let mut last_part = None;
+        while let Some(part) =
+            self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn)
+        {
             self.sent_count = self.sent_count.saturating_sub(1);
+            last_part = Some(part);
         }
+        last_part.iter().for_each(|part| self.observation.observe_batch(part));
         while let Some((_, completion)) =
             self.completions.pop_front_if(|(end_lsn, _)| *end_lsn <= durable_lsn)
         {

@@ -1,6 +1,7 @@
 //! `fault`, `promote` and `explain`.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::fixture::{Workspace, retry, wait_until};
 
@@ -146,4 +147,69 @@ fn explains_a_fetch_a_hit_and_a_wait() {
     assert!(has_source(9000, "wait"), "{}", explain(9000));
     assert_eq!(explain(9000)["bound_lsn"], lsn);
     workspace.assert_refused("explain replica-0 390000000", "page=390000000");
+}
+
+#[test]
+fn raises_the_horizon_although_the_primary_never_runs_for_the_retention_period() {
+    let workspace = Workspace::start_cluster("--replicas 0 --set retention=5s");
+    let old_lsn = workspace.add("primary", 7, 1);
+    workspace.add("primary", 7, 1);
+    wait_until(|| {
+        workspace.run("fault restart primary --cold");
+        workspace.add("primary", 7, 1);
+        std::thread::sleep(Duration::from_millis(1500));
+        let reply = workspace.call("primary", &format!("PAGE.READ AT {old_lsn} 7 0 8"));
+        reply.is_err_and(|error| error.starts_with("TOOOLD"))
+    });
+}
+
+#[test]
+fn refuses_old_log_disks_while_a_page_node_or_a_compute_remembers_more() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    let copy_log_disks = |source: &str, destination: &str| {
+        for name in ["log-0", "log-1", "log-2"] {
+            let [source, destination] =
+                [source, destination].map(|root| workspace.locate(root).join(name).join("data"));
+            fs::remove_dir_all(&destination).ok();
+            fs::create_dir_all(&destination).unwrap();
+            for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+                fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+            }
+        }
+    };
+    workspace.add("primary", 7, 1);
+    workspace.run("fault kill log-*");
+    copy_log_disks("porthold-data", "old");
+    workspace.run("fault start");
+    let lsn = workspace.add("primary", 7, 10);
+    for name in ["primary", "page-0"] {
+        // The file ends with the start LSN of the record, and then its header.
+        let path = workspace.locate(&format!("porthold-data/{name}/data/last-record"));
+        wait_until(|| {
+            let bytes = fs::read(&path).unwrap_or_default();
+            let Some(fields) = bytes.last_chunk::<16>() else { return false };
+            let fields = u128::from_le_bytes(*fields);
+            fields as u64 + u64::from((fields >> 64) as u32) >= lsn
+        });
+    }
+    workspace.run("fault kill *");
+    copy_log_disks("porthold-data", "current");
+
+    for observer in ["primary", "page-0"] {
+        copy_log_disks("old", "porthold-data");
+        let paths = ["log-0", "log-1", "log-2"]
+            .map(|name| workspace.locate(&format!("porthold-data/logs/{name}.log")));
+        let count_refusals = || -> usize {
+            let texts = paths.iter().map(|path| fs::read_to_string(path).unwrap());
+            texts.map(|text| text.matches("the log has lost committed records").count()).sum()
+        };
+        let previous_count = count_refusals();
+        workspace.run(&format!("fault start log-* {observer}"));
+        wait_until(|| count_refusals() > previous_count);
+        assert_ne!(workspace.get_node(observer)["state"], "running");
+        workspace.run("fault kill *");
+    }
+    copy_log_disks("current", "porthold-data");
+    workspace.run("fault start");
+    assert_eq!(workspace.read("primary", 7), 11);
 }
