@@ -59,7 +59,13 @@ impl Compute {
         self.wait_until_ready(deadline).await?;
         // A primary that was deposed without noticing learns it here.
         self.shared.confirm_status(deadline, |_| ()).await?;
-        self.change_role(RoleChange::Promote(Condition::Always), deadline).await
+        let was_primary = self.get_status().is_primary;
+        let request = || self.change_role(RoleChange::Promote(Condition::Always), deadline);
+        match request().await {
+            // A fenced primary refuses the request and becomes a replica before it takes the next.
+            Err(Error::ReadOnly { .. }) if was_primary => request().await,
+            result => result,
+        }
     }
 
     /// Like [`Self::promote`], but never fences an active writer. It waits up to 1.5 s for the

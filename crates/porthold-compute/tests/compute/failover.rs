@@ -38,6 +38,22 @@ async fn promotion_keeps_the_cache_and_demotes_an_idle_primary() {
     assert_eq!(primary.read_latest(1).await, 6);
 }
 
+/// A worker thread runs the task that it woke last first, so the request reaches the fenced
+/// primary's driver together with the new epoch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn promotes_a_primary_that_has_not_noticed_its_fencing() {
+    let swap_roles = async {
+        let cluster = Cluster::new();
+        let computes = [cluster.start_primary().await, cluster.start_replica().await];
+        for epoch in 2..20 {
+            let compute = &computes[(epoch + 1) % 2];
+            compute.promote(Deadline::now() + Duration::from_secs(60)).await.unwrap();
+            assert_eq!(cluster.log.get_status().epoch, Epoch(epoch as u64));
+        }
+    };
+    tokio::spawn(swap_roles).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn new_primary_replays_to_its_epoch_before_it_writes() {
     let cluster = Cluster::new();
