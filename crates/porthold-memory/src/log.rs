@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use porthold_core::{
-    CommitId, Epoch, Error, LogBatch, LogStatus, Lsn, PageChangesRequest, PageId, PageRange,
-    PageRecord, Patch, REMEMBERED_COMMIT_IDS, Result, Retention, WriterIdentity, encode_commit,
-    encode_epoch, encode_retention,
+    Change, CommitId, Epoch, Error, LogBatch, LogStatus, Lsn, PageChangesRequest, PageId,
+    PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record, Result, Retention, WriterIdentity,
+    encode_commit, encode_epoch, encode_retention,
 };
 
 use crate::history::History;
@@ -144,6 +144,18 @@ impl MemoryLog {
     /// Returns the records from the boundary `start_lsn` through `through_lsn`, truncated or not.
     pub fn read_records(&self, start_lsn: Lsn, through_lsn: Lsn) -> LogBatch {
         self.state.lock().history.read_batch(start_lsn, through_lsn, usize::MAX)
+    }
+
+    /// Passes the changes of each commit after the boundary `start_lsn` to `apply`, oldest first,
+    /// and returns the LSN that it read through.
+    pub fn replay_commits(&self, start_lsn: Lsn, mut apply: impl FnMut(&[Change<'_>])) -> Lsn {
+        let batch = self.read_records(start_lsn, self.end_lsn());
+        for record in batch.records() {
+            if let (lsn, Record::Commit(commit)) = record.expect("appends are validated") {
+                apply(&Vec::from_iter(commit.changes(lsn)));
+            }
+        }
+        batch.end_lsn()
     }
 
     /// Returns every change to `page` at or below `through_lsn`, oldest first, truncated or not.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions};
-use porthold_core::{Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Record, Result};
+use porthold_core::{Change, Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
 use porthold_memory::{MemoryLog, MemoryPages};
 
 pub struct Fixture {
@@ -50,14 +50,10 @@ impl Fixture {
 
     /// Replays and publishes the rest of the log.
     pub fn replay(&self) -> Lsn {
-        let batch = self.log.read_records(self.cache.visible_lsn(), self.log.end_lsn());
-        for record in batch.records() {
-            if let (lsn, Record::Commit(commit)) = record.unwrap() {
-                self.cache.apply(&commit.changes(lsn).collect::<Vec<_>>()).unwrap();
-            }
-        }
-        self.cache.publish(batch.end_lsn());
-        batch.end_lsn()
+        let apply = |changes: &[Change<'_>]| self.cache.apply(changes).unwrap();
+        let end_lsn = self.log.replay_commits(self.cache.visible_lsn(), apply);
+        self.cache.publish(end_lsn);
+        end_lsn
     }
 
     /// Commits and replays a write of `value` to the start of `page`.
