@@ -17,7 +17,7 @@ use crate::peers::{Message, Peer};
 use crate::progress::ProgressLine;
 use crate::report::Report;
 use crate::run::{Bench, RunKind, read_end_lsn};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, list_built_in_names};
 use crate::search::{search_rate, validate_search};
 use crate::trace::Trace;
 
@@ -33,8 +33,10 @@ const EXIT_INTERRUPTED: u8 = 130;
                         2 bad input; 3 the run could not be completed."
 )]
 pub struct BenchArguments {
-    /// A scenario file, or one of payments, payments-lag, payments-natural-lag, mass-restart,
-    /// overload and chaos [default: a short payments run sized to this machine]
+    #[arg(help = format!(
+        "A scenario file, or one of {} [default: a short payments run sized to this machine]",
+        list_built_in_names()
+    ))]
     scenario: Option<PathBuf>,
     /// Write the report as JSON
     #[arg(long, value_name = "FILE")]

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use porthold_config::NodeConfig;
@@ -60,7 +61,7 @@ impl Trace {
         let mut parser = Parser { compute_names, page_count, ..Parser::default() };
         let mut record = csv::StringRecord::new();
         while reader.read_record(&mut record)? {
-            if record.iter().any(|field| !field.is_empty()) && !record[0].starts_with('#') {
+            if record.iter().any(|field| !field.is_empty()) && !is_comment(&record[0]) {
                 parser.parse_record(&record).with_context(|| describe_position(input, &record))?;
             }
         }
@@ -68,9 +69,12 @@ impl Trace {
         Ok(parser.trace)
     }
 
-    /// Returns a time just past the last row.
-    pub fn get_end_us(&self) -> u64 {
-        self.rows.last().map_or(0, |row| row.time_us + 1)
+    /// Returns a time just past the last row. If any row is measured, that is at least a second
+    /// after `warmup`, since rates over a shorter time mean nothing.
+    pub fn compute_end_us(&self, warmup: Duration) -> u64 {
+        let end_us = self.rows.last().map_or(0, |row| row.time_us + 1);
+        let warmup_us = warmup.as_micros() as u64;
+        if end_us > warmup_us { end_us.max(warmup_us + 1_000_000) } else { end_us }
     }
 
     /// Returns the highest number of commands that start in one second.
@@ -227,6 +231,13 @@ impl Parser<'_> {
         ensure!(last < self.page_count, "page {last} is not below page_count {}", self.page_count);
         Ok((first, last))
     }
+}
+
+/// A spreadsheet's error value starts with `#` too, and must not hide its row.
+fn is_comment(first_field: &str) -> bool {
+    const ERROR_VALUES: [&str; 7] =
+        ["#N/A", "#VALUE!", "#REF!", "#DIV/0!", "#NUM!", "#NAME?", "#NULL!"];
+    first_field.starts_with('#') && !ERROR_VALUES.contains(&first_field)
 }
 
 /// The reader's own line numbers are those of the line endings that it skips before a record.

@@ -56,6 +56,7 @@ fn errors_name_the_line_and_the_value() {
     let cases = [
         ("4,1,primary,query,1", "time_us 4 follows 5"),
         ("1.5,1,primary,query,1", "time_us \"1.5\""),
+        ("#N/A,1,primary,query,1", "time_us \"#N/A\""),
         ("6,1,replica-1,query,1", "node \"replica-1\""),
         ("6,1,replica-0,commit,1", "not \"replica-0\""),
         ("6,1,primary,delete,1", "op \"delete\""),
@@ -73,4 +74,11 @@ fn errors_name_the_line_and_the_value() {
             assert!(message.starts_with("line 4: ") && message.contains(expected), "{message}");
         }
     }
+}
+
+#[test]
+fn measures_a_short_trace_for_a_second() {
+    let trace = parse_trace(&format!("{HEADER}3000000,1,primary,query,1\n")).unwrap();
+    let ends_us = [0, 3, 4].map(|seconds| trace.compute_end_us(Duration::from_secs(seconds)));
+    assert_eq!(ends_us, [3_000_001, 4_000_000, 3_000_001]);
 }

@@ -17,6 +17,7 @@ use porthold_config::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use built_in::list_names as list_built_in_names;
 pub use workload::{Rates, ReadPosition, Workload};
 
 use crate::layout::mix_bits;
@@ -247,7 +248,10 @@ impl Scenario {
 
     /// Returns when the run ends on the scenario's clock. Later faults are not applied.
     pub fn compute_end_us(&self, trace: Option<&Trace>) -> u64 {
-        trace.map_or(self.workload.compute_end_time().as_micros() as u64, Trace::get_end_us)
+        match trace {
+            Some(trace) => trace.compute_end_us(self.workload.warmup),
+            None => self.workload.compute_end_time().as_micros() as u64,
+        }
     }
 
     /// Returns the end of the warm-up, and each later change of rate or fault before `end_us`.
