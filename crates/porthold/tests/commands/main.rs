@@ -8,3 +8,4 @@ mod faults;
 mod fixture;
 mod lifecycle;
 mod prewarm;
+mod unavailable_pages;
