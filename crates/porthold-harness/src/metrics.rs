@@ -1,4 +1,4 @@
-//! The nodes' own counters, sampled once a second and accumulated across restarts.
+//! The nodes' own counters, sampled at least once a second and accumulated across restarts.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use crate::recovery::CacheSample;
 pub type Counters = BTreeMap<String, f64>;
 
 /// How many samples of a new process keep its byte counters.
-const START_SAMPLE_COUNT: usize = 30;
+const START_SAMPLE_COUNT: usize = 80;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeMetrics {

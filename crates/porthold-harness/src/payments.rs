@@ -3,7 +3,7 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::layout::{locate_ledger, mix_bits};
 use crate::request::{Item, QueryClass, Request, RequestKind, Target};
@@ -20,6 +20,7 @@ const HOT_ACCOUNT_COUNT: u64 = 64;
 /// The accounts of a database. Below 390 million pages, their number shrinks in proportion.
 #[derive(Clone, Debug)]
 pub struct Accounts {
+    page_count: u64,
     first_page: u64,
     count: u64,
     seed: u64,
@@ -33,7 +34,7 @@ impl Accounts {
         let count =
             ((locate_ledger(page_count) - first_page) / PAGES_PER_ACCOUNT).min(MAX_ACCOUNT_COUNT);
         let popularity = Zipf::new(count as f64, ZIPF_EXPONENT).expect("count is positive");
-        Self { first_page, count, seed, popularity }
+        Self { page_count, first_page, count, seed, popularity }
     }
 
     /// Returns the account with popularity rank `rank`, by a seeded permutation.
@@ -60,12 +61,29 @@ impl Accounts {
                 self.permute_rank((self.popularity.sample(rng) as u64).clamp(1, self.count) - 1)
             }
             QueryClass::Hot => self.permute_rank(rng.random_range(0..HOT_ACCOUNT_COUNT)),
-            QueryClass::Uniform => rng.random_range(0..self.count),
+            QueryClass::Uniform | QueryClass::Random => rng.random_range(0..self.count),
         }
     }
 
     fn locate_account(&self, account: u64) -> u64 {
         self.first_page + PAGES_PER_ACCOUNT * account
+    }
+
+    fn draw_query(&self, class: QueryClass, rng: &mut SmallRng) -> SmallVec<[Item; 8]> {
+        if class == QueryClass::Random {
+            return smallvec![Item::from_page(rng.random_range(0..self.page_count))];
+        }
+        let account = self.draw_account(class, rng);
+        let end_step = Item::EndStep { wait_us: 0 };
+        smallvec![
+            Item::from_page(0),
+            end_step,
+            Item::from_page(1 + account / 1_000_000),
+            end_step,
+            Item::from_page(1_000 + account / 1_000),
+            end_step,
+            Item::Pages { first: self.locate_account(account), count: 5 },
+        ]
     }
 }
 
@@ -111,6 +129,7 @@ impl PaymentsGenerator {
                 (Some(QueryClass::Regular), rates.queries as f64 * scale),
                 (Some(QueryClass::Hot), rates.hot_queries as f64 * scale),
                 (Some(QueryClass::Uniform), rates.uniform_queries as f64 * scale),
+                (Some(QueryClass::Random), rates.random_queries as f64 * scale),
             ];
             let total_rate: f64 = streams.iter().map(|(_, rate)| rate).sum();
             self.time_us += self.rng.sample::<f64, _>(Exp1) * 1e6 / total_rate;
@@ -139,19 +158,8 @@ impl Iterator for PaymentsGenerator {
         let Self { accounts, partition, rng, .. } = self;
         let session_index = rng.random_range(0..partition.session_count);
         let (kind, items) = if let Some(class) = class {
-            let account = accounts.draw_account(class, rng);
             let target = partition.targets[session_index as usize % partition.targets.len()];
-            let end_step = Item::EndStep { wait_us: 0 };
-            let items = smallvec![
-                Item::from_page(0),
-                end_step,
-                Item::from_page(1 + account / 1_000_000),
-                end_step,
-                Item::from_page(1_000 + account / 1_000),
-                end_step,
-                Item::Pages { first: accounts.locate_account(account), count: 5 },
-            ];
-            (RequestKind::Query { class, target }, items)
+            (RequestKind::Query { class, target }, accounts.draw_query(class, rng))
         } else {
             let payer = accounts.locate_account(accounts.draw_account(QueryClass::Uniform, rng));
             let payee = accounts.locate_account(accounts.draw_account(QueryClass::Regular, rng));

@@ -28,6 +28,8 @@ pub enum QueryClass {
     Hot,
     /// A query on a uniformly drawn account, whose pages are rarely cached.
     Uniform,
+    /// A read of one uniformly drawn page, whose latency is that of one miss.
+    Random,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,6 +23,7 @@ use crate::metrics::Metrics;
 use crate::peers::{Message, Peer};
 use crate::progress::ProgressLine;
 use crate::read_back::{read_back_pages, select_pages};
+use crate::recovery::choose_sample_period_us;
 use crate::report::{Report, RunResults};
 use crate::scenario::{Action, Scenario};
 use crate::trace::Trace;
@@ -262,7 +263,7 @@ impl Bench {
         };
         let resume_error = tokio::select! {
             error = apply_faults => error.map(|error| format!("{error:#}")),
-            never = self.monitor_run(load, &metrics, end_us) => match never {},
+            never = self.monitor_run(scenario, load, &metrics, end_us) => match never {},
         };
         let end_us = if resume_error.is_some() { load.clock.get_scenario_us() } else { end_us };
         injector.set_interval(Interval { limit_us: end_us, ..load.clock.get_interval() });
@@ -290,9 +291,10 @@ impl Bench {
         }
     }
 
-    /// Samples the nodes and updates the progress line at each second and at the warm-up's end.
+    /// Samples the nodes and updates the progress line periodically and at the warm-up's end.
     async fn monitor_run(
         &self,
+        scenario: &Scenario,
         load: &LoadState,
         metrics: &Mutex<Metrics>,
         end_us: u64,
@@ -302,8 +304,9 @@ impl Bench {
             tokio::time::sleep(Duration::from_millis(5)).await;
             let mut metrics = metrics.lock().await;
             let (now_us, warmup_us) = (load.clock.get_scenario_us(), metrics.warmup_us);
+            let period_us = choose_sample_period_us(scenario, now_us);
             let sample_us =
-                (now_us - now_us % 1_000_000).max(if now_us >= warmup_us { warmup_us } else { 0 });
+                (now_us - now_us % period_us).max(if now_us >= warmup_us { warmup_us } else { 0 });
             if sample_us <= metrics.sampled_us || sample_us >= end_us {
                 continue;
             }

@@ -77,6 +77,8 @@ pub struct Tally<const DIGITS: u8 = 3> {
     /// A failure counts as having taken at least the timeout.
     #[serde(flatten)]
     pub latency: Distribution<DIGITS>,
+    /// The latency of the verified requests alone.
+    pub successes: Distribution<DIGITS>,
     /// The actual time to failure, by kind.
     pub failures: BTreeMap<Failure, Distribution<DIGITS>>,
 }
@@ -89,6 +91,9 @@ impl<const DIGITS: u8> Tally<DIGITS> {
         self.over_limit += u64::from(!is_verified || timing.latency_us > limits.latency_us);
         let penalty_us = if is_verified { 0 } else { limits.timeout_us.max(limits.latency_us + 1) };
         self.latency.record_duration(timing.latency_us.max(penalty_us));
+        if is_verified {
+            self.successes.record_duration(timing.latency_us);
+        }
         if let Some(failure) = timing.failure {
             self.failures.entry(failure).or_default().record_duration(timing.latency_us);
         }

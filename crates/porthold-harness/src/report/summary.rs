@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 const MIN_COMMIT_SUCCESS_SHARE: f64 = 0.99;
 const REPORTED_OUTAGE_COUNT: usize = 10;
 
-fn get_counter(roles: &BTreeMap<String, Counters>, role: Role, name: &str) -> f64 {
+pub(super) fn get_counter(roles: &BTreeMap<String, Counters>, role: Role, name: &str) -> f64 {
     roles.get(&role.to_string()).and_then(|counters| counters.get(name)).copied().unwrap_or(0.0)
 }
 
@@ -189,7 +189,7 @@ fn list_restarts(
             first_fresh_answer_ms: fresh_us.map(|fresh_us| (fresh_us - start_us) as f64 / 1e3),
             byte_counters: sample.map(|(_, counters)| counters.clone()).unwrap_or_default(),
             recovery: (observations.metrics.nodes.get(&node))
-                .and_then(|metrics| measure_recovery(&metrics.cache_samples, start_us)),
+                .and_then(|metrics| measure_recovery(&metrics.cache_samples, start_us..applied_us)),
             node,
         }
     };

@@ -4,12 +4,22 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
+use porthold_config::Role;
 
+use super::summary::get_counter;
 use super::{Report, compute_ratio};
 use crate::check::{Tally, Violations};
 
 /// Above this p99 lateness, the generator's own delay is a noticeable part of the latency.
 const SATURATED_LATENESS_MS: f64 = 2.0;
+/// What served a miss, and the counter of those that it served.
+const MISS_SOURCES: [(&str, &str); 5] = [
+    ("one fetch", "cache_fetch_loads_total"),
+    ("local tail", "cache_tail_loads_total"),
+    ("log service", "cache_log_loads_total"),
+    ("surviving copy", "cache_surviving_loads_total"),
+    ("wait", "cache_wait_loads_total"),
+];
 
 fn write_row(formatter: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
     writeln!(formatter, "{label:<11} {text}")
@@ -28,6 +38,10 @@ fn describe_tally(tally: &Tally, seconds: f64) -> String {
         "{rate:.0}/s, p50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms, {} failed",
         tally.failed
     );
+    if tally.failed > 0 && tally.verified > 0 {
+        let p99 = tally.successes.compute_quantile_ms(0.99);
+        text += &format!("; {} verified (p99 {p99:.2} ms)", tally.verified);
+    }
     for (failure, latency) in &tally.failures {
         let (count, p99) = (latency.count_samples(), latency.compute_quantile_ms(0.99));
         text += &format!("; {count} {} (p99 {p99:.1} ms)", get_name(failure));
@@ -89,6 +103,7 @@ impl Report {
             ByteSize(cache.max_rss_bytes)
         );
         write_row(formatter, "cache", text)?;
+        self.write_miss_sources(formatter)?;
         for interval in self.intervals.iter().filter(|_| self.intervals.len() > 1) {
             let seconds = interval.until_s - interval.from_s;
             let label = format!("{:.1}-{:.1} s", interval.from_s, interval.until_s);
@@ -114,6 +129,25 @@ impl Report {
             }
         }
         Ok(())
+    }
+
+    fn write_miss_sources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let get_count = |name: &str| get_counter(&self.counters, Role::Replica, name);
+        let counts = MISS_SOURCES.map(|(source, name)| (source, get_count(name)));
+        let load_count: f64 = counts.iter().map(|(_, count)| count).sum();
+        if load_count == 0.0 {
+            return Ok(());
+        }
+        let shares = (counts.iter().filter(|(_, count)| *count > 0.0))
+            .map(|(source, count)| format!("{source} {:.1}%", 100.0 * count / load_count));
+        write_row(formatter, "misses", Vec::from_iter(shares).join(", "))?;
+        let [needless_count, unchanged_count] =
+            ["cache_needless_waits_total", "cache_unchanged_loads_total"].map(get_count);
+        let text = format!(
+            "{needless_count} of {unchanged_count} on unchanged pages waited or read the log ({:.3}%)",
+            100.0 * compute_ratio(needless_count, unchanged_count)
+        );
+        write_row(formatter, "", text)
     }
 
     fn write_restarts(&self, formatter: &mut Formatter<'_>) -> fmt::Result {

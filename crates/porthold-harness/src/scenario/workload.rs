@@ -39,6 +39,7 @@ pub struct Workload {
     pub queries_per_second: Option<u64>,
     pub hot_queries_per_second: Option<u64>,
     pub uniform_queries_per_second: Option<u64>,
+    pub random_queries_per_second: Option<u64>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
 }
@@ -61,6 +62,7 @@ impl Default for Workload {
             queries_per_second: None,
             hot_queries_per_second: None,
             uniform_queries_per_second: None,
+            random_queries_per_second: None,
             phases: Vec::new(),
         }
     }
@@ -94,6 +96,7 @@ pub struct Phase {
     pub queries_per_second: Option<u64>,
     pub hot_queries_per_second: Option<u64>,
     pub uniform_queries_per_second: Option<u64>,
+    pub random_queries_per_second: Option<u64>,
 }
 
 /// Requests a second: commits in all, and queries for each replica.
@@ -103,11 +106,12 @@ pub struct Rates {
     pub queries: u64,
     pub hot_queries: u64,
     pub uniform_queries: u64,
+    pub random_queries: u64,
 }
 
 impl Rates {
     pub fn sum_queries(self) -> u64 {
-        self.queries + self.hot_queries + self.uniform_queries
+        self.queries + self.hot_queries + self.uniform_queries + self.random_queries
     }
 }
 
@@ -125,6 +129,7 @@ impl Workload {
             ("queries_per_second", self.queries_per_second.is_some()),
             ("hot_queries_per_second", self.hot_queries_per_second.is_some()),
             ("uniform_queries_per_second", self.uniform_queries_per_second.is_some()),
+            ("random_queries_per_second", self.random_queries_per_second.is_some()),
             ("phase", !self.phases.is_empty()),
         ];
         for (key, is_set) in generator_keys {
@@ -156,7 +161,8 @@ impl Workload {
             ensure!(*from < until, "phase from = {from:?} is not before until = {until:?}");
         }
         for (_, rates) in self.list_phases() {
-            for rate in [rates.commits, rates.queries, rates.hot_queries, rates.uniform_queries] {
+            let Rates { commits, queries, hot_queries, uniform_queries, random_queries } = rates;
+            for rate in [commits, queries, hot_queries, uniform_queries, random_queries] {
                 ensure!(rate <= MAX_RATE, "a rate of {rate} a second exceeds {MAX_RATE}");
             }
         }
@@ -189,6 +195,7 @@ impl Workload {
             queries: self.queries_per_second.unwrap_or(1_000),
             hot_queries: self.hot_queries_per_second.unwrap_or(0),
             uniform_queries: self.uniform_queries_per_second.unwrap_or(0),
+            random_queries: self.random_queries_per_second.unwrap_or(0),
         };
         self.phases
             .iter()
@@ -198,6 +205,7 @@ impl Workload {
                 queries: phase.queries_per_second.unwrap_or(rates.queries),
                 hot_queries: phase.hot_queries_per_second.unwrap_or(rates.hot_queries),
                 uniform_queries: phase.uniform_queries_per_second.unwrap_or(rates.uniform_queries),
+                random_queries: phase.random_queries_per_second.unwrap_or(rates.random_queries),
             })
     }
 }
