@@ -7,15 +7,16 @@ use std::time::Duration;
 use porthold_core::{ChangedPages, Deadline, Error, Lsn};
 
 use crate::cache::{Shared, State};
+use crate::history::PageSet;
 use crate::metrics::Counter;
 
-/// Pages or frames handled for each hold of the lock.
-const CHUNK_LENGTH: usize = 256;
-/// Chunks of the lag window between pauses, which leave the cores to reads.
-const CHUNKS_BETWEEN_PAUSES: usize = 64;
-/// A pause lasts this many times as long as the work before it took, so that computes which start
-/// together on busy cores slow each other little. Misses read the log in the meantime.
-const PAUSE_RATIO: u32 = 9;
+/// Pages or frames handled for each hold of the lock, which takes under 1 ms. Each hold is followed
+/// by a yield, which on a busy runtime takes about as long.
+const CHUNK_LENGTH: usize = 4096;
+/// The pause after a page set lasts this many times as long as loading it took, so that computes
+/// which start together slow each other and the log little. Misses read the log in the meantime.
+const PAUSE_RATIO: u32 = 1;
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -62,7 +63,7 @@ impl CatchUp {
 
     /// Makes current every surviving frame whose page has not changed since it was last current.
     async fn revalidate_frames(&self) -> Option<()> {
-        while self.run_step(|state| state.pool.restore_frames(4 * CHUNK_LENGTH)).await? {}
+        while self.run_step(|state| state.pool.restore_frames(2 * CHUNK_LENGTH)).await? {}
         // Every surviving frame is now linked, so replay marks those that change above this LSN.
         let step = |state: &mut State| (state.pool.get_surviving_lsn(), state.replayed_lsn);
         let (Some(surviving_lsn), mut through_lsn) = self.run_step(step).await? else {
@@ -87,7 +88,7 @@ impl CatchUp {
         let mut next_frame = Some(0);
         while let Some(start) = next_frame {
             next_frame = self
-                .run_step(|state| state.pool.promote_survivors(start, 4 * CHUNK_LENGTH))
+                .run_step(|state| state.pool.promote_survivors(start, 2 * CHUNK_LENGTH))
                 .await?;
         }
         Some(())
@@ -105,26 +106,31 @@ impl CatchUp {
             if durable_lsn >= through_lsn {
                 return Some(());
             }
+            let work_start = Deadline::now();
             let set = match self.read_page_set(durable_lsn, through_lsn).await? {
                 PageSetReply::Loaded(set) => set,
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => return None,
             };
-            let mut work_start = Deadline::now();
-            for (index, pages) in set.pages.chunks(CHUNK_LENGTH).enumerate() {
-                self.run_step(|state| state.history.record_page_set(pages, &[])).await?;
-                if (index + 1) % CHUNKS_BETWEEN_PAUSES == 0 {
-                    // Without per-page reads, misses wait until this work is done.
-                    let ratio = if self.shared.upgrade()?.can_read_log() { PAUSE_RATIO } else { 0 };
-                    tokio::time::sleep(work_start.elapsed() * ratio).await;
-                    work_start = Deadline::now();
+            let is_kept = match PageSet::new(&set.pages) {
+                Some(pages) => {
+                    self.run_step(|state| state.history.try_keep_page_set(pages)).await?
                 }
+                None => false,
+            };
+            for pages in set.pages.chunks(CHUNK_LENGTH).filter(|_| !is_kept) {
+                self.run_step(|state| state.history.record_page_set(pages, &[])).await?;
             }
             for discards in set.discards.chunks(CHUNK_LENGTH) {
                 self.run_step(|state| state.history.record_page_set(&[], discards)).await?;
             }
             self.run_step(|state| state.history.extend_backwards(set.after_lsn..through_lsn))
                 .await?;
+            drop(set);
+            // Without per-page reads, misses wait until this work is done.
+            if self.shared.upgrade()?.can_read_log() {
+                tokio::time::sleep((work_start.elapsed() * PAUSE_RATIO).min(MAX_PAUSE)).await;
+            }
         }
     }
 }

@@ -60,6 +60,7 @@ impl FramePool {
             FrameWriter::new(page_size, max_frame_count, file.as_ref()).map_err(|error| {
                 Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
             })?;
+        let inherited_count = saved_marker.flatten().map_or(0, |marker| marker.frame_count);
         let mut pool = Self {
             writer,
             policy: EvictionPolicy::default(),
@@ -69,7 +70,7 @@ impl FramePool {
             frame_limit: 0,
             resident_count: 0,
             eviction_count: 0,
-            prefaulter: Prefaulter::default(),
+            prefaulter: Prefaulter::new(inherited_count as usize * page_size),
             corrupt_count: 0,
             file,
             backed_count: 0,

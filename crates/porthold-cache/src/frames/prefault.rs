@@ -24,16 +24,24 @@ struct Progress {
     target: AtomicUsize,
     started: AtomicUsize,
     finished: AtomicUsize,
+    /// Those that an earlier process committed, which only need mapping.
+    inherited_count: usize,
 }
 
 /// A handle to the threads that commit memory. They exit when it is dropped.
-#[derive(Default)]
 pub(super) struct Prefaulter {
     progress: Arc<Progress>,
     threads: Vec<Thread>,
 }
 
 impl Prefaulter {
+    /// `inherited_bytes` of images are left from an earlier process.
+    pub(super) fn new(inherited_bytes: usize) -> Self {
+        let inherited_count = inherited_bytes / HUGE_PAGE_BYTES;
+        let progress = Arc::new(Progress { inherited_count, ..Progress::default() });
+        Self { progress, threads: Vec::new() }
+    }
+
     /// Keeps memory committed ahead of the first `used_count` of `frame_limit` frames.
     pub(super) fn advance(&mut self, table: &Arc<FrameTable>, used_count: u32, frame_limit: u32) {
         let [used_bytes, limit_bytes] =
@@ -89,10 +97,11 @@ fn commit_memory(table: &Weak<FrameTable>, progress: &Weak<Progress>) {
         };
         // One huge page of headers describes this many huge pages of images.
         let header_ratio = table.page_size / size_of::<FrameHeader>();
+        let is_new = index >= progress.inherited_count;
         if index % header_ratio == 0 {
-            table.headers.populate(index / header_ratio * HUGE_PAGE_BYTES);
+            table.headers.populate(index / header_ratio * HUGE_PAGE_BYTES, is_new);
         }
-        table.images.populate(index * HUGE_PAGE_BYTES);
+        table.images.populate(index * HUGE_PAGE_BYTES, is_new);
         progress.finished.fetch_add(1, Relaxed);
     }
 }

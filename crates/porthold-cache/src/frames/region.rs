@@ -72,14 +72,14 @@ impl Region {
     }
 
     /// Commits the huge page that starts at `offset`, so that its first use does not fault. Failure
-    /// only loses that gain.
-    pub(super) fn populate(&self, offset: usize) {
+    /// only loses that gain. Unless `is_new`, it is not collapsed again, which interrupts every core.
+    pub(super) fn populate(&self, offset: usize, is_new: bool) {
         if offset + HUGE_PAGE_BYTES > self.length {
             return;
         }
         let populate =
             |length| _ = self.map.advise_range(Advice::PopulateWrite, self.start + offset, length);
-        if self.is_shared {
+        if self.is_shared && is_new {
             // Shared memory rarely has transparent huge pages enabled. An explicit collapse works
             // regardless, given one present page.
             populate(1);

@@ -1,11 +1,12 @@
 //! What the cache knows of recent changes to pages, resident or not. Runs under the cache's lock.
 //!
 //! Each change is at or below `start_lsn`, or is bounded by `discards`, or is a page record that is
-//! in `tail` or bounded by `index`. While the page service keeps up, records leave the tail after it
-//! has applied them, and the window index stays empty.
+//! in `tail` or bounded by `index` or `page_sets`. While the page service keeps up, records leave
+//! the tail after it has applied them, and the window index stays empty.
 
 mod discards;
 mod global_floor;
+mod page_sets;
 mod tail;
 mod window;
 
@@ -16,6 +17,8 @@ use smallvec::SmallVec;
 
 use self::discards::DiscardMap;
 use self::global_floor::GlobalFloorMap;
+pub(crate) use self::page_sets::PageSet;
+use self::page_sets::PageSetList;
 use self::tail::{LogTail, TailEntry};
 use self::window::WindowIndex;
 use crate::LastWrittenKind;
@@ -38,6 +41,8 @@ pub(crate) struct History {
     /// At or above every page record that is not in the tail.
     evicted_lsn: Lsn,
     index: LastWrittenIndex,
+    /// Changes from before replay began. A set is dropped once the window index's floor covers it.
+    page_sets: PageSetList,
     discards: DiscardMap,
     /// Nothing is known of the changes at or below this LSN.
     start_lsn: Lsn,
@@ -46,7 +51,6 @@ pub(crate) struct History {
 impl History {
     /// Creates the history of a replay that begins at `start_lsn`.
     pub(crate) fn new(kind: LastWrittenKind, memory_bytes: usize, start_lsn: Lsn) -> Self {
-        // The rest of the budget is left for page sets in transit.
         let (tail_bytes, index_bytes) = (memory_bytes / 2, memory_bytes / 4);
         let index = match kind {
             LastWrittenKind::Window => LastWrittenIndex::Window(WindowIndex::new(index_bytes)),
@@ -54,8 +58,15 @@ impl History {
                 LastWrittenIndex::GlobalFloor(GlobalFloorMap::new(entry_count))
             }
         };
-        let discards = DiscardMap::new((memory_bytes / 16).min(4 << 20));
-        Self { tail: LogTail::new(tail_bytes), evicted_lsn: start_lsn, index, discards, start_lsn }
+        Self {
+            tail: LogTail::new(tail_bytes),
+            evicted_lsn: start_lsn,
+            index,
+            // The rest of the last quarter is left for a page set in transit.
+            page_sets: PageSetList::new(memory_bytes / 32 * 7),
+            discards: DiscardMap::new((memory_bytes / 16).min(4 << 20)),
+            start_lsn,
+        }
     }
 
     /// Records replayed `changes`. `durable_lsn` is what the page service has durably applied.
@@ -78,7 +89,9 @@ impl History {
         self.evicted_lsn =
             evicted.iter().fold(self.evicted_lsn, |highest, entry| highest.max(entry.1));
         if let LastWrittenIndex::Window(window) = &mut self.index {
-            window.raise_floor(durable_lsn.unwrap_or_default().min(self.evicted_lsn));
+            let floor = durable_lsn.unwrap_or_default().min(self.evicted_lsn);
+            window.raise_floor(floor);
+            self.page_sets.drop_through(floor);
             window.insert_batch(evicted.iter().copied());
         }
     }
@@ -86,6 +99,12 @@ impl History {
     /// Returns the LSN from which page sets can extend the history backwards, if the index uses them.
     pub(crate) fn get_extendable_lsn(&self) -> Option<Lsn> {
         matches!(self.index, LastWrittenIndex::Window(_)).then_some(self.start_lsn)
+    }
+
+    /// Keeps the pages of an interval that ends at `start_lsn`. If this returns false, the caller
+    /// passes them to [`Self::record_page_set`] instead.
+    pub(crate) fn try_keep_page_set(&mut self, set: PageSet) -> bool {
+        self.page_sets.try_push(self.start_lsn, set)
     }
 
     /// Records part of the page set of an interval that ends at `start_lsn`.
@@ -112,7 +131,9 @@ impl History {
 
     fn get_index_bound(&self, page: PageId) -> Lsn {
         match &self.index {
-            LastWrittenIndex::Window(window) => window.get_bound(page),
+            LastWrittenIndex::Window(window) => {
+                self.page_sets.get_bound(page, window.get_bound(page))
+            }
             LastWrittenIndex::GlobalFloor(map) => map.get_bound(page),
         }
     }
