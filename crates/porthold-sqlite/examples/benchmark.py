@@ -15,7 +15,7 @@ from pathlib import Path
 
 ACCOUNT_COUNT = 200_000
 ROUND_COUNT = 3
-ROUND_SECONDS = 1
+ROUND_SECONDS = 2
 SCHEMA = f"""
     PRAGMA journal_mode = WAL;
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER, code INTEGER, profile BLOB);
@@ -24,6 +24,12 @@ SCHEMA = f"""
     WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ACCOUNT_COUNT})
     SELECT id, 1000000000, 7 * id, randomblob(128) FROM ids;
 """
+PAYMENT_STATEMENTS = [
+    "UPDATE accounts SET balance = balance - 5 WHERE id = ?",
+    "UPDATE accounts SET balance = balance + 5 WHERE id = ?",
+    "INSERT INTO ledger VALUES (?, ?, 5)",
+]
+PAYMENT_SCRIPT = ";".join(PAYMENT_STATEMENTS)
 
 
 def read_account(connection):
@@ -32,20 +38,32 @@ def read_account(connection):
     assert row[0] == 7 * account
 
 
+def draw_payment():
+    """Returns the arguments of each statement of PAYMENT_STATEMENTS."""
+    payer, payee = random.randrange(ACCOUNT_COUNT), random.randrange(ACCOUNT_COUNT)
+    return [payer], [payee], [payer, payee]
+
+
 def make_payment(connection):
-    payer, payee = random.sample(range(ACCOUNT_COUNT), 2)
     with connection:
-        connection.execute("UPDATE accounts SET balance = balance - 5 WHERE id = ?", [payer])
-        connection.execute("UPDATE accounts SET balance = balance + 5 WHERE id = ?", [payee])
-        connection.execute("INSERT INTO ledger VALUES (?, ?, 5)", [payer, payee])
+        for statement, arguments in zip(PAYMENT_STATEMENTS, draw_payment()):
+            connection.execute(statement, arguments)
+
+
+def make_queued_payment(connection):
+    arguments = sum(draw_payment(), [PAYMENT_SCRIPT])
+    connection.execute("SELECT porthold_execute(?, ?, ?, ?, ?)", arguments).fetchone()
 
 
 def connect(uri):
     connection = sqlite3.connect(uri, uri=True, timeout=60, check_same_thread=False)
     connection.executescript("PRAGMA synchronous = FULL; PRAGMA mmap_size = 1000000000")
+    return connection
+
+
+def check_total(connection):
     total = connection.execute("SELECT sum(balance) FROM accounts").fetchone()[0]
     assert total == ACCOUNT_COUNT * 1_000_000_000
-    return connection
 
 
 def time_round(operation, connections):
@@ -68,16 +86,21 @@ def compare_databases(cluster_directory, local_path):
     primary = sqlite3.connect(primary_uri, uri=True)
     primary.execute("SELECT porthold_import(?)", [str(local_path)])
     replica_uri = primary_uri.replace("role=primary", "role=replica")
-    for name, operation, uri, thread_count in [
-        ("point reads", read_account, replica_uri, 1),
-        ("point reads, consistency=latest", read_account, f"{replica_uri}&consistency=latest", 1),
-        ("durable payments", make_payment, primary_uri, 1),
-        ("durable payments", make_payment, primary_uri, 32),
+    for name, operations, uri, thread_count in [
+        ("point reads", [read_account] * 2, replica_uri, 1),
+        ("point reads, latest", [read_account] * 2, f"{replica_uri}&consistency=latest", 1),
+        ("payments", [make_payment] * 2, primary_uri, 1),
+        ("payments", [make_payment] * 2, primary_uri, 32),
+        ("queued payments", [make_queued_payment, make_payment], primary_uri, 32),
+        ("queued payments", [make_queued_payment, make_payment], primary_uri, 256),
     ]:
         pools = [[connect(uri) for _ in range(thread_count)] for uri in (uri, f"file:{local_path}")]
-        rounds = [[time_round(operation, pool) for pool in pools] for _ in range(ROUND_COUNT)]
+        for pool in pools:
+            check_total(pool[0])
+        rounds = [list(map(time_round, operations, pools)) for _ in range(ROUND_COUNT)]
         porthold_rates, local_rates = zip(*rounds)
         print(f"{name}/s, {thread_count} thread(s): Porthold {porthold_rates}, local {local_rates}")
+    check_total(primary)
 
 
 def main():

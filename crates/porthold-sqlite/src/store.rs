@@ -1,12 +1,13 @@
 //! One SQLite file on one compute: the state that all its connections share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, Lsn, PageId, Result};
 use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOptions, Snapshot};
 
+use crate::WriterQueue;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::ForkGuard;
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock};
@@ -23,6 +24,8 @@ pub(crate) struct Store {
     pub write_lock: Arc<WriteLock>,
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
+    /// The queue of `porthold_execute`. Held while one is started.
+    pub script_queue: Mutex<Weak<WriterQueue>>,
     _fork_guard: ForkGuard,
 }
 
@@ -46,6 +49,7 @@ impl Store {
             compute,
             write_lock: Arc::default(),
             primary_count: Mutex::new(0),
+            script_queue: Mutex::default(),
             _fork_guard: fork_guard,
         })
     }

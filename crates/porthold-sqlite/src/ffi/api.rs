@@ -47,23 +47,32 @@ macro_rules! declare_api {
 }
 
 declare_api! {
+    7 bind_parameter_count / sqlite3_bind_parameter_count (*mut sqlite3_stmt) -> c_int;
+    12 bind_value / sqlite3_bind_value (*mut sqlite3_stmt, c_int, *const sqlite3_value) -> c_int;
     14 busy_timeout / sqlite3_busy_timeout (*mut sqlite3, c_int) -> c_int;
+    16 close / sqlite3_close (*mut sqlite3) -> c_int;
     22 column_count / sqlite3_column_count (*mut sqlite3_stmt) -> c_int;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
     55 exec / sqlite3_exec
         (*mut sqlite3, *const c_char, *const c_void, *mut c_void, *mut *mut c_char) -> c_int;
+    57 finalize / sqlite3_finalize (*mut sqlite3_stmt) -> c_int;
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
+    77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
     83 result_int64 / sqlite3_result_int64 (*mut sqlite3_context, i64);
     85 result_text / sqlite3_result_text (*mut sqlite3_context, *const c_char, c_int, isize);
+    94 step / sqlite3_step (*mut sqlite3_stmt) -> c_int;
     107 value_int64 / sqlite3_value_int64 (*mut sqlite3_value) -> i64;
     108 value_numeric_type / sqlite3_value_numeric_type (*mut sqlite3_value) -> c_int;
     109 value_text / sqlite3_value_text (*mut sqlite3_value) -> *const c_char;
+    116 prepare_v2 / sqlite3_prepare_v2
+        (*mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char) -> c_int;
     127 file_control / sqlite3_file_control
         (*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
     135 open_v2 / sqlite3_open_v2 (*const c_char, *mut *mut sqlite3, c_int, *const c_char) -> c_int;
     141 vfs_find / sqlite3_vfs_find (*const c_char) -> *mut sqlite3_vfs;
     142 vfs_register / sqlite3_vfs_register (*mut sqlite3_vfs, c_int) -> c_int;
+    146 result_error_code / sqlite3_result_error_code (*mut sqlite3_context, c_int);
     149 context_db_handle / sqlite3_context_db_handle (*mut sqlite3_context) -> *mut sqlite3;
     152 next_stmt / sqlite3_next_stmt (*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;
     153 sql / sqlite3_sql (*mut sqlite3_stmt) -> *const c_char;
@@ -76,14 +85,18 @@ declare_api! {
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void,
         SqlFunction, *const c_void, *const c_void, *const c_void
     ) -> c_int;
+    163 db_config / sqlite3_db_config (*mut sqlite3, c_int, ...) -> c_int;
+    164 db_mutex / sqlite3_db_mutex (*mut sqlite3) -> *mut c_void;
+    166 extended_errcode / sqlite3_extended_errcode (*mut sqlite3) -> c_int;
     167 log / sqlite3_log (c_int, *const c_char, ...);
-    16 close / sqlite3_close (*mut sqlite3) -> c_int;
     180 db_filename / sqlite3_db_filename (*mut sqlite3, *const c_char) -> *const c_char;
     183 errstr / sqlite3_errstr (c_int) -> *const c_char;
     184 stmt_busy / sqlite3_stmt_busy (*mut sqlite3_stmt) -> c_int;
     185 stmt_readonly / sqlite3_stmt_readonly (*mut sqlite3_stmt) -> c_int;
     189 uri_parameter / sqlite3_uri_parameter (*const c_char, *const c_char) -> *const c_char;
     192 auto_extension / sqlite3_auto_extension (EntryPoint) -> c_int;
+    204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
+    205 value_free / sqlite3_value_free (*mut sqlite3_value);
     245 uri_key / sqlite3_uri_key (*const c_char, c_int) -> *const c_char;
     252 txn_state / sqlite3_txn_state (*mut sqlite3, *const c_char) -> c_int;
     264 db_name / sqlite3_db_name (*mut sqlite3, c_int) -> *const c_char;

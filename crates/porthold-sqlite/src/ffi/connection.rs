@@ -1,18 +1,13 @@
-//! Inspects the connection that a file belongs to, to refuse uses that could give wrong results.
-//!
-//! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
-//! inherited by attached databases.
+//! A connection of whichever SQLite loaded the VFS.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
-use std::ptr::null_mut;
+use std::ffi::{CStr, c_int};
+use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
-    SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_OK, SQLITE_TXN_WRITE, sqlite3,
-    sqlite3_file,
+    SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_FCNTL_FILE_POINTER, SQLITE_OK, sqlite3, sqlite3_file,
 };
 
 use super::api::{borrow_text, get_api};
-use crate::error::{VfsError, VfsResult};
 
 /// An open connection that the current thread is using. SQLite's mutexes are recursive, so these
 /// calls are allowed inside a callback.
@@ -58,130 +53,58 @@ impl RawConnection {
         unsafe { (get_api().exec)(self.0, sql.as_ptr(), null_mut(), null_mut(), null_mut()) }
     }
 
-    /// Refuses a shared lock that SQLite would never release, because the connection's default
-    /// locking mode is exclusive. SQLite has no C function for the mode, and rejects a schema's name
-    /// while it loads a schema.
-    pub fn check_locking_mode(self) -> VfsResult<()> {
-        unsafe extern "C" fn read_row(
-            is_exclusive: *mut c_void,
-            _: c_int,
-            values: *const *const c_char,
-            _: *const *const c_char,
-        ) -> c_int {
-            // SAFETY: the row has one column, and `is_exclusive` is the caller's variable.
-            unsafe { *is_exclusive.cast() = borrow_text(*values) == Some(c"exclusive") };
-            SQLITE_OK
-        }
-        let mut is_exclusive = false;
-        let (sql, output) = (c"PRAGMA locking_mode".as_ptr(), (&raw mut is_exclusive).cast());
-        // SAFETY: see `new`. The statement starts no transaction, so it locks no file.
-        match unsafe { (get_api().exec)(self.0, sql, read_row as _, output, null_mut()) } {
-            SQLITE_OK if is_exclusive => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
-            SQLITE_OK => Ok(()),
-            code => Err(VfsError::Refused(format!("cannot run PRAGMA locking_mode: code={code}"))),
-        }
-    }
-
-    /// Refuses a file that is being attached, unless it is the target of `VACUUM INTO`, which ends
-    /// before the application can run a pragma.
-    pub fn check_attach(self) -> VfsResult<()> {
-        if self.has_running_write(b"vacuum", false) {
-            return Ok(());
-        }
-        Err(VfsError::Refused(
-            "ATTACH is refused, because PRAGMA locking_mode=EXCLUSIVE could then fix the snapshot \
-             undetected; open this database as main and attach the others, or add allow_attach=1"
-                .into(),
-        ))
-    }
-
-    /// Refuses a commit of `file` that would not be atomic.
-    pub fn check_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
-        let api = get_api();
-        for schema in self.list_schemas() {
-            // SAFETY: see `new`.
-            if unsafe { (api.txn_state)(self.0, schema.as_ptr()) } != SQLITE_TXN_WRITE {
-                continue;
-            }
-            if self.get_file(schema) == file {
-                let journal: *mut sqlite3_file =
-                    self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
-                // SAFETY: a pager always has a journal object, whose methods are null if closed.
-                if unsafe { (*journal).pMethods.is_null() } {
-                    return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
-                }
-                continue;
-            }
-            // SAFETY: see `new`.
-            let path = unsafe { borrow_text((api.db_filename)(self.0, schema.as_ptr())) };
-            // Temporary and in-memory databases have no name, and promise no atomicity.
-            if path.is_some_and(|path| !path.is_empty()) {
-                return Err(VfsError::Refused(MULTIPLE_DATABASES_REASON.into()));
-            }
-        }
-        Ok(())
-    }
-
-    /// Refuses a statement that would return rows and only then commit, which can still fail.
-    pub fn check_returning(self) -> VfsResult<()> {
+    pub fn is_autocommit(self) -> bool {
         // SAFETY: see `new`.
-        let is_autocommit = unsafe { (get_api().get_autocommit)(self.0) } != 0;
-        // The keyword tells `RETURNING` from the pragmas that write and return rows.
-        if is_autocommit && self.has_running_write(b"returning", true) {
-            return Err(VfsError::Refused(
-                "RETURNING would yield rows before their commit, which can still fail; \
-                 put the statement between BEGIN and COMMIT, or add autocommit_returning=1"
-                    .into(),
-            ));
-        }
-        Ok(())
+        unsafe { (get_api().get_autocommit)(self.0) != 0 }
     }
 
-    /// Returns whether a running statement writes, contains `keyword`, and matches `returns_rows`.
-    fn has_running_write(self, keyword: &[u8], returns_rows: bool) -> bool {
-        let api = get_api();
-        let contains_keyword = |sql: &CStr| {
-            sql.to_bytes().windows(keyword.len()).any(|word| word.eq_ignore_ascii_case(keyword))
-        };
-        // SAFETY: see `new`. Statements are only inspected, and none is finalized meanwhile.
+    pub fn has_mutex(self) -> bool {
+        // SAFETY: see `new`.
+        unsafe { !(get_api().db_mutex)(self.0).is_null() }
+    }
+
+    /// Applies `new_value`, if there is one, and returns whether foreign keys are enforced.
+    pub fn configure_foreign_keys(self, new_value: Option<bool>) -> bool {
+        let (request, mut value): (c_int, c_int) = (new_value.map_or(-1, c_int::from), 0);
+        // SAFETY: see `new`. The option takes an integer and a pointer to one.
         unsafe {
-            let get_next =
-                |statement| Some((api.next_stmt)(self.0, statement)).filter(|next| !next.is_null());
-            std::iter::successors(get_next(null_mut()), |&statement| get_next(statement)).any(
-                |statement| {
-                    (api.stmt_busy)(statement) != 0
-                        && (api.stmt_readonly)(statement) == 0
-                        && ((api.column_count)(statement) > 0) == returns_rows
-                        && borrow_text((api.sql)(statement)).is_some_and(contains_keyword)
-                },
-            )
+            (get_api().db_config)(self.0, SQLITE_DBCONFIG_ENABLE_FKEY, request, &raw mut value)
+        };
+        value != 0
+    }
+
+    /// Returns the error of the connection's last call.
+    pub fn get_error(self) -> rusqlite::Error {
+        let api = get_api();
+        // SAFETY: see `new`. SQLite always returns a message, which is copied.
+        unsafe {
+            let message = CStr::from_ptr((api.errmsg)(self.0)).to_string_lossy();
+            create_sql_error((api.extended_errcode)(self.0), message)
         }
     }
 }
 
-pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
-    could commit in only some; use one transaction for each, or attach the others with mode=ro";
-const EXCLUSIVE_LOCKING_REASON: &str =
-    "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
-const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
+/// A connection that this crate opened. Dropping it closes it.
+pub(super) struct OwnedConnection(pub RawConnection);
 
-/// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.
-pub(super) fn is_exclusive_locking_compiled_in() -> bool {
-    // SAFETY: the argument is a C string.
-    let is_used = |option: &CStr| unsafe { (get_api().compileoption_used)(option.as_ptr()) } != 0;
-    is_used(c"DEFAULT_LOCKING_MODE") && !is_used(c"DEFAULT_LOCKING_MODE=0")
+impl OwnedConnection {
+    pub fn open(path: &CStr, flags: c_int) -> rusqlite::Result<Self> {
+        let mut handle = null_mut();
+        // SAFETY: the path is a C string. A failed open returns a handle or null, and SQLite accepts
+        // either in the calls that report the error and close it.
+        let code = unsafe { (get_api().open_v2)(path.as_ptr(), &mut handle, flags, null()) };
+        let connection = Self(RawConnection(handle));
+        if code == SQLITE_OK { Ok(connection) } else { Err(connection.0.get_error()) }
+    }
 }
 
-/// Returns why a pragma is refused. This only gives an early, clear message: a write is checked
-/// again, by [`RawConnection::check_commit`] and by the session's lock state.
-pub(super) fn find_pragma_refusal(name: &CStr, value: &CStr) -> Option<&'static str> {
-    let [name, value] = [name, value].map(|text| text.to_bytes().to_ascii_lowercase());
-    match &name[..] {
-        // SQLite accepts any prefix of a journal mode.
-        b"journal_mode" if !value.is_empty() && b"off".starts_with(&value) => {
-            Some(JOURNAL_OFF_REASON)
-        }
-        b"locking_mode" if value == b"exclusive" => Some(EXCLUSIVE_LOCKING_REASON),
-        _ => None,
+impl Drop for OwnedConnection {
+    fn drop(&mut self) {
+        // SAFETY: `sqlite3_open_v2` returned the handle.
+        unsafe { (get_api().close)(self.0.0) };
     }
+}
+
+pub(super) fn create_sql_error(code: c_int, message: impl Into<String>) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), Some(message.into()))
 }

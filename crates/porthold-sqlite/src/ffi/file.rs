@@ -7,16 +7,17 @@ use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::*;
 
 use super::api::{allocate_message, borrow_text, get_table};
-use super::connection::{RawConnection, find_pragma_refusal, is_exclusive_locking_compiled_in};
+use super::connection::RawConnection;
 use super::fork::{check_process, is_forked};
+use super::refusals::{find_pragma_refusal, is_exclusive_locking_compiled_in};
 use super::report::{format_message, report_error};
 use super::vfs::{VFS_NAME, set_contended_lock};
-use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
 use crate::options::UriOptions;
 use crate::session::Session;
 use crate::write_set::SECTOR_BYTES;
+use crate::{Database, WriterQueue};
 
 /// The header fields that SQLite compares after each shared lock, to validate its page cache.
 const VERSION_FIELDS: (i64, c_int) = (24, 16);
@@ -36,6 +37,8 @@ pub(super) struct FileObject {
 pub(super) struct OpenFile {
     guards: Vec<PageGuard<'static>>,
     pub session: Session<'static>,
+    /// Present once the connection has called `porthold_execute`.
+    pub script_queue: Option<std::sync::Arc<WriterQueue>>,
     pub database: Database,
     /// Where SQLite keeps the connection that uses the file.
     connection: *const *mut sqlite3,
@@ -95,6 +98,7 @@ pub(super) unsafe fn open_database_file(
         Ok(OpenFile {
             guards: Vec::new(),
             session: Session::new(store, options),
+            script_queue: None,
             database,
             connection: std::ptr::null(),
             must_invalidate_page_cache: false,

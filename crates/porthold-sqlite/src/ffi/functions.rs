@@ -9,7 +9,8 @@ use std::time::Duration;
 use porthold_core::Lsn;
 use porthold_embed::Position;
 use rusqlite::ffi::{
-    SQLITE_DIRECTONLY, SQLITE_INTEGER, SQLITE_OK, SQLITE_UTF8, sqlite3_context, sqlite3_value,
+    SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK,
+    SQLITE_READONLY, SQLITE_UTF8, sqlite3_context, sqlite3_value,
 };
 
 use super::api::{SqlFunction, borrow_text, get_api};
@@ -18,9 +19,11 @@ use super::file::find_file;
 use super::fork::check_process;
 use super::import::import_file;
 use super::report::{format_message, get_last_error};
-use crate::Database;
+use super::script::execute_script;
 use crate::error::{VfsError, VfsResult};
 use crate::export::export_file;
+use crate::options::ConnectionOptions;
+use crate::{Database, Error, Result};
 
 /// `SQLITE_TRANSIENT`: SQLite copies the text.
 const COPY_TEXT: isize = -1;
@@ -41,9 +44,10 @@ macro_rules! create_callback {
 }
 
 pub(super) fn register_functions(connection: RawConnection) -> c_int {
-    let functions: [(&CStr, &[c_int], SqlFunction); 5] = [
+    let functions: [(&CStr, &[c_int], SqlFunction); 6] = [
         (c"porthold_token", &[0], create_callback!(get_token)),
         (c"porthold_wait", &[1, 2], create_callback!(wait_for_token)),
+        (c"porthold_execute", &[-1], create_callback!(execute_script)),
         (c"porthold_import", &[1], create_callback!(import_database)),
         (c"porthold_export", &[1, 2], create_callback!(export_database)),
         (c"porthold_last_error", &[0], return_last_error),
@@ -79,10 +83,10 @@ pub(super) struct Call<'a> {
     pub connection: RawConnection,
     pub schema: &'a CStr,
     pub database: Database,
-    pub timeout: Duration,
+    pub options: ConnectionOptions,
     /// The LSN of the connection's open transaction, or of its `lsn` parameter.
-    snapshot_lsn: Option<Lsn>,
-    values: &'a [*mut sqlite3_value],
+    pub snapshot_lsn: Option<Lsn>,
+    pub values: &'a [*mut sqlite3_value],
 }
 
 impl Call<'_> {
@@ -102,11 +106,12 @@ impl Call<'_> {
         }
     }
 
-    fn get_path(&self) -> VfsResult<&CStr> {
+    /// Returns the first argument.
+    pub fn get_text(&self, name: &str) -> VfsResult<&CStr> {
         // SAFETY: the value is an argument of the running call.
-        let path = unsafe { borrow_text((get_api().value_text)(self.values[0])) };
-        path.filter(|path| !path.is_empty())
-            .ok_or_else(|| VfsError::Refused("the path is NULL or empty".into()))
+        let get_text = |&value| unsafe { borrow_text((get_api().value_text)(value)) };
+        (self.values.first().and_then(get_text).filter(|text| !text.is_empty()))
+            .ok_or_else(|| VfsError::Refused(format!("the {name} is NULL or empty")))
     }
 
     fn get_visible_lsn(&self) -> Lsn {
@@ -114,37 +119,40 @@ impl Call<'_> {
     }
 }
 
-fn get_token(call: &Call<'_>) -> VfsResult<Lsn> {
+fn get_token(call: &Call<'_>) -> Result<Lsn> {
     Ok(call.snapshot_lsn.unwrap_or_else(|| call.get_visible_lsn()))
 }
 
-fn wait_for_token(call: &Call<'_>) -> VfsResult<Lsn> {
+fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {
     let token = Lsn(call.get_number(0, "token")?.expect("the argument is required"));
     let timeout_ms = call.get_number(1, "timeout_ms")?;
-    let timeout = timeout_ms.map_or(call.timeout, |ms| Duration::from_millis(ms.min(1 << 32)));
+    let timeout =
+        timeout_ms.map_or(call.options.timeout, |ms| Duration::from_millis(ms.min(1 << 32)));
     match call.snapshot_lsn {
         Some(lsn) if lsn >= token => Ok(lsn),
         Some(lsn) => Err(VfsError::Refused(format!(
             "the connection's snapshot is fixed at lsn={lsn}, before token={token}; \
              wait in a statement of its own, outside a transaction"
-        ))),
+        ))
+        .into()),
         // The visible LSN never decreases, so every later transaction includes the token.
         None => Ok(call.database.store().take_snapshot(Position::Min(token), timeout)?.lsn()),
     }
 }
 
-fn import_database(call: &Call<'_>) -> VfsResult<Lsn> {
-    import_file(call, call.get_path()?)?;
+fn import_database(call: &Call<'_>) -> Result<Lsn> {
+    import_file(call, call.get_text("path")?)?;
     Ok(call.get_visible_lsn())
 }
 
-fn export_database(call: &Call<'_>) -> VfsResult<Lsn> {
-    let (store, path) = (call.database.store(), OsStr::from_bytes(call.get_path()?.to_bytes()));
+fn export_database(call: &Call<'_>) -> Result<Lsn> {
+    let (store, path) =
+        (call.database.store(), OsStr::from_bytes(call.get_text("path")?.to_bytes()));
     let lsn = match call.get_number(1, "lsn")?.map(Lsn).or(call.snapshot_lsn) {
         Some(lsn) => lsn,
-        None => store.take_snapshot(Position::Latest, call.timeout)?.lsn(),
+        None => store.take_snapshot(Position::Latest, call.options.timeout)?.lsn(),
     };
-    export_file(store, lsn, Path::new(path), call.timeout)?;
+    export_file(store, lsn, Path::new(path), call.options.timeout)?;
     Ok(lsn)
 }
 
@@ -155,7 +163,7 @@ unsafe fn run_function(
     context: *mut sqlite3_context,
     count: c_int,
     values: *mut *mut sqlite3_value,
-    function: fn(&Call<'_>) -> VfsResult<Lsn>,
+    function: fn(&Call<'_>) -> Result<Lsn>,
 ) {
     let api = get_api();
     // SAFETY: guaranteed by the caller. SQLite copies the message.
@@ -165,10 +173,25 @@ unsafe fn run_function(
             0 => &[],
             _ => std::slice::from_raw_parts(values, count as usize),
         };
-        match create_call(connection, values).and_then(|call| function(&call)) {
+        match create_call(connection, values).map_err(Error::from).and_then(|call| function(&call))
+        {
             Ok(lsn) => (api.result_int64)(context, lsn.0 as i64),
-            Err(error) => (api.result_error)(context, format_message(error).as_ptr(), -1),
+            Err(error) => {
+                (api.result_error)(context, format_message(&error).as_ptr(), -1);
+                (api.result_error_code)(context, get_result_code(&error));
+            }
         }
+    }
+}
+
+fn get_result_code(error: &Error) -> c_int {
+    match error {
+        Error::Sql(error) => {
+            error.sqlite_error().map_or(SQLITE_ERROR, |error| error.extended_code.get())
+        }
+        Error::Cluster(porthold_core::Error::Unknown(_)) => SQLITE_IOERR_FSYNC,
+        Error::Cluster(porthold_core::Error::ReadOnly { .. }) => SQLITE_READONLY,
+        Error::Cluster(_) => SQLITE_ERROR,
     }
 }
 
@@ -183,8 +206,14 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> VfsR
             Position::At(lsn) => Some(lsn),
             _ => file.session.get_snapshot_lsn(),
         };
-        let (database, timeout) = (file.database.clone(), options.timeout);
-        Some(Call { connection, schema, database, timeout, snapshot_lsn, values })
+        Some(Call {
+            connection,
+            schema,
+            database: file.database.clone(),
+            options,
+            snapshot_lsn,
+            values,
+        })
     });
     calls.next().filter(|call| call.schema == c"main" || calls.next().is_none()).ok_or_else(|| {
         VfsError::Refused(

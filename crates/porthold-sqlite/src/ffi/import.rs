@@ -1,47 +1,33 @@
 //! Imports a local SQLite file with the backup API, which also reads the commits in its WAL.
 
 use std::ffi::{CStr, c_int};
-use std::ptr::{null, null_mut};
 
-use rusqlite::ffi::{
-    SQLITE_DONE, SQLITE_FULL, SQLITE_IOERR, SQLITE_OK, SQLITE_OPEN_READONLY, SQLITE_PERM, sqlite3,
-};
+use rusqlite::ffi::{SQLITE_DONE, SQLITE_FULL, SQLITE_IOERR, SQLITE_OPEN_READONLY, SQLITE_PERM};
 
 use super::api::get_api;
+use super::connection::OwnedConnection;
 use super::file::find_file;
 use super::functions::Call;
 use super::report::get_last_error;
 use crate::error::{VfsError, VfsResult};
 
-/// Closes the connection to the imported file.
-struct Source(*mut sqlite3);
-
-impl Drop for Source {
-    fn drop(&mut self) {
-        // SAFETY: `sqlite3_open_v2` returned the handle, which may be null.
-        unsafe { (get_api().close)(self.0) };
-    }
-}
-
 /// Replaces an empty database with the file at `path`, in one transaction.
 pub(super) fn import_file(call: &Call<'_>, path: &CStr) -> VfsResult<()> {
     let api = get_api();
     let refuse = |reason: String| VfsError::Refused(format!("cannot import {path:?}: {reason}"));
-    // SAFETY: both connections are open and belong to this thread. SQLite's messages are copied.
+    let source = OwnedConnection::open(path, SQLITE_OPEN_READONLY)
+        .map_err(|error| refuse(error.to_string()))?;
+    if !call.connection.is_autocommit() {
+        return Err(refuse("a transaction is open".into()));
+    }
+    let (source, target) = (source.0.as_ptr(), call.connection.as_ptr());
+    // SAFETY: both connections are open and belong to this thread. SQLite's message is copied.
     unsafe {
-        let get_message = |handle| CStr::from_ptr((api.errmsg)(handle)).to_string_lossy().into();
-        let mut source = Source(null_mut());
-        if (api.open_v2)(path.as_ptr(), &mut source.0, SQLITE_OPEN_READONLY, null()) != SQLITE_OK {
-            return Err(refuse(get_message(source.0)));
-        }
-        (api.busy_timeout)(source.0, call.timeout.as_millis().try_into().unwrap_or(c_int::MAX));
-        let target = call.connection.as_ptr();
-        if (api.get_autocommit)(target) == 0 {
-            return Err(refuse("a transaction is open".into()));
-        }
-        let backup = (api.backup_init)(target, call.schema.as_ptr(), source.0, c"main".as_ptr());
+        let timeout_ms = call.options.timeout.as_millis().try_into().unwrap_or(c_int::MAX);
+        (api.busy_timeout)(source, timeout_ms);
+        let backup = (api.backup_init)(target, call.schema.as_ptr(), source, c"main".as_ptr());
         if backup.is_null() {
-            return Err(refuse(get_message(target)));
+            return Err(refuse(call.connection.get_error().to_string()));
         }
         set_requires_empty_file(call, true);
         let code = (api.backup_step)(backup, -1);

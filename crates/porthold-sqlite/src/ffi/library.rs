@@ -1,4 +1,4 @@
-//! Registration with the SQLite that `rusqlite` links, and access to a connection's session.
+//! Registration with the SQLite that `rusqlite` links, and access to a connection's file.
 
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
@@ -12,7 +12,6 @@ use rusqlite::ffi::{
 use super::connection::RawConnection;
 use super::extension::install_extension;
 use super::file::{OpenFile, find_file};
-use crate::session::Session;
 use crate::{Database, Result};
 
 static INSTALLATION: OnceLock<Result<(), String>> = OnceLock::new();
@@ -53,27 +52,24 @@ unsafe extern "C" fn receive_table(
     SQLITE_OK
 }
 
-/// `access` must not use `connection`, which its `Send` bound enforces: a connection is not `Sync`.
-fn with_file<T>(
-    connection: &Connection,
+/// The result must not outlive `connection`, or leave the thread that has it.
+pub(super) fn get_raw_connection(connection: &Connection) -> RawConnection {
+    // SAFETY: the connection is open and this thread has it.
+    unsafe { RawConnection::new(connection.handle()) }
+}
+
+/// `access` must not use `connection`, which its `Send` bound enforces: no connection is `Sync`.
+pub(super) fn with_file<T>(
+    connection: RawConnection,
     access: impl FnOnce(&mut OpenFile) -> T + Send,
 ) -> Result<T> {
-    // SAFETY: the connection is open and this thread has it. No file method is running, since none
-    // calls code of this crate's users.
-    match unsafe { find_file(RawConnection::new(connection.handle()), c"main") } {
+    // SAFETY: no file method is running, since none calls code of this crate's users.
+    match unsafe { find_file(connection, c"main") } {
         Some(Ok(file)) => Ok(access(file)),
         _ => Err(Error::Invalid("the main database does not use vfs=porthold".into()).into()),
     }
 }
 
 pub(crate) fn get_database(connection: &Connection) -> Result<Database> {
-    with_file(connection, |file| file.database.clone())
-}
-
-/// Panics unless [`get_database`] succeeds for `connection`.
-pub(crate) fn with_session<T>(
-    connection: &Connection,
-    access: impl FnOnce(&mut Session<'_>) -> T + Send,
-) -> T {
-    with_file(connection, |file| access(&mut file.session)).expect("the VFS was checked")
+    with_file(get_raw_connection(connection), |file| file.database.clone())
 }

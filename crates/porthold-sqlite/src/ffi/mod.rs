@@ -10,10 +10,15 @@ mod functions;
 mod import;
 mod journal;
 mod library;
+mod queue_connection;
+mod refusals;
 mod report;
+mod script;
+mod statement;
 mod vfs;
 
 pub(crate) use fork::{ForkGuard, check_process, is_forked};
+pub(crate) use library::get_database;
 pub use library::register_vfs;
-pub(crate) use library::{get_database, with_session};
+pub(crate) use queue_connection::QueueConnection;
 pub use report::get_last_error;

@@ -13,9 +13,9 @@ use rusqlite::ffi::{
 };
 
 use super::api::{borrow_text, get_api};
-use super::connection::MULTIPLE_DATABASES_REASON;
 use super::file::{FileObject, open_database_file};
 use super::journal::{JournalObject, open_journal};
+use super::refusals::MULTIPLE_DATABASES_REASON;
 use super::report::report_error;
 use crate::error::VfsError;
 use crate::write_lock::{Ticket, WriteLock};

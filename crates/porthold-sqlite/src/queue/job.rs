@@ -3,10 +3,10 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use porthold_core::{Deadline, Lsn};
-use rusqlite::Connection;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::Committed;
+use crate::ffi::QueueConnection;
 use crate::{Error, Result};
 
 /// The outer error is a panic.
@@ -34,7 +34,7 @@ impl Job {
 /// A transaction's function, with its result type erased.
 pub(super) trait Work: Send {
     /// Runs the function, keeps its result, and returns whether it succeeded.
-    fn run_function(&mut self, connection: &Connection) -> bool;
+    fn run_function(&mut self, connection: &QueueConnection) -> bool;
     /// Replaces the kept result.
     fn set_error(&mut self, error: Error);
     fn send_reply(self: Box<Self>, durability: porthold_core::Result<Lsn>);
@@ -54,9 +54,9 @@ impl<T, Function> TypedWork<T, Function> {
 
 impl<T: Send, Function> Work for TypedWork<T, Function>
 where
-    Function: FnMut(&Connection) -> rusqlite::Result<T> + Send,
+    Function: FnMut(&QueueConnection) -> rusqlite::Result<T> + Send,
 {
-    fn run_function(&mut self, connection: &Connection) -> bool {
+    fn run_function(&mut self, connection: &QueueConnection) -> bool {
         let result = catch_unwind(AssertUnwindSafe(|| Ok((self.function)(connection)?)));
         matches!(self.result.insert(result), Ok(Ok(_)))
     }

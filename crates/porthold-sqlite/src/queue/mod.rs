@@ -21,7 +21,8 @@ use tokio::sync::{Semaphore, oneshot};
 
 use self::job::{Job, TypedWork};
 use self::writer::{Message, run_writer};
-use crate::{Database, Result, ffi};
+use crate::ffi::{self, QueueConnection};
+use crate::{Database, Result};
 
 /// The most transactions between submission and reply. Further callers wait.
 const MAX_JOB_COUNT: usize = 16_384;
@@ -74,8 +75,12 @@ impl WriterQueue {
     ///
     /// If the connection is read-only, in a transaction, or not to a Porthold database.
     pub fn start(connection: Connection) -> Result<Self> {
-        let database = ffi::get_database(&connection)?;
-        let options = ffi::with_session(&connection, |session| session.options);
+        Self::start_thread(QueueConnection::new(connection))
+    }
+
+    pub(crate) fn start_thread(connection: QueueConnection) -> Result<Self> {
+        let database = connection.get_database()?;
+        let options = connection.with_session(|session| session.options);
         if options.is_read_only || !connection.is_autocommit() {
             let text = "a writer queue needs a writable connection with no open transaction";
             return Err(Error::Invalid(text.into()).into());
@@ -113,13 +118,22 @@ impl WriterQueue {
     ///
     /// [`Error::Unknown`] leaves the outcome open: to retry safely, have the transaction insert a
     /// unique key. After any other error, it did not commit.
-    pub async fn execute<T, Function>(&self, transaction: Function) -> Result<Committed<T>>
+    pub async fn execute<T, Function>(&self, mut transaction: Function) -> Result<Committed<T>>
     where
         T: Send + 'static,
         Function: FnMut(&Connection) -> rusqlite::Result<T> + Send + 'static,
     {
+        self.submit_job(self.timeout, move |connection| transaction(connection.get_linked())).await
+    }
+
+    /// Like [`Self::execute`]. After `timeout`, the transaction is not run again.
+    pub(crate) async fn submit_job<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        transaction: impl FnMut(&QueueConnection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<Committed<T>> {
         ffi::check_process()?;
-        let deadline = Deadline::now() + self.timeout;
+        let deadline = Deadline::now() + timeout;
         // Every holder of a permit has a deadline, which bounds this wait.
         let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
         let (sender, reply) = oneshot::channel();

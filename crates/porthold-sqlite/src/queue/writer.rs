@@ -1,12 +1,12 @@
 //! The thread that runs queued transactions in SQLite.
 
+use std::ffi::CStr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, Lsn, PageId};
-use rusqlite::Connection;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Counters;
@@ -14,7 +14,7 @@ use super::committer::{Committer, Group, Progress, Replies, describe_dependent_f
 use super::fetcher::spawn_fetcher;
 use super::job::Job;
 use crate::error::VfsError;
-use crate::ffi::with_session;
+use crate::ffi::QueueConnection;
 use crate::session::Pipeline;
 use crate::store::Store;
 use crate::write_lock::WriteGuard;
@@ -37,7 +37,7 @@ pub(super) enum Message {
 }
 
 struct Writer<'a> {
-    connection: &'a Connection,
+    connection: &'a QueueConnection,
     store: &'a Arc<Store>,
     counters: &'a Counters,
     sender: mpsc::Sender<Message>,
@@ -58,7 +58,7 @@ struct LockHold {
 }
 
 pub(super) fn run_writer(
-    connection: &Connection,
+    connection: &QueueConnection,
     store: &Arc<Store>,
     counters: &Counters,
     (sender, receiver): (mpsc::Sender<Message>, mpsc::Receiver<Message>),
@@ -88,7 +88,7 @@ pub(super) fn run_writer(
 impl Writer<'_> {
     fn acquire_lock(&self, deadline: Deadline) -> Result<LockHold, Error> {
         // SQLite validates its page cache only as it takes a shared lock.
-        if with_session(self.connection, |session| session.get_snapshot_lsn()).is_some() {
+        if self.connection.with_session(|session| session.get_snapshot_lsn()).is_some() {
             return Err(Error::Invalid(
                 "a statement of the queue's connection is not reset".into(),
             ));
@@ -114,7 +114,7 @@ impl Writer<'_> {
             progress: progress.clone(),
             writer: self.sender.clone(),
         };
-        with_session(self.connection, |session| {
+        self.connection.with_session(|session| {
             let group = WriteSet::new(version.view.file_size);
             session.set_version(version);
             session.pipeline =
@@ -172,7 +172,7 @@ impl Writer<'_> {
         if let Some((count, lsn)) = progress.durable.take() {
             hold.in_flight_count -= count;
             // Not the visible LSN, which after a failover covers another primary's commits.
-            with_session(self.connection, |session| {
+            self.connection.with_session(|session| {
                 let view = session.view_mut();
                 view.lsn = lsn;
                 view.layers.drain(..count);
@@ -183,7 +183,7 @@ impl Writer<'_> {
 
     fn send_group(&self, hold: &mut LockHold) {
         let jobs = std::mem::replace(&mut hold.jobs, Vec::with_capacity(GROUP_JOB_COUNT));
-        let group = with_session(self.connection, |session| {
+        let group = self.connection.with_session(|session| {
             let group = &mut get_pipeline(&mut session.pipeline).group;
             let mut next_group = WriteSet::new(group.file_size);
             next_group.blocks.reserve(group.blocks.len().min(4 * GROUP_JOB_COUNT));
@@ -214,14 +214,14 @@ impl Writer<'_> {
         }
         drop(hold.groups);
         self.store.block_on(hold.committer).expect("the committer does not panic");
-        with_session(self.connection, |session| {
+        self.connection.with_session(|session| {
             session.pipeline = None;
             session.forget_version();
         });
         drop(hold.guard);
         if hold.progress.lock().failure.is_some() {
             // SQLite validates its cached schema by a counter, which a lost commit may have used.
-            let result = self.connection.execute_batch("PRAGMA writable_schema=RESET");
+            let result = self.execute_statement(c"PRAGMA writable_schema=RESET");
             result.expect("the queue cannot continue unless its connection allows the pragma");
         }
         hold.replies.append(&mut hold.progress.lock().last_replies);
@@ -240,7 +240,7 @@ impl Writer<'_> {
         let result = self.run_transaction(&mut job);
         if !self.connection.is_autocommit() {
             // A failure here has ended the transaction as well, and the VFS has dropped its changes.
-            let _ = self.execute_statement("ROLLBACK");
+            let _ = self.execute_statement(c"ROLLBACK");
         }
         let failure = self.with_pipeline(|pipeline| {
             pipeline.may_commit = false;
@@ -256,14 +256,14 @@ impl Writer<'_> {
     }
 
     fn run_transaction(&self, job: &mut Job) -> rusqlite::Result<()> {
-        self.execute_statement("BEGIN")?;
+        self.execute_statement(c"BEGIN")?;
         let has_succeeded = job.work.run_function(self.connection);
         // The function may have ignored the error of a failed read.
         let may_commit = self.with_pipeline(|pipeline| {
             pipeline.may_commit = has_succeeded && pipeline.failure.is_none();
             pipeline.may_commit
         });
-        if may_commit { self.execute_statement("COMMIT") } else { Ok(()) }
+        if may_commit { self.execute_statement(c"COMMIT") } else { Ok(()) }
     }
 
     /// Has `job` queued again once `page` is cached. The queue goes on meanwhile.
@@ -273,12 +273,12 @@ impl Writer<'_> {
         assert!(self.misses.send((job, page)).is_ok(), "the fetcher outlives the writer");
     }
 
-    fn execute_statement(&self, sql: &str) -> rusqlite::Result<()> {
-        self.connection.prepare_cached(sql)?.execute([]).map(drop)
+    fn execute_statement(&self, sql: &CStr) -> rusqlite::Result<()> {
+        self.connection.execute_script(sql, &[])
     }
 
     fn with_pipeline<T>(&self, access: impl FnOnce(&mut Pipeline) -> T + Send) -> T {
-        with_session(self.connection, |session| access(get_pipeline(&mut session.pipeline)))
+        self.connection.with_session(|session| access(get_pipeline(&mut session.pipeline)))
     }
 
     fn send_message(&self, message: Message) {

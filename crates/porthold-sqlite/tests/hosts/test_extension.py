@@ -5,8 +5,8 @@ import os
 import sqlite3
 import subprocess
 import tempfile
-import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fixture
@@ -131,14 +131,30 @@ class ExtensionTest(unittest.TestCase):
                 with connection:
                     connection.execute("UPDATE t SET x = x + 1 RETURNING x").fetchall()
 
-        threads = [
-            threading.Thread(target=add_increments, args=[self.connect("primary")]) for _ in range(16)
-        ]
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join()
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(add_increments, [self.connect("primary") for _ in range(16)]))
         self.assertEqual(self.run_shell(self.get_uri("replica"), "SELECT x FROM t;"), "320")
+
+    def test_threads_share_commits_through_scripts(self):
+        primary = self.connect("primary")
+        primary.executescript("CREATE TABLE t (x CHECK (x <= 320)); INSERT INTO t VALUES (0);")
+        script = "UPDATE t SET x = x + ?"
+
+        def add_increments(connection):
+            return [
+                query_value(connection, "SELECT porthold_execute(?, ?)", script, 1) for _ in range(20)
+            ]
+
+        connections = [self.connect("primary") for _ in range(16)]
+        with ThreadPoolExecutor(len(connections)) as pool:
+            list(pool.map(add_increments, connections))
+        with self.assertRaisesRegex(sqlite3.IntegrityError, "CHECK constraint failed"):
+            add_increments(primary)
+        for connection in [primary, *connections]:
+            connection.close()
+        # The queue has stopped and resigned, so another primary can open.
+        script = "SELECT porthold_execute('UPDATE t SET x = x - ?', 20) > 0; SELECT x FROM t;"
+        self.assertEqual(self.run_shell(self.get_uri("primary"), script), "1\n300")
 
     def test_imports_and_exports_a_file(self):
         source_path, export_path = (self.scratch_directory / name for name in ["in.db", "out.db"])

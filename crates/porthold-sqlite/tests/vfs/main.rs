@@ -5,4 +5,5 @@ mod files;
 mod fixture;
 mod queue;
 mod refusals;
+mod scripts;
 mod transactions;
