@@ -57,5 +57,5 @@ fsync() failure" (November 2018).
 | `fdatasync` is enough for an append | It flushes a change of size |
 | A new or renamed file needs an fsync of its directory | Yes. The log and the page store do it after each |
 | A failed fsync cannot be retried | The kernel may drop the dirty pages and let the next call succeed. A log node stops serving, and the page store discards the unfinished file |
-| **Wrong:** after a restart, whatever can be read and then synced is durable | Pages whose write-back failed can stay in the page cache as clean. A restarted log node would load them, sync nothing, and acknowledge them. It now syncs its last segment and drops it from the page cache before reading it. No test covers this, because it needs a device that fails writes |
+| **Wrong:** after a restart, whatever can be read and then synced is durable | Pages whose write-back failed can stay in the page cache as clean. A restarted log node would load them, sync nothing, and acknowledge them. It now syncs its last segment and drops it from the page cache before reading it. A device that fails writes needs root, so the test checks that the kernel counts the load as device reads |
 | The device honors flushes | Cannot be checked from here. Three copies on different machines are the only defense |

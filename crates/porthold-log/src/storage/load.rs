@@ -103,3 +103,58 @@ pub(super) fn load_frames(table: &mut EntryTable, mut position: Position, bytes:
         position = table.get_cursor();
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs;
+
+    use porthold_core::DatabaseId;
+    use raft::eraftpb::Entry;
+
+    use super::*;
+
+    const PAYLOAD_BYTES: usize = 1 << 20;
+
+    /// Returns how many bytes `operation` reads from a device, as opposed to the page cache.
+    fn count_device_reads(operation: impl FnOnce()) -> usize {
+        let read_counter = || -> Option<usize> {
+            let text = fs::read_to_string("/proc/thread-self/io").ok()?;
+            text.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+        };
+        let before = read_counter();
+        operation();
+        read_counter().zip(before).map_or(0, |(after, before)| after - before)
+    }
+
+    /// After a failed fsync, the page cache can hold clean pages that the device does not have.
+    #[test]
+    fn loads_the_last_segment_from_the_device_although_it_is_cached() {
+        // The default temporary directory may be in memory.
+        let executable = std::env::current_exe().unwrap();
+        let temporary = tempfile::tempdir_in(executable.parent().unwrap()).unwrap();
+        let directory = Directory { path: temporary.path().into(), database: DatabaseId(1) };
+        let (start, path) = (Position::first_in(1), directory.locate_segment(1));
+        let entry =
+            Entry { index: 1, term: 1, data: vec![7; PAYLOAD_BYTES].into(), ..Entry::default() };
+        let frame = EntryTable::new(Default::default(), start).append(entry, u32::MAX);
+        let mut bytes = SEGMENT_FORMAT.encode_header(directory.database).to_vec();
+        frame.encode_prefix(&mut bytes);
+        directory.replace_file(&path, &[&bytes, &frame.entry.data]).unwrap();
+
+        // This read also puts the clean pages back in the cache.
+        rustix::fs::fadvise(File::open(&path).unwrap(), 0, None, rustix::fs::Advice::DontNeed)
+            .unwrap();
+        if count_device_reads(|| drop(fs::read(&path))) < PAYLOAD_BYTES {
+            return eprintln!(
+                "skipped: reads of {} are not counted as device reads",
+                path.display()
+            );
+        }
+        let manifest = LogManifest { start_position: start.0, ..LogManifest::default() };
+        let device_bytes = count_device_reads(|| {
+            let storage = load_storage(directory, manifest).unwrap();
+            assert_eq!(storage.table.read().get_last_index(), 1);
+        });
+        assert!(device_bytes >= PAYLOAD_BYTES, "device_bytes={device_bytes}");
+    }
+}

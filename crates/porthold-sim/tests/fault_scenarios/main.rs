@@ -6,6 +6,7 @@ mod compute_fixture;
 mod failover;
 mod fetch_ordering;
 mod fixture;
+mod full_file_system;
 mod load;
 mod replay;
 mod start_up;

@@ -7,7 +7,7 @@ use porthold_core::{DatabaseId, PAGE_SIZE};
 
 use crate::fixture::{Fixture, P, wait_until_idle};
 
-fn create_config(path: &Path) -> CacheConfig {
+pub fn create_config(path: &Path) -> CacheConfig {
     CacheConfig {
         capacity_bytes: 16 * PAGE_SIZE as u64,
         log_memory_bytes: 1 << 16,
