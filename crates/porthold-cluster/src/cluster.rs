@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role};
 use porthold_core::DatabaseId;
-use porthold_rpc::{AdminCommand, Credentials, ExplainRequest, ReadExplanation};
+use porthold_rpc::{
+    AdminCommand, Credentials, ExplainRequest, HOT_LIST_FILE_NAME, ReadExplanation,
+};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::data_directory::list_entries;
+use crate::data_directory::{ROLE_DIRECTORY, list_entries};
 use crate::error::PathContext;
-use crate::layout::{Layout, write_file};
+use crate::layout::{Layout, locate_shared_memory, write_file};
 use crate::ports::Reservations;
 use crate::{Error, ProcessState, Result};
 
@@ -115,6 +117,17 @@ impl Cluster {
     /// Returns the path of the cluster file.
     pub fn cluster_file(&self) -> &Path {
         &self.cluster_file
+    }
+
+    /// Returns the shared memory file and the saved hot list of the compute `node`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] unless the cluster is local.
+    pub fn locate_cache_files(&self, node: &NodeConfig) -> Result<(PathBuf, PathBuf)> {
+        let directory = self.get_layout()?.node_directory(&node.name);
+        let cache_path = locate_shared_memory(&directory, self.config.database, &node.name);
+        Ok((cache_path, directory.join(ROLE_DIRECTORY).join(HOT_LIST_FILE_NAME)))
     }
 
     /// Returns the credentials that this handle presents.

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 /// The header, the node name, and the name's CRC-32C.
 const IDENTITY_FORMAT: FileFormat = FileFormat { magic: *b"PHLDNODE", version: 1 };
 const IDENTITY_FILE: &str = "identity";
-const ROLE_DIRECTORY: &str = "data";
+pub(crate) const ROLE_DIRECTORY: &str = "data";
 
 /// A locked node directory. Dropping it releases the lock.
 #[derive(Debug)]

@@ -160,7 +160,7 @@ fn draw_round(
         use FaultAction::{
             Heal, Isolate, Kill, Pause, Restart, Resume, Start, WipeCache, WipeDisk,
         };
-        sequences.push(match rng.random_range(0..8) {
+        sequences.push(match rng.random_range(0..if is_single_compute { 10 } else { 8 }) {
             0 => vec![create(start, Restart)],
             1 => vec![create(start, Pause), create(end, Resume)],
             2 => vec![create(start, Isolate), create(end, Heal)],
@@ -176,6 +176,11 @@ fn draw_round(
                 wiped.push(node);
                 vec![create(start, Kill), create(start, WipeDisk), create(end, Start)]
             }
+            8 | 9 => vec![
+                create(start, Kill),
+                ScheduledFault::new(start, Action::CorruptCache, names.clone()),
+                ScheduledFault { cold: false, ..create(end, Start) },
+            ],
             _ => vec![create(start, Kill), create(end, Start)],
         });
     }
@@ -206,7 +211,8 @@ mod tests {
                 }
             }
         }
-        // Seven actions on four roles, wipe-cache and wipe-disk on two, lag on three, and promote.
-        assert_eq!(seen.len(), 7 * 4 + 2 + 2 + 3 + 1, "{seen:?}");
+        // Seven actions on four roles, wipe-cache, wipe-disk and corrupt-cache on two, lag on three,
+        // and promote.
+        assert_eq!(seen.len(), 7 * 4 + 3 * 2 + 3 + 1, "{seen:?}");
     }
 }

@@ -9,8 +9,10 @@ use serde::Serialize;
 use tokio::sync::{Mutex, broadcast};
 
 use crate::clock::Interval;
-use crate::history::{CommitOutcome, CommitRecord, Recorder, Timing};
-use crate::layout::CommitNumber;
+use crate::corruption::corrupt_cache;
+use crate::filler_history::FillerHistory;
+use crate::history::{CommitRecord, Recorder};
+use crate::layout::mix_bits;
 use crate::load::LoadState;
 use crate::metrics::Metrics;
 use crate::progress::ProgressLine;
@@ -48,6 +50,7 @@ pub struct FaultInjector<'a> {
     pub filler: Mutex<(Filler, Recorder<CommitRecord>)>,
     pub events: parking_lot::Mutex<Vec<FaultEvent>>,
     pub end_us: u64,
+    pub seed: u64,
 }
 
 impl FaultInjector<'_> {
@@ -115,6 +118,11 @@ impl FaultInjector<'_> {
     }
 
     async fn execute_action(&self, fault: &ScheduledFault) -> Result<()> {
+        if fault.action == Action::CorruptCache {
+            let seed = mix_bits(self.seed) ^ self.events.lock().len() as u64;
+            return corrupt_cache(self.cluster, &self.cluster.find_compute(&fault.nodes[0])?, seed)
+                .await;
+        }
         let Some(cluster_fault) = fault.to_fault() else {
             return Ok(self.cluster.promote(&fault.nodes[0]).await?);
         };
@@ -124,41 +132,16 @@ impl FaultInjector<'_> {
 
     async fn write_filler(&self, fault: &ScheduledFault) -> Result<()> {
         let (filler, recorder) = &mut *self.filler.lock().await;
-        let (start, since_lsn) = (*filler, self.load.get_acknowledged_lsn());
-        let mut record_commit = |index, outcome, finished_us| {
-            let pages = start.get_commit(index).writes.map(|(page, _)| page.0);
-            let mut pages = smallvec::SmallVec::from(pages);
-            pages.sort_unstable();
-            pages.dedup();
-            recorder.append_record(&CommitRecord {
-                timing: Timing { finished_us, ..Timing::default() },
-                number: CommitNumber::from_filler_index(index),
-                outcome,
-                since_lsn,
-                discarded_lsn: None,
-                pages,
-            });
-        };
-        let mut is_acknowledged = Vec::new();
+        let mut history = FillerHistory::new(*filler, self.load, recorder);
         let on_progress = |progress: FillerProgress<'_>| {
-            let now_us = self.load.clock.get_real_us();
-            for (index, lsn) in (progress.first_index..).zip(progress.lsns) {
-                record_commit(index, CommitOutcome::Committed { lsn: lsn.0 }, now_us);
-                let position = (index - start.next_index) as usize;
-                is_acknowledged.resize(is_acknowledged.len().max(position + 1), false);
-                is_acknowledged[position] = true;
-            }
-            self.load.record_acknowledged_lsn(progress.lsns.last().map_or(0, |lsn| lsn.0));
+            history.record_batch(progress.first_index, progress.lsns);
             let [written, target] = [progress.written_bytes, progress.target_bytes].map(ByteSize);
             self.progress
                 .show_status(format_args!("clock stopped: {written} of {target} of filler"));
         };
         let fault = fault.to_fault().expect("only lag stops the clock");
         let result = self.cluster.apply_fault(&fault, filler, on_progress).await;
-        is_acknowledged.resize((filler.next_index - start.next_index) as usize, false);
-        for (index, _) in (start.next_index..).zip(is_acknowledged).filter(|(_, is_set)| !is_set) {
-            record_commit(index, CommitOutcome::Unsettled, 0);
-        }
+        history.record_unacknowledged(filler.next_index);
         Ok(result?)
     }
 

@@ -9,7 +9,10 @@ mod check;
 mod clock;
 mod command;
 mod cores;
+mod corruption;
 mod faults;
+mod filler_history;
+mod fuzz;
 mod history;
 mod history_directory;
 mod layout;
@@ -29,3 +32,5 @@ mod search;
 mod trace;
 
 pub use command::{BenchArguments, run_bench};
+#[doc(hidden)]
+pub use fuzz::{fuzz_scenario_parser, fuzz_trace_parser};

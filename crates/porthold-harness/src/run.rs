@@ -250,6 +250,7 @@ impl Bench {
             filler: Mutex::new((filler, active.commits.create_recorder())),
             events: parking_lot::Mutex::default(),
             end_us,
+            seed: scenario.seed,
         };
         let start_cpu_seconds = measure_cpu_seconds();
         let apply_faults = async {

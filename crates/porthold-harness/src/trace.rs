@@ -46,7 +46,7 @@ impl Trace {
             .with_context(|| format!("trace {}", path.display()))
     }
 
-    fn parse(input: &[u8], compute_names: &[&str], page_count: u64) -> Result<Self> {
+    pub fn parse(input: &[u8], compute_names: &[&str], page_count: u64) -> Result<Self> {
         // Column names contain none of these, so the first one in the header is the delimiter.
         let header = input
             .split(|&byte| byte == b'\n')

@@ -16,8 +16,8 @@ pub mod wire;
 pub use credentials::{Access, Credentials};
 pub use log_client::LogClient;
 pub use node::{
-    AdminCommand, ExplainRequest, HotListRequest, Node, NodeContext, NodeState, NodeStatus,
-    ReadExplanation,
+    AdminCommand, ExplainRequest, HOT_LIST_FILE_NAME, HotListRequest, Node, NodeContext, NodeState,
+    NodeStatus, ReadExplanation,
 };
 pub use page_client::PageClient;
 pub use stream::Stream;

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Transport;
 
+/// The file in which a compute saves its hot list, in [`NodeContext::data_directory`].
+pub const HOT_LIST_FILE_NAME: &str = "hot-pages";
+
 /// The inputs of a role's `start_node` function.
 #[derive(Debug)]
 pub struct NodeContext {

@@ -9,6 +9,7 @@ use rand::Rng;
 use smallvec::SmallVec;
 
 use super::connections::{ConnectionPool, OperationKey};
+use super::settling::SettlingQueue;
 use super::worker::{Worker, compute_backoff_us, prepare_command};
 use crate::history::{CommitOutcome, CommitRecord, Failure, Timing};
 use crate::layout::{CommitKind, CommitNumber};
@@ -18,9 +19,6 @@ use crate::request::{Item, Request, RequestKind};
 const PROBE_INTERVAL_US: u64 = 5_000;
 /// Bounds the burst when a writer becomes available.
 const MAX_UNPARKED_PER_TURN: usize = 64;
-/// Failed commits that are being resent at once. Resending all of them tripled the load on an
-/// overloaded primary.
-const MAX_SETTLING_COUNT: usize = 128;
 /// The least `TIMEOUT` of an attempt that only settles an outcome.
 const MIN_SETTLE_TIMEOUT_US: u64 = 1_000_000;
 
@@ -32,7 +30,7 @@ pub(super) struct Commit {
     last_failure: Failure,
     retry_count: u32,
     is_reply_lost: bool,
-    /// Whether it is counted in `settling_count`.
+    /// Whether `unsettled` counts it as active.
     is_settling: bool,
 }
 
@@ -49,9 +47,7 @@ pub(super) struct WriterRouter {
     /// Commits that wait for a writer, within their timeout.
     parked: VecDeque<usize>,
     /// Failed commits with an open outcome that wait for a writer. They yield to `parked`.
-    unsettled: VecDeque<usize>,
-    /// Failed commits that have left `unsettled` and not returned to it or ended.
-    settling_count: usize,
+    unsettled: SettlingQueue,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -144,9 +140,10 @@ impl Worker {
             return self.fail_commit(key, self.commits[key].last_failure, now_us);
         }
         if self.commits[key].record.timing.failure.is_some() {
-            self.router.settling_count -=
-                usize::from(std::mem::take(&mut self.commits[key].is_settling));
-            return self.router.unsettled.push_back(key);
+            if std::mem::take(&mut self.commits[key].is_settling) {
+                self.router.unsettled.finish_attempt();
+            }
+            return self.router.unsettled.push_commit(key, self.commits[key].due_us);
         }
         if !self.try_send_commit(key, now_us) {
             self.router.parked.push_back(key);
@@ -161,15 +158,13 @@ impl Worker {
             self.fail_commit(key, self.commits[key].last_failure, now_us);
         }
         for _ in 0..MAX_UNPARKED_PER_TURN {
-            let WriterRouter { parked, unsettled, settling_count, .. } = &self.router;
-            let unsettled_key = unsettled.front().filter(|_| *settling_count < MAX_SETTLING_COUNT);
-            let Some(&key) = parked.front().or(unsettled_key) else { break };
+            let WriterRouter { parked, unsettled, .. } = &self.router;
+            let Some(key) = parked.front().copied().or(unsettled.peek_next(now_us)) else { break };
             if self.is_commit_expired(key, now_us) || !self.try_send_commit(key, now_us) {
                 break;
             }
             if self.router.parked.pop_front().is_none() {
-                self.router.unsettled.pop_front();
-                self.router.settling_count += 1;
+                self.router.unsettled.start_attempt();
                 self.commits[key].is_settling = true;
             }
         }
@@ -213,6 +208,11 @@ impl Worker {
         let message = if let Reply::Error(message) = reply { message } else { "UNKNOWN reply" };
         self.state.error_examples.record_error(message);
         match classify_error(message) {
+            // This attempt did not run, and every later one would get the same reply.
+            Failure::Unknown if message.starts_with("UNKNOWN since=") => {
+                self.report_to_session(key, Some(Failure::Unknown), now_us);
+                self.record_commit(key, now_us);
+            }
             Failure::Unknown => self.handle_open_outcome(key, Failure::Unknown, now_us),
             failure @ (Failure::ReadOnly | Failure::Loading) => {
                 if compute_index == self.router.writer_index {
@@ -306,7 +306,9 @@ impl Worker {
 
     fn record_commit(&mut self, key: usize, now_us: u64) {
         let Commit { mut record, is_settling, .. } = self.commits.remove(key);
-        self.router.settling_count -= usize::from(is_settling);
+        if is_settling {
+            self.router.unsettled.finish_attempt();
+        }
         record.timing.finished_us = now_us;
         self.settle_progress_us = now_us;
         self.commit_recorder.append_record(&record);

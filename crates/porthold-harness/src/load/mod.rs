@@ -8,6 +8,7 @@ mod connections;
 mod file_table;
 mod plan;
 mod queries;
+mod settling;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -199,7 +200,7 @@ impl Load {
     }
 
     /// Waits until every request has ended. Commits with an open outcome are resent until they are
-    /// settled, or until none has been for a minute.
+    /// settled or too old for that, or until none has been for a minute.
     pub async fn finish(mut self) -> Result<()> {
         while !self.threads.iter().all(JoinHandle::is_finished) {
             tokio::time::sleep(Duration::from_millis(10)).await;

@@ -4,7 +4,9 @@ use std::net::TcpListener;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use porthold_compute::{Compute, ComputeConfig};
+use porthold_cluster::FillerCommit;
+use porthold_compute::{Compute, ComputeConfig, Operation, Transaction};
+use porthold_core::REMEMBERED_COMMIT_IDS;
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_resp::{ClientPort, Limits};
 use serde::de::DeserializeOwned;
@@ -13,7 +15,9 @@ use tempfile::TempDir;
 use super::*;
 use crate::check::{Checker, Statistics};
 use crate::clock::Interval;
-use crate::history::read_history;
+use crate::filler_history::FillerHistory;
+use crate::history::{Recorder, read_history};
+use crate::layout::create_filler;
 use crate::scenario::Scenario;
 use crate::trace::Trace;
 
@@ -31,6 +35,11 @@ struct Fixture {
 impl Fixture {
     /// Starts a primary and two replicas for the `[workload]` keys in `workload`.
     async fn start(workload: &str, trace_rows: &str) -> Self {
+        Self::start_with_id_count(workload, trace_rows, REMEMBERED_COMMIT_IDS).await
+    }
+
+    /// As [`Self::start`], with computes that remember only `id_count` commit ids.
+    async fn start_with_id_count(workload: &str, trace_rows: &str, id_count: usize) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let trace = format!("time_us,session,node,op,pages\n{trace_rows}");
         std::fs::write(directory.path().join("trace.csv"), trace).unwrap();
@@ -46,7 +55,8 @@ impl Fixture {
         for index in 0..3 {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             config.nodes[index].address = listener.local_addr().unwrap().to_string();
-            let compute_config = ComputeConfig::for_node(&config, &config.nodes[index]);
+            let mut compute_config = ComputeConfig::for_node(&config, &config.nodes[index]);
+            compute_config.remembered_commit_ids = id_count;
             let compute =
                 Compute::start(compute_config, Arc::new(log.clone()), Arc::new(pages.clone()))
                     .unwrap();
@@ -67,6 +77,38 @@ impl Fixture {
 
     /// Runs the workload, with `disturb` beside it, and asserts that the checker finds nothing.
     async fn run_load(&self, disturb: impl Future<Output = ()>) -> Statistics {
+        self.run_load_after_filler(0, disturb).await
+    }
+
+    async fn write_filler(
+        &self,
+        commit_count: u64,
+        load: &LoadState,
+        mut recorder: Recorder<CommitRecord>,
+    ) {
+        let filler = create_filler(&self.config);
+        let mut history = FillerHistory::new(filler, load, &mut recorder);
+        for index in 0..commit_count {
+            let FillerCommit { id, writes } = filler.get_commit(index);
+            let operations = writes.map(|(page, bytes)| Operation::Write {
+                page,
+                offset: filler.offset,
+                bytes: bytes.to_vec().into(),
+            });
+            let transaction = Transaction::new(id.to_vec(), operations.into());
+            let lsn = self.computes[0]
+                .commit(transaction, tokio::time::Instant::now() + TEST_TIMEOUT)
+                .await;
+            history.record_batch(index, &[lsn.unwrap()]);
+        }
+    }
+
+    /// As [`Self::run_load`], after `filler_count` filler commits.
+    async fn run_load_after_filler(
+        &self,
+        filler_count: u64,
+        disturb: impl Future<Output = ()>,
+    ) -> Statistics {
         let Self { scenario, config, .. } = self;
         let [query_paths, commit_paths] =
             ["queries", "commits"].map(|name| [self.directory.path().join(name)]);
@@ -88,8 +130,10 @@ impl Fixture {
         };
         let plan = LoadPlan::new(scenario, trace.as_ref(), config, Share::WHOLE, 0).unwrap();
         let load = Load::start(plan, context).await.unwrap();
+        self.write_filler(filler_count, &load.state, commits.create_recorder()).await;
         clock.set_interval(Interval { offset_us: clock.get_real_us(), limit_us: u64::MAX });
-        tokio::join!(load.finish(), disturb).0.unwrap();
+        let finish = tokio::time::timeout(TEST_TIMEOUT, load.finish());
+        tokio::join!(finish, disturb).0.expect("the load did not finish").unwrap();
         queries.finish().unwrap();
         commits.finish().unwrap();
 
@@ -155,4 +199,23 @@ async fn commits_follow_a_promotion_and_queries_leave_a_stopped_replica() {
         (measured.queries.failed, measured.commits.failed, statistics.unsettled_commits),
         (0, 0, 0)
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_after_more_filler_than_the_remembered_ids_succeeds() {
+    let rows = "0,1,primary,commit,5\n";
+    let fixture = Fixture::start_with_id_count("trace = 'trace.csv'", rows, 3).await;
+    let statistics = fixture.run_load_after_filler(10, async {}).await;
+    assert_eq!((statistics.filler_commits, statistics.measured.commits.verified), (10, 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_whose_since_has_become_too_old_is_not_resent_for_ever() {
+    // Both commits are sequenced before either is acknowledged, and the second displaces the first.
+    let rows = "0,1,primary,commit,5\n0,2,primary,commit,6\n";
+    let workload = "trace = 'trace.csv'\nlost_reply_share = 1.0";
+    let fixture = Fixture::start_with_id_count(workload, rows, 1).await;
+    fixture.log.gates().append.replies.set_delay(Duration::from_secs(1));
+    let statistics = fixture.run_load(async {}).await;
+    assert_eq!((statistics.measured.commits.verified, statistics.unsettled_commits), (1, 1));
 }

@@ -88,11 +88,13 @@ pub struct ScheduledFault {
     pub bytes: Option<ByteSize>,
 }
 
-/// An action of `porthold fault`, or `promote`.
+/// An action of `porthold fault`, `promote` or `corrupt-cache`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Action {
     Promote,
+    /// Damages the shared memory and the saved hot list of a stopped compute.
+    CorruptCache,
     Fault(FaultAction),
 }
 
@@ -102,7 +104,11 @@ impl TryFrom<String> for Action {
     fn try_from(text: String) -> Result<Self, String> {
         match text.as_str() {
             "promote" => Ok(Self::Promote),
-            _ => text.parse().map(Self::Fault).map_err(|error| format!("{error}, or promote")),
+            "corrupt-cache" => Ok(Self::CorruptCache),
+            _ => text
+                .parse()
+                .map(Self::Fault)
+                .map_err(|error| format!("{error}, or promote, or corrupt-cache")),
         }
     }
 }
@@ -111,6 +117,7 @@ impl From<Action> for String {
     fn from(action: Action) -> Self {
         match action {
             Action::Promote => "promote".into(),
+            Action::CorruptCache => "corrupt-cache".into(),
             Action::Fault(action) => action.to_string(),
         }
     }
@@ -126,16 +133,17 @@ impl ScheduledFault {
             return Ok(fault.validate(config)?);
         }
         let nodes = config.match_nodes(&self.nodes)?;
+        let action = String::from(self.action);
         ensure!(
             self.nodes.len() == 1 && matches!(&nodes[..], [node] if node.role.is_compute()),
-            "promote needs exactly one compute, not {:?}",
+            "{action} needs exactly one compute, not {:?}",
             self.nodes
         );
-        ensure!(!self.cold && self.bytes.is_none(), "promote takes neither cold nor bytes");
+        ensure!(!self.cold && self.bytes.is_none(), "{action} takes neither cold nor bytes");
         Ok(())
     }
 
-    /// Returns the cluster's form of this fault, or `None` for `promote`.
+    /// Returns the cluster's form of this fault, or `None` for the harness's own actions.
     pub fn to_fault(&self) -> Option<Fault> {
         let Action::Fault(action) = self.action else { return None };
         Some(Fault { action, nodes: self.nodes.clone(), is_cold: self.cold, bytes: self.bytes })

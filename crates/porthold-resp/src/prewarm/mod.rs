@@ -17,14 +17,13 @@ use std::time::Duration;
 use porthold_compute::{CacheStatus, Compute, HotSet};
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Error, PageId, Result};
-use porthold_rpc::{HotListRequest, NodeContext, Transport};
+use porthold_rpc::{HOT_LIST_FILE_NAME, HotListRequest, NodeContext, Transport};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::list::{encode_list, write_list};
 use self::pacer::{Pacer, Round};
 
-const FILE_NAME: &str = "hot-pages";
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// How often a failover candidate asks the primary for its list.
@@ -84,7 +83,7 @@ impl Prewarmer {
             name: context.node.name.clone(),
             is_candidate: context.node.candidate,
             transport: context.transport.clone(),
-            path: context.data_directory.join(FILE_NAME),
+            path: context.data_directory.join(HOT_LIST_FILE_NAME),
             start: Instant::now(),
             is_loaded: false.into(),
             listing: Mutex::default(),

@@ -65,6 +65,24 @@ fn replays_a_trace_through_faults_and_leaves_no_file_behind() {
 }
 
 #[test]
+fn answers_correctly_after_restarts_from_corrupt_caches_and_hot_lists() {
+    let mut scenario = format!("{CLUSTER}{PAYMENTS}");
+    for index in 0..8 {
+        let (at_ms, node) = (200 + index * 200, index % 2);
+        for action in ["kill", "corrupt-cache", "start"] {
+            scenario += &format!(
+                "[[fault]]\nat = '{at_ms}ms'\naction = '{action}'\nnodes = ['replica-{node}']\n"
+            );
+        }
+    }
+    let workspace = create_workspace(&scenario);
+    workspace.run("bench scenario.toml --json report.json");
+    let report = read_clean_report(&workspace);
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.len() == 24 && faults.iter().all(|fault| fault["error"].is_null()));
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn opens_more_connections_than_the_open_file_limit() {
     let workspace = create_workspace(&format!("{CLUSTER}{PAYMENTS}"));
