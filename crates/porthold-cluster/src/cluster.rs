@@ -11,16 +11,16 @@ use porthold_rpc::{
     AdminCommand, Credentials, ExplainRequest, HOT_LIST_FILE_NAME, ReadExplanation,
 };
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::data_directory::{ROLE_DIRECTORY, list_entries};
+use crate::data_directory::ROLE_DIRECTORY;
 use crate::error::PathContext;
-use crate::layout::{Layout, locate_shared_memory, write_file};
+use crate::files::{list_entries, write_file};
+use crate::layout::{Layout, locate_shared_memory};
 use crate::ports::Reservations;
+use crate::retry::retry_until;
 use crate::{Error, ProcessState, Result};
 
-/// The interval between two checks of a condition on another process.
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers a node's start-up and a log election.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -255,8 +255,7 @@ impl Cluster {
         path: &str,
         body: &Value,
     ) -> Result<()> {
-        let deadline = Instant::now() + COMMAND_TIMEOUT;
-        loop {
+        retry_until(Instant::now() + COMMAND_TIMEOUT, || async {
             if let Some(processes) = self.list_processes().await {
                 let Some(process) = processes.get(&node.name) else { return Ok(()) };
                 if process.is_paused {
@@ -264,13 +263,9 @@ impl Cluster {
                     return Ok(());
                 }
             }
-            match self.call_admin(node, path, Some(body), COMMAND_TIMEOUT).await {
-                Err(Error::Unavailable(_)) if Instant::now() < deadline => {
-                    sleep(POLL_INTERVAL).await
-                }
-                result => return result,
-            }
-        }
+            self.call_admin(node, path, Some(body), COMMAND_TIMEOUT).await
+        })
+        .await
     }
 }
 

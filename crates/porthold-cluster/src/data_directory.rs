@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
 
 use crate::error::PathContext;
-use crate::layout::{
-    locate_shared_memory, remove_directory, remove_shared_memory, sync_parent, try_lock_directory,
-    write_file,
+use crate::files::{
+    list_entries, remove_directory, remove_file, sync_parent, try_lock_directory, write_file,
 };
+use crate::layout::locate_shared_memory;
 use crate::{Error, Result};
 
 /// The header, the node name, and the name's CRC-32C.
@@ -79,7 +79,7 @@ impl DataDirectory {
     ///
     /// [`Error::Failed`] if a file cannot be removed.
     pub fn discard_state(&self) -> Result<()> {
-        remove_shared_memory(&self.shared_memory_path)?;
+        remove_file(&self.shared_memory_path)?;
         remove_directory(&self.path.join(ROLE_DIRECTORY))
     }
 
@@ -115,10 +115,4 @@ fn decode_identity(bytes: &[u8]) -> porthold_core::Result<Option<(DatabaseId, St
 
 fn is_known_entry(entry: &str) -> bool {
     [IDENTITY_FILE, ROLE_DIRECTORY, "lost+found"].contains(&entry) || entry.starts_with('.')
-}
-
-/// Returns the names in `directory`, or none if it cannot be read.
-pub(crate) fn list_entries(directory: &Path) -> impl Iterator<Item = String> + use<> {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    entries.map(|entry| entry.file_name().to_string_lossy().into_owned())
 }

@@ -7,7 +7,7 @@ use porthold_core::Lsn;
 use porthold_rpc::AdminCommand;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::POLL_INTERVAL;
+use crate::retry::POLL_INTERVAL;
 use crate::{Cluster, Error, Filler, FillerProgress, ProcessState, Result};
 
 /// A replica that makes no progress for this long has a fault of its own, such as stopped replay.

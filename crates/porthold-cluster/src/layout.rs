@@ -1,7 +1,6 @@
 //! The files of a local cluster's directory.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
@@ -9,6 +8,7 @@ use porthold_core::{DatabaseId, compute_checksum};
 
 use crate::Result;
 use crate::error::PathContext;
+use crate::files::{remove_directory, remove_file};
 
 /// The absolute path of a local cluster's directory.
 #[derive(Clone, Debug)]
@@ -63,7 +63,7 @@ impl Layout {
 
     fn free_cache(&self, config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
         let directory = self.node_directory(&node.name);
-        remove_shared_memory(&locate_shared_memory(&directory, config.database, &node.name))
+        remove_file(&locate_shared_memory(&directory, config.database, &node.name))
     }
 
     /// Frees the shared memory of every compute, and keeps its hot list. All must be stopped.
@@ -78,46 +78,4 @@ impl Layout {
 pub(crate) fn locate_shared_memory(directory: &Path, database: DatabaseId, name: &str) -> PathBuf {
     let hash = compute_checksum(directory.as_os_str().as_encoded_bytes());
     format!("/dev/shm/porthold-{database}-{hash:08x}-{name}").into()
-}
-
-/// Removes the file `path`, if it exists.
-pub(crate) fn remove_shared_memory(path: &Path) -> Result<()> {
-    ignore_missing(fs::remove_file(path)).describe("remove", path)
-}
-
-/// Removes `path` recursively, if it exists.
-pub(crate) fn remove_directory(path: &Path) -> Result<()> {
-    ignore_missing(fs::remove_dir_all(path)).describe("remove", path)
-}
-
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
-    result
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
-}
-
-/// Makes the entries of the directory that contains `path` durable.
-pub(crate) fn sync_parent(path: &Path) -> Result<()> {
-    let parent = path.with_file_name(".");
-    File::open(&parent).and_then(|directory| directory.sync_all()).describe("sync", &parent)
-}
-
-/// Writes a private file atomically and durably. Fails if it exists, unless `may_replace`.
-pub(crate) fn write_file(path: &Path, bytes: &[u8], may_replace: bool) -> Result<()> {
-    let mut file =
-        tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
-    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).describe("write", path)?;
-    if may_replace { file.persist(path) } else { file.persist_noclobber(path) }
-        .describe("create", path)?;
-    sync_parent(path)
-}
-
-/// Takes the exclusive lock of `directory`, which lasts until the file is closed. Returns `None`
-/// if another process holds it.
-pub(crate) fn try_lock_directory(directory: &Path) -> Result<Option<File>> {
-    let file = File::open(directory).describe("open", directory)?;
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(fs::TryLockError::WouldBlock) => Ok(None),
-        Err(fs::TryLockError::Error(error)) => Err(error).describe("lock", directory),
-    }
 }

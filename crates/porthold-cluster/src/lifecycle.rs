@@ -10,9 +10,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::POLL_INTERVAL;
 use crate::error::PathContext;
-use crate::layout::{Layout, sync_parent, try_lock_directory};
+use crate::files::{sync_parent, try_lock_directory};
+use crate::layout::Layout;
+use crate::retry::POLL_INTERVAL;
 use crate::supervisor_client::{Operation, SUPERVISOR_TIMEOUT};
 use crate::{Cluster, Error, Result};
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use porthold_config::{NodeConfig, SQLITE_MAGIC};
 use porthold_core::{LogService, PageId, PageRequest, PageService, Priority};
 use porthold_rpc::{LogClient, PageClient, Transport};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::cluster::POLL_INTERVAL;
 use crate::resp::{Connection, Reply};
+use crate::retry::retry_until;
 use crate::{Cluster, Error, Result};
 
 const CLIENT_NAME: &str = "sqlite-guard";
@@ -19,30 +19,20 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(10);
 impl Cluster {
     /// Fails on a SQLite database, which `cause` would corrupt, and if page 0 cannot be read.
     pub(crate) async fn refuse_sqlite(&self, cause: &str) -> Result<()> {
-        let deadline = Instant::now() + DETECTION_TIMEOUT;
-        loop {
-            // The primary can answer while the page service lags. A SQLite process is not a node.
-            let result = match self.find_primary().await {
+        // The primary can answer while the page service lags. A SQLite process is not a node.
+        let detect_sqlite = || async {
+            match self.find_primary().await {
                 Ok(primary) => self.detect_sqlite_on_compute(&primary).await,
                 Err(_) => self.detect_sqlite_on_page_service().await,
-            };
-            match result {
-                Ok(false) => return Ok(()),
-                Ok(true) => {
-                    return Err(Error::Invalid(format!(
-                        "{cause} would corrupt this SQLite database"
-                    )));
-                }
-                Err(Error::Unavailable(_)) if Instant::now() < deadline => {
-                    sleep(POLL_INTERVAL).await;
-                }
-                Err(Error::Unavailable(text)) => {
-                    return Err(Error::Unavailable(format!(
-                        "cannot read page 0 to check that {cause} is safe: {text}"
-                    )));
-                }
-                Err(error) => return Err(error),
             }
+        };
+        match retry_until(Instant::now() + DETECTION_TIMEOUT, detect_sqlite).await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(Error::Invalid(format!("{cause} would corrupt this SQLite database"))),
+            Err(Error::Unavailable(text)) => Err(Error::Unavailable(format!(
+                "cannot read page 0 to check that {cause} is safe: {text}"
+            ))),
+            Err(error) => Err(error),
         }
     }
 

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::ProcessStatus;
-use crate::cluster::POLL_INTERVAL;
+use crate::retry::{POLL_INTERVAL, retry_until};
 use crate::supervisor_client::ProcessList;
 use crate::{Cluster, Error, Result};
 
@@ -164,12 +164,7 @@ impl Cluster {
     }
 
     pub(crate) async fn wait_for_primary(&self, deadline: Instant) -> Result<NodeConfig> {
-        loop {
-            match self.find_primary().await {
-                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                result => return result,
-            }
-        }
+        retry_until(deadline, || self.find_primary()).await
     }
 
     pub(crate) async fn wait_until_running(

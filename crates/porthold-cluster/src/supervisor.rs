@@ -21,7 +21,8 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::error::PathContext;
-use crate::layout::{Layout, remove_directory, try_lock_directory};
+use crate::files::{remove_directory, try_lock_directory};
+use crate::layout::Layout;
 use crate::ports::Reservations;
 use crate::supervisor_client::{Operation, Process, ProcessList, Request, get_socket_path};
 use crate::{Error, Result};

@@ -30,7 +30,7 @@ define_number! {
     PageId
 }
 define_number! {
-    /// A writer's term of office. Opening a writer increments it and fences every earlier writer.
+    /// A writer's generation number. Opening a writer increments it and fences every earlier writer.
     Epoch
 }
 

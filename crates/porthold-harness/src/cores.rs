@@ -2,20 +2,18 @@
 
 use anyhow::Result;
 use porthold_config::ClusterSpec;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Gives each replica `replica_cores` cores in `spec`, and confines the other nodes, the calling
 /// thread and its future threads to the rest. Returns a note if the machine is too small for that.
-#[cfg(target_os = "linux")]
 pub fn reserve_cores(spec: &mut ClusterSpec, replica_cores: usize) -> Result<Option<String>> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
     let allowed = sched_getaffinity(None)?;
     let cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
-    let needed_count = spec.replica_count as usize * replica_cores;
-    let reserved_count = needed_count.min(cpus.len() - cpus.len().div_ceil(4));
-    let note = (reserved_count < needed_count).then(|| {
+    let required_count = spec.replica_count as usize * replica_cores;
+    let reserved_count = required_count.min(cpus.len() - cpus.len().div_ceil(4));
+    let note = (reserved_count < required_count).then(|| {
         format!(
-            "replica_cores needs {needed_count} cores, but only {reserved_count} of {} can be \
+            "replica_cores needs {required_count} cores, but only {reserved_count} of {} can be \
              reserved; the replicas share those",
             cpus.len()
         )
@@ -34,9 +32,4 @@ pub fn reserve_cores(spec: &mut ClusterSpec, replica_cores: usize) -> Result<Opt
     others.iter().for_each(|&cpu| own_cpus.set(cpu));
     sched_setaffinity(None, &own_cpus)?;
     Ok(note)
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn reserve_cores(_: &mut ClusterSpec, _: usize) -> Result<Option<String>> {
-    Ok(Some("replica_cores is ignored: it requires Linux".into()))
 }

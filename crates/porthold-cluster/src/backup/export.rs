@@ -16,10 +16,10 @@ use tokio::time::{Instant, sleep};
 use super::TransferProgress;
 use super::format::{BackupWriter, MAX_RECORD_PAGES, Manifest, compute_difference};
 use super::listing::{SHARD_TIMEOUT, ShardListing};
-use crate::cluster::POLL_INTERVAL;
 use crate::error::PathContext;
-use crate::layout::sync_parent;
+use crate::files::sync_parent;
 use crate::resp::{Connection, Reply};
+use crate::retry::retry_until;
 use crate::{Cluster, Error, Result};
 
 const CLIENT_NAME: &str = "export";
@@ -186,12 +186,7 @@ async fn read_difference(
         priority: Priority::Prefetch,
         deadline,
     };
-    let image = loop {
-        match client.get_page(request).await.map_err(Error::from) {
-            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            image => break image?,
-        }
-    };
+    let image = retry_until(deadline, || async { Ok(client.get_page(request).await?) }).await?;
     let preceding = &discards[..discards.partition_point(|range| range.first <= page)];
     let is_discarded = preceding.last().is_some_and(|range| range.contains(page));
     let mut base = [0; PAGE_SIZE];

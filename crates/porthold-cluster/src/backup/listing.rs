@@ -9,7 +9,7 @@ use porthold_rpc::{Channel, Transport};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Cluster;
-use crate::cluster::POLL_INTERVAL;
+use crate::retry::POLL_INTERVAL;
 
 /// How long a backup waits for a shard that is unreachable, overloaded or behind.
 pub(super) const SHARD_TIMEOUT: Duration = Duration::from_secs(60);

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, BufMut};
 use porthold_core::{Error, FileFormat, Lsn, PageId, PatchView, Result, compute_checksum};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::ShardIdentity;
 use super::entry::visit_patches;
@@ -150,18 +151,11 @@ fn report_unreadable(error: io::Error) -> Error {
 }
 
 /// Fills `buffer` from the page cache, or returns false. A blocking read then reports any error.
-#[cfg(target_os = "linux")]
 fn read_cached(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
-    use rustix::io::{Errno, ReadWriteFlags, preadv2};
     match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
         Ok(length) => length == buffer.len(),
         // A file system that cannot tell, such as tmpfs, is assumed to be fast.
         Err(Errno::OPNOTSUPP) => file.read_exact_at(buffer, offset).is_ok(),
         Err(_) => false,
     }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_cached(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
-    file.read_exact_at(buffer, offset).is_ok()
 }

@@ -83,7 +83,6 @@ fn answers_correctly_after_restarts_from_corrupt_caches_and_hot_lists() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
 fn opens_more_connections_than_the_open_file_limit() {
     let workspace = create_workspace(&format!("{CLUSTER}{PAYMENTS}"));
     let script =

@@ -1,0 +1,56 @@
+//! File operations whose errors name the path: durable writes, removal and locks.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use crate::Result;
+use crate::error::PathContext;
+
+/// Returns the names in `directory`, or none if it cannot be read.
+pub(crate) fn list_entries(directory: &Path) -> impl Iterator<Item = String> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into_owned())
+}
+
+/// Removes the file `path`, if it exists.
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    ignore_missing(fs::remove_file(path)).describe("remove", path)
+}
+
+/// Removes `path` recursively, if it exists.
+pub(crate) fn remove_directory(path: &Path) -> Result<()> {
+    ignore_missing(fs::remove_dir_all(path)).describe("remove", path)
+}
+
+fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Makes the entries of the directory that contains `path` durable.
+pub(crate) fn sync_parent(path: &Path) -> Result<()> {
+    let parent = path.with_file_name(".");
+    File::open(&parent).and_then(|directory| directory.sync_all()).describe("sync", &parent)
+}
+
+/// Writes a private file atomically and durably. Fails if it exists, unless `may_replace`.
+pub(crate) fn write_file(path: &Path, bytes: &[u8], may_replace: bool) -> Result<()> {
+    let mut file =
+        tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
+    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).describe("write", path)?;
+    if may_replace { file.persist(path) } else { file.persist_noclobber(path) }
+        .describe("create", path)?;
+    sync_parent(path)
+}
+
+/// Takes the exclusive lock of `directory`, which lasts until the file is closed. Returns `None`
+/// if another process holds it.
+pub(crate) fn try_lock_directory(directory: &Path) -> Result<Option<File>> {
+    let file = File::open(directory).describe("open", directory)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(fs::TryLockError::WouldBlock) => Ok(None),
+        Err(fs::TryLockError::Error(error)) => Err(error).describe("lock", directory),
+    }
+}
