@@ -40,3 +40,30 @@ random bytes, and 95,032 with 64 bytes of filler.
 
 An export of the restored database had the same size to the byte. Shards are exported one after another, which
 would be the first thing to change for terabytes.
+
+## Export speed and progress
+
+Timing every command on small and large inputs showed export as the slowest for its data. `up`, `status`, `down`
+and `add-replica` took under 1 s even with 40 replicas, and `up` took 1.1 to 2.5 s on 1 GiB of data. An import of
+1 GiB took 18 to 28 s, but it writes five copies to one disk, which `dd conv=fsync` measured at 173 MB/s.
+
+Export had three defects:
+
+- Its progress was the page number over `page_count`. With 1 GiB in the lowest of 390 million pages, the bar stayed
+  at 0%. The listing now carries an estimate of the pages that follow, from the run indexes.
+- One thread polled every fetch and compared every page, with a call of `memcmp` for each 16 bytes (14% of the
+  samples). Each record of 128 pages is now a task, and the words are arrays.
+- The file was written back only by the final fsync. `posix_fadvise` now starts that every 32 MiB.
+
+The two binaries ran alternately against one cluster, all on 8 shared cores at a load average of 35 to 40. The
+files were identical. The changes were not timed separately.
+
+| Database | Before | After |
+|---|---|---|
+| 131,072 full pages, 1 GiB | 5.7, 3.4, 3.0 s | 2.9, 2.9, 1.8 s |
+| 760,000 pages with 64 bytes each, 57 MiB | 10.8, 10.9, 10.8 s | 8.3, 9.1, 7.6 s |
+
+I expected the second row to fall by half or more. Its profile is now flat: the cost is moving 6 GB of images to
+keep 57 MiB, 9 s of CPU in the client and 7 s in the page nodes. Computing the differences on the page nodes would
+remove most of that. It was not built, because it needs a second read path with its own priority and verification,
+and a database of full pages would gain nothing.

@@ -26,6 +26,9 @@ impl PageListing for PageLister {
             let discards =
                 if includes_discards { store.list_discards(Lsn(lsn))? } else { Vec::new() };
             Ok(ListPagesReply {
+                remaining_page_count: pages
+                    .last()
+                    .map_or(0, |&last| store.estimate_pages_above(last)),
                 pages: pages.into_iter().map(|page| page.0).collect(),
                 discards: (discards.into_iter())
                     .map(|range| DiscardedRange {

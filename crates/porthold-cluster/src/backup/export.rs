@@ -1,25 +1,26 @@
 //! Writes the database, as of one LSN, to a backup file.
 
 use std::convert::Infallible;
-use std::io::{BufWriter, Write};
+use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use porthold_core::{
-    LogService, Lsn, PAGE_SIZE, PageId, PageRange, PageRequest, PageService, Patch, Priority,
-    fill_initial_page,
-};
+use porthold_core::{LogService, Lsn, PageId, PageRange};
 use porthold_rpc::{LogClient, PageClient, Transport};
+use rangemap::RangeSet;
+use rustix::fs::{Advice, fadvise};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::TransferProgress;
-use super::format::{BackupWriter, MAX_RECORD_PAGES, Manifest, compute_difference};
-use super::listing::{SHARD_TIMEOUT, ShardListing};
+use super::difference::DifferenceReader;
+use super::format::{BackupWriter, MAX_RECORD_PAGES, Manifest};
+use super::listing::ShardListing;
 use crate::error::PathContext;
 use crate::files::sync_parent;
 use crate::resp::{Connection, Reply};
-use crate::retry::retry_until;
 use crate::{Cluster, Error, Result};
 
 const CLIENT_NAME: &str = "export";
@@ -27,7 +28,10 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(10);
 /// An export that is killed holds the horizon for this long.
 const PIN_TTL_MS: &str = "60000";
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_FETCHES_IN_FLIGHT: usize = 512;
+/// Each is a task with up to [`MAX_RECORD_PAGES`] fetches.
+const MAX_RECORDS_IN_FLIGHT: usize = 8;
+/// At most 32 MiB.
+const WRITEBACK_INTERVAL_RECORDS: usize = 32;
 
 /// What an export wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +72,7 @@ impl Cluster {
             Err(_) => None,
         };
         let result = tokio::select! {
-            result = self.write_backup(BufWriter::new(file.as_file()), path, &transport, lsn, on_progress) => result,
+            result = self.write_backup(file.as_file(), path, &transport, lsn, on_progress) => result,
             never = self.renew_pin(pin.as_deref()) => match never {},
         };
         if let Some(pin) = pin {
@@ -121,7 +125,7 @@ impl Cluster {
     /// Returns the number of pages written.
     async fn write_backup(
         &self,
-        output: impl Write,
+        file: &File,
         path: &Path,
         transport: &Transport,
         lsn: Lsn,
@@ -131,65 +135,62 @@ impl Cluster {
         let (database, page_count, fill_seed) =
             (config.database, config.page_count, config.fill_seed);
         let manifest = Manifest { database, lsn, page_count, fill_seed };
-        let mut writer = BackupWriter::new(output, &manifest).describe("write", path)?;
+        let mut writer = BackupWriter::new(file, &manifest).describe("write", path)?;
         // Without a fill seed, a discarded page equals an unwritten one.
         let discards = match fill_seed {
             Some(_) => ShardListing::new(self, transport, 0, lsn)?.list_discards().await?,
-            None => Vec::new(),
+            None => RangeSet::new(),
         };
-        for ranges in discards.chunks(MAX_RECORD_PAGES) {
+        let ranges =
+            Vec::from_iter(discards.iter().map(|range| PageRange {
+                first: PageId(range.start),
+                count: range.end - range.start,
+            }));
+        for ranges in ranges.chunks(MAX_RECORD_PAGES) {
             writer.write_record(ranges, &[]).describe("write", path)?;
         }
         let client = PageClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
+        let reader = Arc::new(DifferenceReader { client, manifest, discards });
+        let spawn_read = |pages: &[u64]| {
+            let (reader, pages) = (reader.clone(), pages.to_vec());
+            AbortOnDropHandle::new(tokio::spawn(
+                async move { reader.read_differences(&pages).await },
+            ))
+        };
         let mut written_count = 0;
         for shard in 0..config.shard_count {
             let mut listing = ShardListing::new(self, transport, shard, lsn)?;
-            let mut pages = listing.list_pages(0).await?;
-            while let Some(&last_page) = pages.last() {
-                let mut records = stream::iter(pages)
-                    .map(|page| read_difference(&client, &manifest, &discards, PageId(page)))
-                    .buffered(MAX_FETCHES_IN_FLIGHT)
-                    .chunks(MAX_RECORD_PAGES);
-                while let Some(record) = records.next().await {
-                    let mut record = record.into_iter().collect::<Result<Vec<_>>>()?;
-                    let done = u64::from(shard) * page_count + record[record.len() - 1].0.0;
-                    record.retain(|(_, patch)| *patch != Patch::default());
+            let (mut first_page, mut listed_count) = (0, 0);
+            while let (pages, remaining_count) = listing.list_pages(first_page).await?
+                && let Some(&last_page) = pages.last()
+            {
+                let shard_total = listed_count + pages.len() as u64 + remaining_count;
+                let mut records = stream::iter(pages.chunks(MAX_RECORD_PAGES))
+                    .map(spawn_read)
+                    .buffered(MAX_RECORDS_IN_FLIGHT)
+                    .enumerate();
+                while let Some((index, record)) = records.next().await {
+                    let record = record.expect("a read task does not panic")?;
                     if !record.is_empty() {
                         writer.write_record(&[], &record).describe("write", path)?;
                     }
+                    if index % WRITEBACK_INTERVAL_RECORDS == 0 {
+                        // Starts the write-back, so that the final fsync is short, and keeps the
+                        // backup from filling the kernel's page cache.
+                        let _ = fadvise(file, 0, None, Advice::DontNeed);
+                    }
                     written_count += record.len() as u64;
+                    // Hashing gives every shard about the same number of pages.
+                    let read_count = pages.len().min((index + 1) * MAX_RECORD_PAGES) as u64;
                     on_progress(TransferProgress {
-                        done,
-                        total: u64::from(config.shard_count) * page_count,
+                        done: u64::from(shard) * shard_total + listed_count + read_count,
+                        total: u64::from(config.shard_count) * shard_total,
                     });
                 }
-                pages = listing.list_pages(last_page + 1).await?;
+                (first_page, listed_count) = (last_page + 1, listed_count + pages.len() as u64);
             }
         }
         writer.finish().describe("write", path)?;
         Ok(written_count)
     }
-}
-
-/// Returns how `page` differs from its contents in a restored database that has only `discards`.
-async fn read_difference(
-    client: &PageClient,
-    manifest: &Manifest,
-    discards: &[PageRange],
-    page: PageId,
-) -> Result<(PageId, Patch)> {
-    let (lsn, deadline) = (manifest.lsn, Instant::now() + SHARD_TIMEOUT);
-    let request = PageRequest {
-        page,
-        request_lsn: lsn,
-        not_modified_since: lsn,
-        priority: Priority::Prefetch,
-        deadline,
-    };
-    let image = retry_until(deadline, || async { Ok(client.get_page(request).await?) }).await?;
-    let preceding = &discards[..discards.partition_point(|range| range.first <= page)];
-    let is_discarded = preceding.last().is_some_and(|range| range.contains(page));
-    let mut base = [0; PAGE_SIZE];
-    fill_initial_page(manifest.fill_seed.filter(|_| !is_discarded), page, &mut base);
-    Ok((page, compute_difference(&base, &image.bytes)))
 }

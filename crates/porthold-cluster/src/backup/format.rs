@@ -20,8 +20,6 @@ pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", v
 pub(super) const MAX_RECORD_PAGES: usize = 128;
 const MAX_RECORD_BYTES: usize = 4 << 20;
 const MANIFEST_BYTES: usize = 25;
-/// A patch holds whole words of this size, so that a page has at most 256 runs.
-const WORD_BYTES: usize = 16;
 
 /// What a backup says about its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,23 +32,6 @@ pub struct Manifest {
     pub page_count: u64,
     /// The source's seed of unwritten pages.
     pub fill_seed: Option<u64>,
-}
-
-/// Returns the patch that turns `base` into `image`.
-pub(super) fn compute_difference(base: &[u8], image: &[u8]) -> Patch {
-    let mut patch = Patch::default();
-    let mut differences =
-        base.chunks(WORD_BYTES).zip(image.chunks(WORD_BYTES)).map(|(old, new)| old != new);
-    let mut offset = 0;
-    while let Some(equal_count) = differences.position(|differs| differs) {
-        let start = offset + equal_count * WORD_BYTES;
-        let end =
-            start + WORD_BYTES * (1 + differences.by_ref().take_while(|&differs| differs).count());
-        patch.write(start, &image[start..end]);
-        // `take_while` consumed the equal word after the run.
-        offset = end + WORD_BYTES;
-    }
-    patch
 }
 
 pub(super) struct BackupWriter<W> {
@@ -153,11 +134,8 @@ impl<R: Read> BackupReader<R> {
 
 #[cfg(test)]
 mod tests {
-    use porthold_core::PAGE_SIZE;
-    use rand::rngs::SmallRng;
-    use rand::{Rng, SeedableRng};
-
     use super::*;
+    use crate::backup::difference::compute_difference;
 
     fn count_records(bytes: &[u8]) -> Result<(Manifest, usize)> {
         let (mut reader, mut record_count) = (BackupReader::new(bytes)?, 0);
@@ -185,21 +163,5 @@ mod tests {
         }
         bytes.push(0);
         assert!(count_records(&bytes).is_err());
-    }
-
-    #[test]
-    fn computes_a_difference_that_rebuilds_the_image() {
-        let mut random = SmallRng::seed_from_u64(1);
-        for change_count in [0, 1, 2, 30, 500, 20_000] {
-            let mut base = [0; PAGE_SIZE];
-            random.fill(&mut base);
-            let mut image = base;
-            (0..change_count)
-                .for_each(|_| image[random.random_range(0..PAGE_SIZE)] = random.random());
-            let patch = compute_difference(&base, &image);
-            assert!(patch.view().runs().count() <= change_count.min(256));
-            patch.view().apply_to_slice(0, &mut base);
-            assert_eq!(base, image);
-        }
     }
 }

@@ -143,9 +143,9 @@ impl Cluster {
         let lsn = self.resolve_lsn(&transport, None).await?;
         for shard in 0..self.config.shard_count {
             let mut listing = ShardListing::new(self, &transport, shard, lsn)?;
-            let written_page = listing.list_pages(0).await?.first().copied();
+            let written_page = listing.list_pages(0).await?.0.first().copied();
             if let Some(page) =
-                written_page.or(listing.list_discards().await?.first().map(|range| range.first.0))
+                written_page.or(listing.list_discards().await?.first().map(|range| range.start))
             {
                 return refuse(format!(
                     "its page {page} was already changed; restore into a new database"

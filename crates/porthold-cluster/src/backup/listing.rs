@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, PageId, PageRange, Result};
+use porthold_core::{Error, Lsn, Result};
 use porthold_rpc::wire::page_listing_client::PageListingClient;
 use porthold_rpc::wire::{ListPagesReply, ListPagesRequest, decode_status};
 use porthold_rpc::{Channel, Transport};
+use rangemap::RangeSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Cluster;
@@ -37,34 +38,20 @@ impl ShardListing {
         Ok(Self { copies: copies.collect::<Result<_>>()?, lsn })
     }
 
-    /// Returns the next pages, from `first_page`, that may have been written. None is the end.
-    pub(super) async fn list_pages(&mut self, first_page: u64) -> Result<Vec<u64>> {
-        Ok(self
-            .call(ListPagesRequest { lsn: self.lsn.0, first_page, includes_discards: false })
-            .await?
-            .pages)
+    /// Returns the next pages, from `first_page`, that may have been written, and an estimate of
+    /// how many follow. An empty list is the end.
+    pub(super) async fn list_pages(&mut self, first_page: u64) -> Result<(Vec<u64>, u64)> {
+        let request = ListPagesRequest { lsn: self.lsn.0, first_page, includes_discards: false };
+        let reply = self.call(request).await?;
+        Ok((reply.pages, reply.remaining_page_count))
     }
 
-    /// Returns the discarded pages of every shard, as sorted ranges that do not touch.
-    pub(super) async fn list_discards(&mut self) -> Result<Vec<PageRange>> {
+    /// Returns the discarded pages of every shard.
+    pub(super) async fn list_discards(&mut self) -> Result<RangeSet<u64>> {
         let request =
             ListPagesRequest { lsn: self.lsn.0, first_page: u64::MAX, includes_discards: true };
-        let mut discards = self.call(request).await?.discards;
-        discards.sort_unstable_by_key(|range| range.first_page);
-        let mut ranges: Vec<PageRange> = Vec::new();
-        for discard in discards {
-            match ranges.last_mut() {
-                Some(last) if discard.first_page <= last.first.0 + last.count => {
-                    last.count =
-                        last.count.max(discard.first_page + discard.page_count - last.first.0);
-                }
-                _ => ranges.push(PageRange {
-                    first: PageId(discard.first_page),
-                    count: discard.page_count,
-                }),
-            }
-        }
-        Ok(ranges)
+        let discards = self.call(request).await?.discards.into_iter();
+        Ok(discards.map(|range| range.first_page..range.first_page + range.page_count).collect())
     }
 
     async fn call(&mut self, request: ListPagesRequest) -> Result<ListPagesReply> {

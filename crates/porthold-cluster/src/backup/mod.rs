@@ -1,5 +1,6 @@
 //! Backups, and imports of raw pages. See `journal/backup-format.md`.
 
+mod difference;
 mod export;
 mod format;
 mod import;
@@ -9,11 +10,11 @@ pub use export::ExportSummary;
 pub use format::Manifest;
 pub use import::ImportFile;
 
-/// The progress of an export or an import, in file bytes or page numbers.
+/// The progress of an export or an import, in file bytes or pages.
 #[derive(Clone, Copy, Debug)]
 pub struct TransferProgress {
     /// The work done.
     pub done: u64,
-    /// All the work.
+    /// All the work. An export revises this estimate as it goes.
     pub total: u64,
 }

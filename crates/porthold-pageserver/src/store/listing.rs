@@ -50,6 +50,19 @@ impl Store {
         Ok(pages)
     }
 
+    /// Returns about how many pages above `page` have a change. A page counts once for each layer
+    /// that changes it. Reads no file.
+    pub fn estimate_pages_above(&self, page: PageId) -> u64 {
+        let layers = self.layers.read().clone();
+        let run_counts = layers.runs.iter().map(|run| {
+            let first_block = run.find_block(page, Lsn(u64::MAX)).map_or(0, |block| block + 1);
+            let share = 1.0 - first_block as f64 / run.count_blocks().max(1) as f64;
+            (share * run.index.page_count as f64) as u64
+        });
+        let memtable_pages = layers.memtables.iter().flat_map(|memtable| memtable.list_pages());
+        run_counts.sum::<u64>() + memtable_pages.filter(|&other| other > page).count() as u64
+    }
+
     /// Returns ranges whose union is every page discarded at or below `lsn`.
     pub fn list_discards(&self, lsn: Lsn) -> Result<Vec<PageRange>> {
         let layers = self.get_layers_at(lsn)?;

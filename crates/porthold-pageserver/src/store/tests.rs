@@ -332,3 +332,20 @@ fn reads_are_exact_while_other_threads_ingest_flush_and_collect() {
         }
     });
 }
+
+#[test]
+fn estimates_the_pages_above_one_across_runs_and_memtables() {
+    let fixture = Fixture::new();
+    for pages in [0..1000, 1000..2000, 2000..2500] {
+        fixture.store.flush().unwrap();
+        for page in pages {
+            fixture.log.commit_writes(&[(page, 0, &[1; 64])]);
+        }
+        fixture.catch_up();
+    }
+    for page in [0, 500, 1500, 2200, 2499] {
+        // A block holds 24 of these entries.
+        let estimate = fixture.store.estimate_pages_above(PageId(page));
+        assert!(estimate.abs_diff(2499 - page) <= 24, "page={page} estimate={estimate}");
+    }
+}
