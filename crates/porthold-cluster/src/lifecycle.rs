@@ -15,7 +15,7 @@ use crate::files::{sync_parent, try_lock_directory};
 use crate::layout::Layout;
 use crate::retry::POLL_INTERVAL;
 use crate::supervisor_client::{Operation, SUPERVISOR_TIMEOUT};
-use crate::{Cluster, Error, Result};
+use crate::{Cluster, Error, NodeReport, Result};
 
 /// Covers recovery of large log and page directories on a busy machine.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -170,7 +170,8 @@ impl Cluster {
     ///
     /// # Errors
     ///
-    /// [`Error::Failed`] if the supervisor does not answer or a file cannot be removed.
+    /// [`Error::Invalid`] if a node runs without the supervisor, and [`Error::Failed`] if the
+    /// supervisor does not answer or a file cannot be removed.
     pub async fn stop(&self) -> Result<()> {
         match self.call_supervisor(Operation::Exit, &[]).await {
             Ok(_) | Err(Error::Unavailable(_)) => {}
@@ -178,11 +179,24 @@ impl Cluster {
         }
         let layout = self.get_layout()?;
         match self.wait_for_lock(false).await {
-            // A supervisor that was killed has not cleaned up.
-            Ok(_lock) => layout.free_caches(&self.config),
+            Ok(_lock) => {
+                self.refuse_unsupervised_nodes().await?;
+                // A supervisor that was killed has not cleaned up.
+                layout.free_caches(&self.config)
+            }
             // A temporary cluster deletes its directory.
             Err(_) if !layout.0.exists() => Ok(()),
             Err(error) => Err(error),
+        }
+    }
+
+    /// The directory of a cluster file from `porthold init` also opens as a local cluster.
+    async fn refuse_unsupervised_nodes(&self) -> Result<()> {
+        match self.get_status().await.into_iter().find(|report| report.pid.is_some()) {
+            Some(NodeReport { name, .. }) => Err(Error::Invalid(format!(
+                "{name} was not started by `porthold up`; stop its process with SIGTERM"
+            ))),
+            None => Ok(()),
         }
     }
 

@@ -98,7 +98,9 @@ impl Cluster {
             error: None,
             metrics: BTreeMap::new(),
         };
-        if processes.is_some() && process.is_none() {
+        let is_absent = processes.is_some() && process.is_none();
+        // With no supervised process at all, the node may have been started by `porthold node`.
+        if is_absent && processes.is_some_and(|processes| !processes.is_empty()) {
             return report;
         } else if process.is_some_and(|process| process.is_paused) {
             return NodeReport { state: ProcessState::Paused, ..report };
@@ -119,6 +121,7 @@ impl Cluster {
                     ..report
                 }
             }
+            Err(_) if is_absent => report,
             Err(error) => NodeReport {
                 state: ProcessState::Unreachable,
                 error: Some(error.to_string()),

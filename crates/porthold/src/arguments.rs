@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use porthold_cluster::Cluster;
-use porthold_config::{ClusterSpec, DelayRange, Injection, Settings};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterSpec, DelayRange, Injection, Settings};
 
 use crate::process::refuse;
 
@@ -38,6 +38,12 @@ impl Target {
     pub fn open_cluster(&self) -> porthold_cluster::Result<Cluster> {
         match &self.cluster {
             Some(cluster_file) => Cluster::attach(cluster_file),
+            None if !self.directory.dir.exists() && Path::new(CLUSTER_FILE_NAME).exists() => {
+                Err(porthold_cluster::Error::Invalid(format!(
+                    "no cluster in {}; --cluster {CLUSTER_FILE_NAME} selects the file in this directory",
+                    self.directory.dir.display()
+                )))
+            }
             None => Cluster::open_local(&self.directory.dir),
         }
     }

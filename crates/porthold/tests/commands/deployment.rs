@@ -12,7 +12,9 @@ use porthold_core::{Deadline, Error, LogService, WriterIdentity};
 use porthold_rpc::{Credentials, LogClient, Transport};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{Process, SMALL_CACHE, Workspace, call, get_http, parse_slice, retry};
+use crate::fixture::{
+    Process, SMALL_CACHE, Workspace, call, get_http, parse_slice, retry, wait_until,
+};
 
 const TARGET: &str = "--cluster cluster.toml";
 
@@ -131,6 +133,17 @@ fn enforces_tokens_over_tls_on_every_port() {
     }
     assert!(workspace.run(&format!("export {TARGET} backup")).starts_with("Wrote 1 pages"));
     workspace.run(&format!("promote {TARGET} replica-0"));
+}
+
+#[test]
+fn does_not_report_as_stopped_a_node_that_up_did_not_start() {
+    let mut deployment = Deployment::init("");
+    deployment.start_node("replica-0", "");
+    let workspace = &deployment.workspace;
+    workspace.assert_refused("status", "--cluster cluster.toml");
+    wait_until(|| workspace.list_nodes("--dir .")[1]["state"] == "loading");
+    assert_eq!(workspace.list_nodes("--dir .")[0]["state"], "stopped");
+    workspace.assert_refused("down --dir .", "replica-0 was not started by `porthold up`");
 }
 
 #[test]
