@@ -27,7 +27,16 @@ No fixed policy meets the bound, so the policy has one parameter and measures it
    this, so its scan rows understate the cache.
 
 Four more shadows at other sizes give the miss-ratio estimates for sizing a cache, at no further cost
-to hits.
+to hits. They were checked with `porthold bench --set cache_size=SIZE --set commits_per_second=200 --set
+queries_per_second=3000 --set warmup=20s --set duration=8s`, one run for each size. Miss ratios, in percent:
+
+| Size | Measured | Estimated by a cache of 1/4 the size | 1/2 | 2x | 4x |
+|---|---|---|---|---|---|
+| 32 MiB | 30.2 | | | 29.7 | 29.7 |
+| 64 MiB | 27.2 | | 26.7 | 27.0 | 28.4 |
+| 128 MiB | 24.4 | 23.9 | 23.9 | 25.4 | 27.9 |
+| 256 MiB | 22.7 | 21.6 | 21.6 | 24.5 | |
+| 512 MiB | 21.3 | 19.8 | 19.9 | | |
 
 ## Results
 

@@ -163,6 +163,15 @@ fn adds_and_removes_a_replica_and_reports_health_and_metrics() {
         "{frame}"
     );
 
+    // A ratio is a dash without reads, so the view's labels are compared with the metrics.
+    let frame = workspace.run("top --sizes --interval 10ms");
+    let factors =
+        Vec::from_iter(frame.split_whitespace().filter_map(|word| word.strip_prefix("MISS%@")));
+    assert_eq!(factors.len(), metrics.matches("size_factor=").count());
+    for factor in factors {
+        assert!(metrics.contains(&format!("size_factor=\"{}\"", factor.trim_end_matches('X'))));
+    }
+
     workspace.assert_refused("remove-replica primary", "it is the primary");
     workspace.run("remove-replica replica-0");
     assert_eq!((workspace.list_nodes("").len(), list_processes(&workspace).len()), (6, 7));
