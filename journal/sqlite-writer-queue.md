@@ -7,12 +7,29 @@ by `examples/benchmark`.
 
 ## Plain connections hold the lock until the commit is durable
 
-Releasing it earlier would let the next connection build on a commit that may be lost. But at
-`xLock(SHARED)` the VFS cannot know that a transaction will write, and even one that does returns rows
-and constraint errors at once. That breaks invariant 7, so it was not built. The cost is large: 414 to
-428 commits a second, against 1,432 to 1,526 on a local file.
+The cost is large: 414 to 428 commits a second, against 1,432 to 1,526 on a local file. Releasing the
+lock once the commit is sequenced would let the next transaction build on one that may be lost, which
+invariant 7 allows only if nothing that it learns is returned before that commit is durable.
 
-They do queue fairly. SQLite's busy handler calls `xSleep` between attempts, and the VFS waits for the
+The VFS can tell a writer from a reader at `xLock(SHARED)`, by the running statements, and it can make
+`COMMIT` wait and fail. The obstacle is every other result. A client that retries a payment inserts its
+unique key, and takes "UNIQUE constraint failed" to mean that the first attempt committed:
+
+| The transaction | What SQLite lets the VFS do |
+|---|---|
+| A statement between `BEGIN` and `COMMIT` | Nothing. Rows, `changes()` and errors return with no call to the VFS |
+| An autocommit statement that fails | Wait in `xUnlock`, but not fail: `sqlite3VdbeHalt` ignores the rollback's result, so the constraint error is returned even if the commit that caused it was lost |
+| `ROLLBACK` after a decision such as "insufficient funds" | The same |
+
+One safe form remains, not built: make a read wait whenever its page has a change that is not durable.
+Only transactions on disjoint pages then overlap. Every append to a table changes its last page, so
+payments would still commit one at a time.
+
+What is safe is to hand over the whole transaction, so that one call returns one result.
+`porthold_execute` does that for any driver, through the queue below. The queue's connection had to be the
+host's own, since the extension must not call the SQLite that `rusqlite` links.
+
+Plain connections do queue fairly. SQLite's busy handler calls `xSleep` between attempts, and the VFS waits for the
 lock there. A release reserves the lock for the oldest waiter instead of handing it over, because
 nothing promises that SQLite tries again.
 
