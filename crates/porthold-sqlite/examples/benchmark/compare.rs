@@ -104,10 +104,22 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
         queue.execute_blocking(move |connection| payment.execute_statements(connection))?;
         Ok(())
     };
-    let contenders: [Contender<'_>; 5] = [
+    let create_script_client = |_| {
+        let connection = primary.connect()?;
+        Ok(move |random: &mut SmallRng| {
+            Ok(accounts.draw_payment(random).execute_script(&connection)?)
+        })
+    };
+    let contenders: [Contender<'_>; 6] = [
         (
             "Porthold writer queue",
             Box::new(|| time_threads((0..CLIENT_COUNT).map(|_| pay_in_queue).collect())),
+        ),
+        (
+            "Porthold, porthold_execute",
+            Box::new(|| {
+                time_threads((0..CLIENT_COUNT).map(create_script_client).collect::<Result<_>>()?)
+            }),
         ),
         (
             "Porthold, one shared connection",
@@ -117,7 +129,7 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
         ("the same, 512 payments a commit", Box::new(|| time_commits(open_file()?, accounts, 512))),
         ("peer", Box::new(|| time_commits(open_peer()?, accounts, 1))),
     ];
-    print_rounds(&contenders[..contender_count(5)])?;
+    print_rounds(&contenders[..contender_count(6)])?;
     println!(
         "{} payments match the balances",
         audit_ledger(&primary.connect()?, accounts.count)?.len()

@@ -1,6 +1,7 @@
 //! The schema, the payment and the checks of its results.
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
@@ -10,6 +11,9 @@ use rusqlite::Connection;
 pub const INITIAL_BALANCE: i64 = 1_000_000_000;
 /// Coprime with every account count below it, so multiplying by it permutes the accounts.
 pub const SCATTER_PRIME: i64 = 2_654_435_761;
+const UPDATE_STATEMENT: &str = "UPDATE accounts SET balance = balance + ? WHERE id = ?";
+const INSERT_STATEMENT: &str = "INSERT INTO ledger VALUES (NULL, ?1, ?2, ?3, ?4,
+    (SELECT balance FROM accounts WHERE id = ?2), (SELECT balance FROM accounts WHERE id = ?3))";
 
 /// Creates a local file with `account_count` rows of about 150 bytes.
 pub fn create_accounts(path: &Path, account_count: i64) -> Result<()> {
@@ -60,13 +64,20 @@ impl Payment {
     /// The caller begins and commits the transaction.
     pub fn execute_statements(self, connection: &Connection) -> rusqlite::Result<()> {
         let Self { id, payer, payee, amount } = self;
-        let mut update =
-            connection.prepare_cached("UPDATE accounts SET balance = balance + ? WHERE id = ?")?;
+        let mut update = connection.prepare_cached(UPDATE_STATEMENT)?;
         update.execute([-amount, payer])?;
         update.execute([amount, payee])?;
-        let insert = "INSERT INTO ledger VALUES (NULL, ?1, ?2, ?3, ?4,
-            (SELECT balance FROM accounts WHERE id = ?2), (SELECT balance FROM accounts WHERE id = ?3))";
-        connection.prepare_cached(insert)?.execute([id, payer, payee, amount]).map(drop)
+        connection.prepare_cached(INSERT_STATEMENT)?.execute([id, payer, payee, amount]).map(drop)
+    }
+
+    /// Commits the same statements through `porthold_execute`.
+    pub fn execute_script(self, connection: &Connection) -> rusqlite::Result<()> {
+        static SCRIPT: LazyLock<String> =
+            LazyLock::new(|| [UPDATE_STATEMENT, UPDATE_STATEMENT, INSERT_STATEMENT].join(";"));
+        let Self { id, payer, payee, amount } = self;
+        let arguments = (&*SCRIPT, -amount, payer, amount, payee, id, payer, payee, amount);
+        let sql = "SELECT porthold_execute(?, ?, ?, ?, ?, ?, ?, ?, ?)";
+        connection.prepare_cached(sql)?.query_row(arguments, |_| Ok(()))
     }
 }
 
