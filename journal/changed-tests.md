@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 Someone who wrote neither the test nor the change checked each one: was the original wrong, and is the
-replacement as strict? Only the originals of the differential and prewarm tests are in the history.
+replacement as strict? Only the originals of the differential, prewarm and last two tests are in the history.
 The others were reconstructed from the comments and [simulation.md](simulation.md).
 
 | Test | Original wrong? | As strict? | Action |
@@ -11,6 +11,8 @@ The others were reconstructed from the comments and [simulation.md](simulation.m
 | SQLite's `matches_a_plain_file` | Yes | Yes | None |
 | `small_update_logs_only_differences` | Yes | Same bound; one path was untested | Added a test |
 | `prewarm_loads_the_hottest_pages_until_the_cache_is_full` | Obsolete | No | Changed the workload |
+| SQLite's `read_fails_while_the_page_service_is_down` | Yes | No | Added the lost case |
+| SQLite's `inherited_exclusive_locking_leaves_no_reader_stale` | Obsolete | Yes | None |
 
 ## The untouched page
 
@@ -48,3 +50,19 @@ The eviction policy counts a page's reads once a tick, so the original's consecu
 The assertions were kept. But in the original the order by frequency was the reverse of the order by
 recency, and in the replacement the two were equal, so a list of reused pages sorted by recency would
 have passed. The two orders are opposite again.
+
+## The read with the page service down
+
+Readahead could cache the whole table before the service failed, so the test now empties the cache first. The
+original was wrong, but the edit was weaker: with an empty cache the first read to fail is the file's header,
+and no table block is ever requested. A VFS that returns zeros for any failed read past the header passed the
+edited test, and failed the original. The test now runs twice, once inside a transaction that already holds
+the header, and fails on that break again.
+
+## Inherited exclusive locking
+
+The original set the pragma outside a transaction. The VFS now refuses the next read in that state, so the
+original's first write could no longer succeed, and a new test asserts that refusal. The edit sets the pragma
+under the lock, which is the one remaining way into the same state, and keeps every assertion. It fails if a
+commit keeps the write lock, and if a write without the lock is accepted. Neither version checked that the
+exclusive connection's own reads are current, and they were not: `ATTACH` is now refused by default for that.

@@ -166,13 +166,18 @@ fn read_fails_while_the_page_service_is_down() {
     let _writer = cluster.start_primary().create_accounts(100);
     let replica = cluster.start_replica();
     let reader = replica.try_connect("&timeout_ms=2000").unwrap();
-    assert_eq!(query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0"), 100);
-    replica.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
-    // Readahead may have cached the whole table by now.
-    replica.database.compute().cache().clear();
-    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
-    replica.pages.gates().requests.open();
-    assert_eq!(get_total(&reader), 10_000);
+    // The first read to fail is of a table's block in a transaction, and else of the file's header.
+    for prefix in ["BEGIN", ""] {
+        reader.execute_batch(prefix).unwrap();
+        assert_eq!(query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0"), 100);
+        replica.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
+        // Readahead may have cached the whole table by now.
+        replica.database.compute().cache().clear();
+        assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
+        replica.pages.gates().requests.open();
+        assert_eq!(get_total(&reader), 10_000);
+        reader.execute_batch("PRAGMA shrink_memory").unwrap();
+    }
 }
 
 #[test]
