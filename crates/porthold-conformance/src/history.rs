@@ -7,7 +7,7 @@ use porthold_core::{
     PageRange, PageService, Patch, Pin, Retention, WriterIdentity, encode_commit, encode_retention,
 };
 
-use crate::page_checks::{PageVersion, create_request};
+use crate::page_checks::{PageVersion, create_request, find_version};
 use crate::report::{create_deadline, ensure};
 use crate::{CHECKED_PAGE_COUNT, Outcome};
 
@@ -29,7 +29,10 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub async fn write(log: &dyn LogService, pages: &dyn PageService) -> Result<Self, Outcome> {
+    pub async fn write_records(
+        log: &dyn LogService,
+        pages: &dyn PageService,
+    ) -> Result<Self, Outcome> {
         let epoch = log.read_status(create_deadline()).await?.epoch;
         ensure!(epoch == Epoch(0), "the suite needs a new log, and this one has epoch={epoch}");
         let writer = log.open_writer(epoch, create_identity("first"), create_deadline()).await?;
@@ -69,9 +72,8 @@ impl History {
         self.batches.last().map_or(self.writer.start_lsn(), LogBatch::end_lsn)
     }
 
-    /// Returns the last version of `page` at or below `lsn`.
     pub fn get_version(&self, page: PageId, lsn: Lsn) -> &PageVersion {
-        PageVersion::find(&self.versions, page, lsn).expect("a tracked page has a version at 0")
+        find_version(&self.versions, page, lsn).expect("a tracked page has a version at 0")
     }
 
     pub fn list_tracked_pages() -> impl Iterator<Item = PageId> {

@@ -38,7 +38,8 @@ pub const CHECKED_PAGE_COUNT: u64 = 1024;
 /// has never had a writer, and reports a failure on any other.
 pub async fn check_services(log: &dyn LogService, pages: &dyn PageService) -> Report {
     let mut report = Report::default();
-    let Some(history) = report.run("log: appends in order", History::write(log, pages)).await
+    let Some(history) =
+        report.run_check("log: appends in order", History::write_records(log, pages)).await
     else {
         return report;
     };

@@ -11,9 +11,11 @@ use crate::report::{create_deadline, ensure};
 use crate::{Outcome, Report};
 
 pub(crate) async fn run_read_checks(report: &mut Report, log: &dyn LogService, history: &History) {
-    report.run("log: status covers every acknowledged append", check_status(log, history)).await;
-    report.run("log: subscriptions have no gaps", check_subscriptions(log, history)).await;
-    report.run("log: commit ids are complete", check_commit_ids(log, history)).await;
+    report
+        .run_check("log: status covers every acknowledged append", check_status(log, history))
+        .await;
+    report.run_check("log: subscriptions have no gaps", check_subscriptions(log, history)).await;
+    report.run_check("log: commit ids are complete", check_commit_ids(log, history)).await;
 }
 
 pub(crate) async fn run_writer_checks(
@@ -22,8 +24,8 @@ pub(crate) async fn run_writer_checks(
     mut history: History,
 ) {
     let check = check_idle_subscription(log, &mut history);
-    report.run("log: an idle subscription receives later appends", check).await;
-    report.run("log: a new epoch fences the old writer", check_fencing(log, history)).await;
+    report.run_check("log: an idle subscription receives later appends", check).await;
+    report.run_check("log: a new epoch fences the old writer", check_fencing(log, history)).await;
 }
 
 async fn check_status(log: &dyn LogService, history: &History) -> Result<(), Outcome> {

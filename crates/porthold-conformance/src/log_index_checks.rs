@@ -10,8 +10,12 @@ use crate::report::{create_deadline, ensure};
 use crate::{Outcome, Report};
 
 pub(crate) async fn run_checks(report: &mut Report, log: &dyn LogService, history: &History) {
-    report.run("log index: page changes roll forward", check_page_changes(log, history)).await;
-    report.run("log index: page sets miss no change", check_changed_pages(log, history)).await;
+    report
+        .run_check("log index: page changes roll forward", check_page_changes(log, history))
+        .await;
+    report
+        .run_check("log index: page sets miss no change", check_changed_pages(log, history))
+        .await;
 }
 
 fn classify_error(error: Error) -> Outcome {

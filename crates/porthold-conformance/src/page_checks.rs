@@ -21,10 +21,13 @@ pub struct PageVersion {
     pub bytes: Bytes,
 }
 
-impl PageVersion {
-    pub(crate) fn find(versions: &[Self], page: PageId, lsn: Lsn) -> Option<&Self> {
-        versions.iter().rfind(|version| version.page == page && version.page_lsn <= lsn)
-    }
+/// Returns the last version of `page` at or below `lsn`.
+pub(crate) fn find_version(
+    versions: &[PageVersion],
+    page: PageId,
+    lsn: Lsn,
+) -> Option<&PageVersion> {
+    versions.iter().rfind(|version| version.page == page && version.page_lsn <= lsn)
 }
 
 pub(crate) fn create_request(
@@ -43,9 +46,9 @@ pub(crate) async fn run_checks(
     end_lsn: Lsn,
 ) {
     let checker = Checker { pages, versions, end_lsn };
-    report.run("pages: every version is exact", checker.check_versions()).await;
-    report.run("pages: request_lsn is not waited for", checker.check_future_request()).await;
-    report.run("pages: not_modified_since is waited for", checker.check_waiting()).await;
+    report.run_check("pages: every version is exact", checker.check_versions()).await;
+    report.run_check("pages: request_lsn is not waited for", checker.check_future_request()).await;
+    report.run_check("pages: not_modified_since is waited for", checker.check_waiting()).await;
 }
 
 struct Checker<'a> {
@@ -69,7 +72,7 @@ impl Checker<'_> {
             image.page,
             image.through_lsn
         );
-        let expected = PageVersion::find(self.versions, page, image.through_lsn)
+        let expected = find_version(self.versions, page, image.through_lsn)
             .expect("not_modified_since is at or above a version");
         ensure!(
             image.page_lsn == expected.page_lsn,
@@ -88,7 +91,7 @@ impl Checker<'_> {
             let previous_lsn = Lsn(page_lsn.0.saturating_sub(1));
             let requests = [page_lsn, previous_lsn, self.end_lsn]
                 .into_iter()
-                .filter(|&lsn| PageVersion::find(self.versions, page, lsn).is_some())
+                .filter(|&lsn| find_version(self.versions, page, lsn).is_some())
                 .flat_map(|lsn| {
                     [lsn, self.end_lsn].map(|through| create_request(page, through, lsn))
                 });

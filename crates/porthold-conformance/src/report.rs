@@ -55,7 +55,7 @@ impl Report {
     }
 
     /// Records the result of `check`, and returns its value if it passed.
-    pub(crate) async fn run<T>(
+    pub(crate) async fn run_check<T>(
         &mut self,
         name: &'static str,
         check: impl Future<Output = Result<T, Outcome>>,

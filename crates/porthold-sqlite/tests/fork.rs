@@ -8,13 +8,11 @@ mod fixture;
 use fixture::*;
 use porthold_sqlite::{WriterQueue, get_last_error};
 
-const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1";
-
 #[test]
 fn forked_child_is_refused_and_leaves_the_parent_intact() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
-    let (reader, writer) = (primary.create_accounts(1), primary.connect());
+    let (reader, writer) = (primary.create_accounts(2), primary.connect());
     let queue = WriterQueue::start(primary.connect()).unwrap();
     writer.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
 
@@ -40,5 +38,5 @@ fn forked_child_is_refused_and_leaves_the_parent_intact() {
     assert_eq!(unsafe { libc::waitpid(child, &mut status, 0) }, child);
     assert_eq!(status, 0, "check {} failed in the child", libc::WEXITSTATUS(status));
     writer.execute_batch("COMMIT").unwrap();
-    assert_eq!(get_total(&reader), 101);
+    assert_eq!(get_total(&reader), 201);
 }

@@ -14,7 +14,7 @@ use rusqlite::Connection;
 use crate::workload::create_accounts;
 
 /// Three log nodes and two page nodes that add 1 to 5 ms to each fetch.
-pub struct Bank {
+pub struct BenchmarkCluster {
     _running: RunningCluster,
     cluster: Cluster,
     runtime: tokio::runtime::Runtime,
@@ -23,7 +23,7 @@ pub struct Bank {
     pub source_path: PathBuf,
 }
 
-impl Bank {
+impl BenchmarkCluster {
     pub fn start(account_count: i64) -> Result<Self> {
         let executable = std::env::current_exe()?.with_file_name("../porthold");
         ensure!(executable.exists(), "{} is not built", executable.display());
@@ -37,15 +37,18 @@ impl Bank {
             runtime.block_on(cluster.start(StartOptions { executable, is_temporary: true }))?;
         let source_path = directory.path().join("source.db");
         create_accounts(&source_path, account_count)?;
-        let bank = Self { _running: running, cluster, runtime, directory, source_path };
+        let started = Self { _running: running, cluster, runtime, directory, source_path };
 
         let started_at = Instant::now();
-        let connection = Connection::open(bank.get_uri("role=primary"))?;
-        connection
-            .query_row("SELECT porthold_import(?)", [bank.source_path.to_str()], |_| Ok(()))?;
-        let megabytes = bank.source_path.metadata()?.len() / 1_000_000;
+        let connection = Connection::open(started.get_uri("role=primary"))?;
+        connection.query_row(
+            "SELECT porthold_import(?)",
+            [started.source_path.to_str()],
+            |_| Ok(()),
+        )?;
+        let megabytes = started.source_path.metadata()?.len() / 1_000_000;
         println!("imported {megabytes} MB in {:.1?}", started_at.elapsed());
-        Ok(bank)
+        Ok(started)
     }
 
     pub fn directory(&self) -> &Path {

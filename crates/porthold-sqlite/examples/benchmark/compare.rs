@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rusqlite::Connection;
 
-use crate::cluster::Bank;
+use crate::cluster::BenchmarkCluster;
 use crate::primary::{CLIENT_COUNT, spawn_primary};
 use crate::workload::{Accounts, SCATTER_PRIME, audit_ledger, query_value};
 
@@ -33,12 +33,13 @@ pub struct Arguments {
 }
 
 /// A name, and a function that runs one round and returns operations a second.
-type Contender<'a> = (&'a str, Box<dyn Fn() -> Result<f64> + 'a>);
+type Variant<'a> = (&'a str, Box<dyn Fn() -> Result<f64> + 'a>);
 
 pub fn run_comparison(arguments: &Arguments) -> Result<()> {
-    let (bank, accounts) = (Bank::start(arguments.accounts)?, Accounts::new(arguments.accounts));
+    let (cluster, accounts) =
+        (BenchmarkCluster::start(arguments.accounts)?, Accounts::new(arguments.accounts));
     let open_file = || {
-        let connection = Connection::open(&bank.source_path)?;
+        let connection = Connection::open(&cluster.source_path)?;
         connection.execute_batch(
             "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA mmap_size=2000000000",
         )?;
@@ -54,19 +55,19 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
             loader.load_extension_enable()?;
             loader.load_extension(extension, None::<&str>)?;
         }
-        Connection::open(&bank.source_path)?.execute("VACUUM INTO ?", [uri])?;
+        Connection::open(&cluster.source_path)?.execute("VACUUM INTO ?", [uri])?;
     }
     let open_peer = || {
         let connection = Connection::open(arguments.peer_uri.as_ref().expect("a peer was given"))?;
         connection.execute_batch("PRAGMA journal_mode=MEMORY")?;
         Ok(connection)
     };
-    let contender_count = |count: usize| count - usize::from(arguments.peer_uri.is_none());
+    let variant_count = |count: usize| count - usize::from(arguments.peer_uri.is_none());
 
-    let primary_uri = bank.get_uri("role=primary&cache_size=1GiB");
+    let primary_uri = cluster.get_uri("role=primary&cache_size=1GiB");
     let writer =
         spawn_primary(primary_uri.clone(), accounts.count, BACKGROUND_PAYMENTS_PER_SECOND)?;
-    let replica = Database::open(&bank.get_uri("role=replica&cache_size=1GiB"))?;
+    let replica = Database::open(&cluster.get_uri("role=replica&cache_size=1GiB"))?;
     let open_replica = || Ok(replica.connect()?);
     let count_payments = || {
         query_value::<Option<i64>>(&replica.connect()?, "SELECT max(position) FROM ledger")
@@ -80,12 +81,12 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
         let time = |open: &dyn Fn() -> Result<Connection>| {
             time_reads(open, thread_count, accounts, is_uniform)
         };
-        let contenders: [Contender<'_>; 3] = [
+        let variants: [Variant<'_>; 3] = [
             ("Porthold replica, writer running", Box::new(|| time(&open_replica))),
             ("local file, WAL, mmap, idle", Box::new(|| time(&open_file))),
             ("peer, idle", Box::new(|| time(&open_peer))),
         ];
-        print_rounds(&contenders[..contender_count(3)])?;
+        print_rounds(&variants[..variant_count(3)])?;
     }
     let payment_count = count_payments()?.unwrap_or(0) - first_count;
     println!(
@@ -110,7 +111,7 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
             Ok(accounts.draw_payment(random).execute_script(&connection)?)
         })
     };
-    let contenders: [Contender<'_>; 6] = [
+    let variants: [Variant<'_>; 6] = [
         (
             "Porthold writer queue",
             Box::new(|| time_threads((0..CLIENT_COUNT).map(|_| pay_in_queue).collect())),
@@ -129,7 +130,7 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
         ("the same, 512 payments a commit", Box::new(|| time_commits(open_file()?, accounts, 512))),
         ("peer", Box::new(|| time_commits(open_peer()?, accounts, 1))),
     ];
-    print_rounds(&contenders[..contender_count(6)])?;
+    print_rounds(&variants[..variant_count(6)])?;
     println!(
         "{} payments match the balances",
         audit_ledger(&primary.connect()?, accounts.count)?.len()
@@ -137,14 +138,14 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-fn print_rounds(contenders: &[Contender<'_>]) -> Result<()> {
-    let mut rates = vec![Vec::new(); contenders.len()];
+fn print_rounds(variants: &[Variant<'_>]) -> Result<()> {
+    let mut rates = vec![Vec::new(); variants.len()];
     for _ in 0..ROUND_COUNT {
-        for ((_, run_round), rates) in contenders.iter().zip(&mut rates) {
+        for ((_, run_round), rates) in variants.iter().zip(&mut rates) {
             rates.push(run_round()? as u64);
         }
     }
-    contenders.iter().zip(rates).for_each(|((name, _), rates)| println!("  {name:36} {rates:?}"));
+    variants.iter().zip(rates).for_each(|((name, _), rates)| println!("  {name:36} {rates:?}"));
     Ok(())
 }
 

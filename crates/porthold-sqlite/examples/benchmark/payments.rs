@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use porthold_cluster::FaultAction;
 use rusqlite::Connection;
 
-use crate::cluster::{Bank, Report};
+use crate::cluster::{BenchmarkCluster, Report};
 use crate::primary::spawn_primary;
 use crate::replica::spawn_replica;
 use crate::workload::{audit_ledger, query_value};
@@ -37,13 +37,13 @@ pub struct Arguments {
 }
 
 pub fn run_payments(arguments: &Arguments) -> Result<()> {
-    let bank = Bank::start(arguments.accounts)?;
+    let cluster = BenchmarkCluster::start(arguments.accounts)?;
     let cache_bytes = arguments.cache_size.as_u64();
     println!(
         "database/cache: {:.1}",
-        bank.source_path.metadata()?.len() as f64 / cache_bytes as f64
+        cluster.source_path.metadata()?.len() as f64 / cache_bytes as f64
     );
-    let get_uri = |role: &str| bank.get_uri(&format!("cache_size={cache_bytes}&role={role}"));
+    let get_uri = |role: &str| cluster.get_uri(&format!("cache_size={cache_bytes}&role={role}"));
     let start_primary = |role| spawn_primary(get_uri(role), arguments.accounts, arguments.rate);
     let start_replica = || spawn_replica(get_uri("replica"), arguments.accounts);
     let mut replicas: Vec<_> =
@@ -58,31 +58,31 @@ pub fn run_payments(arguments: &Arguments) -> Result<()> {
 
     if arguments.faults {
         wait_for_percent(15, "kill page-0 and a replica");
-        bank.apply_fault(FaultAction::Kill, "page-0", None)?;
+        cluster.apply_fault(FaultAction::Kill, "page-0", None)?;
         reports.extend(replicas.remove(0).kill()?);
         replicas.push(start_replica()?);
         wait_for_percent(20, "start page-0");
-        bank.apply_fault(FaultAction::Start, "page-0", None)?;
+        cluster.apply_fault(FaultAction::Start, "page-0", None)?;
         for (percent, node) in [(25, "log-0"), (35, "log-1"), (45, "log-2")] {
             wait_for_percent(percent, &format!("restart {node}"));
-            bank.apply_fault(FaultAction::Restart, node, None)?;
+            cluster.apply_fault(FaultAction::Restart, node, None)?;
         }
         wait_for_percent(55, "kill the primary and start another");
         reports.extend(primaries.remove(0).kill()?);
         primaries.push(start_primary("primary")?);
         wait_for_percent(65, "stop the page service's ingest");
-        bank.apply_fault(FaultAction::Lag, "page-*", None)?;
+        cluster.apply_fault(FaultAction::Lag, "page-*", None)?;
         wait_for_percent(75, "take over from the running primary");
         primaries.push(start_primary("primary&takeover=1")?);
         wait_for_percent(85, "resume ingest");
-        bank.apply_fault(FaultAction::Lag, "page-*", Some(0))?;
+        cluster.apply_fault(FaultAction::Lag, "page-*", Some(0))?;
     }
     wait_for_percent(100, "kill every primary and replica");
     for worker in primaries.into_iter().chain(replicas) {
         reports.extend(worker.kill()?);
     }
     print_figures(arguments, &reports, started_at)?;
-    audit_database(&bank, &get_uri("replica"), arguments.accounts, &reports)
+    audit_database(&cluster, &get_uri("replica"), arguments.accounts, &reports)
 }
 
 fn select_reports<'a>(reports: &'a [Report], kind: &'a str) -> impl Iterator<Item = &'a Report> {
@@ -129,9 +129,14 @@ fn print_figures(arguments: &Arguments, reports: &[Report], started_at: Instant)
     Ok(())
 }
 
-fn audit_database(bank: &Bank, uri: &str, account_count: i64, reports: &[Report]) -> Result<()> {
+fn audit_database(
+    cluster: &BenchmarkCluster,
+    uri: &str,
+    account_count: i64,
+    reports: &[Report],
+) -> Result<()> {
     let (connection, started_at) = (Connection::open(uri)?, Instant::now());
-    let path = bank.directory().join("export.db");
+    let path = cluster.directory().join("export.db");
     connection.query_row("SELECT porthold_export(?)", [path.to_str()], |_| Ok(()))?;
     println!("exported {} MB in {:.1?}", path.metadata()?.len() / 1_000_000, started_at.elapsed());
     let ids = audit_ledger(&Connection::open(path)?, account_count)?;

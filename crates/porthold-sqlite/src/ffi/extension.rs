@@ -72,7 +72,7 @@ unsafe extern "C" fn prepare_connection(
         let reason = match find_file(connection, c"main") {
             Some(Err(error)) => Some(error.to_string()),
             Some(Ok(file)) => {
-                let result = file.complete_open(connection.get_file(c"main"));
+                let result = file.complete_open();
                 // Any positive size makes SQLite borrow cached pages through `xFetch`.
                 connection.execute_sql(c"PRAGMA mmap_size=1073741824");
                 result.err().map(|error| error.to_string())
@@ -90,13 +90,10 @@ unsafe extern "C" fn prepare_connection(
     }
 }
 
-/// Detects a caller that selected this VFS with no URI, and would silently get a local file.
+/// Detects a caller that selected this VFS, and would silently get a local file or, with an empty
+/// name, a temporary database.
 fn is_local_file_on_this_vfs(connection: RawConnection) -> bool {
     let vfs: *mut sqlite3_vfs = connection.get_pointer(c"main", SQLITE_FCNTL_VFS_POINTER);
     // SAFETY: the connection is open, and its VFS is registered.
-    unsafe {
-        let path = borrow_text((get_api().db_filename)(connection.as_ptr(), c"main".as_ptr()));
-        vfs.as_ref().is_some_and(|vfs| borrow_text(vfs.zName) == Some(VFS_NAME))
-            && path.is_some_and(|path| !path.is_empty())
-    }
+    unsafe { vfs.as_ref().is_some_and(|vfs| borrow_text(vfs.zName) == Some(VFS_NAME)) }
 }

@@ -3,27 +3,17 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 use porthold_core::Error;
-use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::*;
 
 use super::api::{allocate_message, borrow_text, get_table};
 use super::connection::RawConnection;
 use super::fork::{check_process, is_forked};
-use super::refusals::{find_pragma_refusal, is_exclusive_locking_compiled_in};
+use super::open_file::OpenFile;
+use super::refusals::find_pragma_refusal;
 use super::report::{format_message, report_error};
-use super::vfs::{VFS_NAME, set_contended_lock};
+use super::vfs::VFS_NAME;
 use crate::error::{VfsError, VfsResult};
-use crate::layout::BLOCK_BYTES;
-use crate::options::UriOptions;
-use crate::session::Session;
 use crate::write_set::SECTOR_BYTES;
-use crate::{Database, WriterQueue};
-
-/// The header fields that SQLite compares after each shared lock, to validate its page cache.
-const VERSION_FIELDS: (i64, c_int) = (24, 16);
-/// Differs from every real value of those fields, since no file has `u32::MAX` pages, and from the
-/// all-ones value that SQLite keeps after a read error.
-const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
 
 /// The memory that SQLite allocates for a file.
 #[repr(C)]
@@ -31,26 +21,6 @@ pub(super) struct FileObject {
     base: sqlite3_file,
     /// A failed open is reported later, by a callback that can return a message.
     state: *mut VfsResult<OpenFile>,
-}
-
-/// The fields are dropped in order, and the first two borrow from `database`.
-pub(super) struct OpenFile {
-    guards: Vec<PageGuard<'static>>,
-    pub session: Session<'static>,
-    /// Present once the connection has called `porthold_execute`.
-    pub script_queue: Option<std::sync::Arc<WriterQueue>>,
-    pub database: Database,
-    /// Where SQLite keeps the connection that uses the file.
-    connection: *const *mut sqlite3,
-    must_invalidate_page_cache: bool,
-    /// Only reported back to `PRAGMA mmap_size`: a page at any offset can be fetched.
-    mmap_size: i64,
-    /// The result of the current write transaction's commit checks, once they have run.
-    is_commit_allowed: Option<bool>,
-    /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
-    pending_mode: Option<OpenMode>,
-    /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
-    may_inherit_locking_mode: bool,
 }
 
 static METHODS: sqlite3_io_methods = sqlite3_io_methods {
@@ -89,25 +59,7 @@ pub(super) unsafe fn open_database_file(
     parameters: &[(String, String)],
     flags: c_int,
 ) -> c_int {
-    let state = UriOptions::parse(parameters).and_then(|options| {
-        let database = Database::resolve_uri(name, &options)?;
-        let (mode, mut options) = (options.mode, options.connection);
-        options.is_read_only |= database.is_read_only();
-        // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
-        let store = unsafe { &*std::sync::Arc::as_ptr(database.store()) };
-        Ok(OpenFile {
-            guards: Vec::new(),
-            session: Session::new(store, options),
-            script_queue: None,
-            database,
-            connection: std::ptr::null(),
-            must_invalidate_page_cache: false,
-            mmap_size: 0,
-            is_commit_allowed: None,
-            pending_mode: Some(mode),
-            may_inherit_locking_mode: false,
-        })
-    });
+    let state = OpenFile::new(file, name, parameters);
     let is_read_only = state.as_ref().is_ok_and(|file| file.session.options.is_read_only);
     let (base, state) = (sqlite3_file { pMethods: &METHODS }, Box::into_raw(Box::new(state)));
     // SAFETY: guaranteed by the caller.
@@ -142,6 +94,18 @@ unsafe fn get_state<'a>(file: *mut sqlite3_file) -> &'a mut VfsResult<OpenFile> 
     unsafe { &mut *(*file.cast::<FileObject>()).state }
 }
 
+/// Returns the state for a method that only releases resources, and so cannot fail. A forked child
+/// gets none: the locks are its parent's.
+///
+/// # Safety
+///
+/// As for [`get_state`].
+#[inline]
+unsafe fn get_state_for_release<'a>(file: *mut sqlite3_file) -> Option<&'a mut OpenFile> {
+    // SAFETY: guaranteed by the caller.
+    unsafe { get_state(file) }.as_mut().ok().filter(|_| !is_forked())
+}
+
 /// Runs a method, and maps its error to a result code with `get_code`.
 ///
 /// # Safety
@@ -151,71 +115,19 @@ unsafe fn get_state<'a>(file: *mut sqlite3_file) -> &'a mut VfsResult<OpenFile> 
 unsafe fn run_method(
     file: *mut sqlite3_file,
     get_code: impl FnOnce(&VfsError) -> c_int,
-    method: impl FnOnce(&mut OpenFile) -> VfsResult<c_int>,
+    method: impl FnOnce(&mut OpenFile) -> VfsResult<()>,
 ) -> c_int {
     // SAFETY: guaranteed by the caller.
     let file = match unsafe { get_state(file) } {
         Ok(file) => file,
         Err(error) => return report_error(error, SQLITE_CANTOPEN),
     };
-    check_process().and_then(|()| method(file)).unwrap_or_else(|error| {
-        let code = report_error(&error, get_code(&error));
-        if let Some(pipeline) = &mut file.session.pipeline {
-            pipeline.failure.get_or_insert(error);
-        }
-        code
-    })
-}
-
-impl OpenFile {
-    fn get_connection(&self) -> RawConnection {
-        // SAFETY: SQLite sends `SQLITE_FCNTL_PDB` as it opens the file, and calls a method of the
-        // file only on the thread that is using that connection.
-        unsafe { RawConnection::new(*self.connection.as_ref().expect("SQLite named the owner")) }
+    let Err(error) = check_process().and_then(|()| method(file)) else { return SQLITE_OK };
+    let code = report_error(&error, get_code(&error));
+    if let Some(pipeline) = &mut file.session.pipeline {
+        pipeline.failure.get_or_insert(error);
     }
-
-    /// Completes the open, once SQLite has made the file one of its connection's databases.
-    pub fn complete_open(&mut self, file: *mut sqlite3_file) -> VfsResult<()> {
-        let Some(mode) = self.pending_mode else { return Ok(()) };
-        let (connection, options) = (self.get_connection(), self.session.options);
-        let is_attached = connection.get_file(c"main") != file;
-        // A database at a fixed LSN cannot become stale.
-        if !matches!(options.position, Position::At(_)) {
-            if is_attached && !options.allows_attach {
-                connection.check_attach()?;
-            }
-            self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
-        }
-        if self.may_inherit_locking_mode {
-            connection.check_locking_mode()?;
-        }
-        self.database.acquire_role(mode, options.timeout)?;
-        self.pending_mode = None;
-        Ok(())
-    }
-
-    fn acquire_lock(&mut self, file: *mut sqlite3_file, level: c_int) -> VfsResult<()> {
-        if level == SQLITE_LOCK_SHARED {
-            if self.may_inherit_locking_mode {
-                self.get_connection().check_locking_mode()?;
-            }
-            self.complete_open(file)?;
-            self.session.begin_read()?;
-            self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
-        } else if level == SQLITE_LOCK_RESERVED {
-            if !self.session.options.allows_autocommit_returning {
-                self.get_connection().check_returning()?;
-            }
-            self.is_commit_allowed = None;
-            self.session.begin_write().inspect_err(|_| {
-                if let Some(ticket) = self.session.get_ticket() {
-                    set_contended_lock(self.session.store.write_lock.clone(), ticket);
-                }
-            })?;
-        }
-        // Readers have snapshots, so an exclusive lock has nobody to wait for.
-        Ok(())
-    }
+    code
 }
 
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
@@ -240,19 +152,13 @@ unsafe extern "C" fn read_file(
             output.fill(0);
             return SQLITE_IOERR_SHORT_READ;
         }
+        let mut is_complete = true;
         let read = |file: &mut OpenFile| {
-            // If SQLite has cached pages, this is its first read under the lock. The LSN decides,
-            // not the header's change counter, which can repeat after a failover.
-            if std::mem::take(&mut file.must_invalidate_page_cache)
-                && (offset, length) == VERSION_FIELDS
-            {
-                output.copy_from_slice(&UNMATCHED_VERSION);
-                return Ok(SQLITE_OK);
-            }
-            let is_complete = file.session.read_bytes(offset as u64, output)?;
-            Ok(if is_complete { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
+            is_complete = file.read_bytes(offset as u64, output)?;
+            Ok(())
         };
-        run_method(file, |_| SQLITE_IOERR_READ, read)
+        let code = run_method(file, |_| SQLITE_IOERR_READ, read);
+        if is_complete { code } else { SQLITE_IOERR_SHORT_READ }
     }
 }
 
@@ -266,16 +172,14 @@ unsafe extern "C" fn write_file(
     unsafe {
         let bytes = std::slice::from_raw_parts(buffer.cast::<u8>(), length as usize);
         let write = |file: &mut OpenFile| file.session.write_bytes(offset as u64, bytes);
-        run_method(file, |_| SQLITE_IOERR_WRITE, |file| write(file).map(|()| SQLITE_OK))
+        run_method(file, |_| SQLITE_IOERR_WRITE, write)
     }
 }
 
 unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
     let truncate = |file: &mut OpenFile| file.session.set_file_size(size as u64);
     // SAFETY: SQLite passes an open file.
-    unsafe {
-        run_method(file, |_| SQLITE_IOERR_TRUNCATE, |file| truncate(file).map(|()| SQLITE_OK))
-    }
+    unsafe { run_method(file, |_| SQLITE_IOERR_TRUNCATE, truncate) }
 }
 
 pub(super) extern "C" fn ignore_request(_: *mut sqlite3_file, _: c_int) -> c_int {
@@ -287,7 +191,7 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
     unsafe {
         let get_size = |file: &mut OpenFile| {
             *size = file.session.get_file_size() as i64;
-            Ok(SQLITE_OK)
+            Ok(())
         };
         run_method(file, |_| SQLITE_IOERR_FSTAT, get_size)
     }
@@ -299,14 +203,19 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         VfsError::Cluster(Error::ReadOnly { .. }) => SQLITE_READONLY,
         _ => SQLITE_IOERR_LOCK,
     };
-    let lock = |state: &mut OpenFile| state.acquire_lock(file, level).map(|()| SQLITE_OK);
+    let lock = |file: &mut OpenFile| match level {
+        SQLITE_LOCK_SHARED => file.acquire_shared_lock(),
+        SQLITE_LOCK_RESERVED => file.acquire_reserved_lock(),
+        // Readers have snapshots, so an exclusive lock has nobody to wait for.
+        _ => Ok(()),
+    };
     // SAFETY: SQLite passes an open file.
     unsafe { run_method(file, get_code, lock) }
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
-    if let (Ok(file), false) = (unsafe { get_state(file) }, is_forked()) {
+    if let Some(file) = unsafe { get_state_for_release(file) } {
         match level {
             SQLITE_LOCK_NONE => file.session.end_read(),
             _ => file.session.end_write(),
@@ -323,26 +232,10 @@ unsafe extern "C" fn check_reserved_lock(_: *mut sqlite3_file, is_reserved: *mut
 }
 
 unsafe extern "C" fn control_file(
-    raw_file: *mut sqlite3_file,
+    file: *mut sqlite3_file,
     operation: c_int,
     argument: *mut c_void,
 ) -> c_int {
-    // Phase one. SQLite ignores errors in phase two of a commit to several databases.
-    let check_commit = |file: &mut OpenFile| {
-        // The rollback of a refused commit syncs again.
-        if file.is_commit_allowed.is_none() {
-            let result = file.get_connection().check_commit(raw_file);
-            file.is_commit_allowed = Some(result.is_ok());
-            result?;
-        }
-        Ok(SQLITE_OK)
-    };
-    let commit = |file: &mut OpenFile| {
-        if file.is_commit_allowed == Some(false) {
-            return Err(VfsError::Refused("the transaction was refused earlier".into()));
-        }
-        file.session.commit_changes().map(|()| SQLITE_OK)
-    };
     // Only an I/O error makes SQLite drop the pages of a transaction that it has written.
     let get_commit_code = |error: &VfsError| match error {
         VfsError::Cluster(Error::Unknown(_) | Error::Fenced { .. }) => SQLITE_IOERR_FSYNC,
@@ -351,10 +244,12 @@ unsafe extern "C" fn control_file(
     // SAFETY: SQLite passes an open file, and the argument that it documents for the operation.
     unsafe {
         match operation {
-            SQLITE_FCNTL_SYNC => run_method(raw_file, |_| SQLITE_PERM, check_commit),
-            SQLITE_FCNTL_COMMIT_PHASETWO => run_method(raw_file, get_commit_code, commit),
+            SQLITE_FCNTL_SYNC => run_method(file, |_| SQLITE_PERM, OpenFile::check_commit),
+            SQLITE_FCNTL_COMMIT_PHASETWO => {
+                run_method(file, get_commit_code, OpenFile::commit_changes)
+            }
             SQLITE_FCNTL_PDB => {
-                if let Ok(file) = get_state(raw_file) {
+                if let Ok(file) = get_state(file) {
                     file.connection = argument.cast();
                 }
                 SQLITE_OK
@@ -367,7 +262,7 @@ unsafe extern "C" fn control_file(
                 *message = allocate_message(get_table(), &format_message(reason));
                 SQLITE_ERROR
             }
-            SQLITE_FCNTL_MMAP_SIZE if let Ok(file) = get_state(raw_file) => {
+            SQLITE_FCNTL_MMAP_SIZE if let Ok(file) = get_state(file) => {
                 let requested_size = argument.cast::<i64>().replace(file.mmap_size);
                 if requested_size >= 0 {
                     file.mmap_size = requested_size;
@@ -404,11 +299,10 @@ unsafe extern "C" fn fetch_page(
     unsafe {
         *output = std::ptr::null_mut();
         let fetch = |file: &mut OpenFile| {
-            if let Some(guard) = file.session.try_pin_block(offset as u64, length as usize) {
-                *output = guard[(offset as u64 % BLOCK_BYTES) as usize..].as_ptr() as *mut c_void;
-                file.guards.push(guard);
+            if let Some(page) = file.try_pin_page(offset as u64, length as usize) {
+                *output = page.cast_mut().cast();
             }
-            Ok(SQLITE_OK)
+            Ok(())
         };
         run_method(file, |_| SQLITE_IOERR_READ, fetch)
     }
@@ -417,12 +311,8 @@ unsafe extern "C" fn fetch_page(
 /// A null `page` asks to unmap the whole file, when no page is lent.
 unsafe extern "C" fn unfetch_page(file: *mut sqlite3_file, _: i64, page: *mut c_void) -> c_int {
     // SAFETY: SQLite passes an open file.
-    if let (Ok(file), false) = (unsafe { get_state(file) }, is_forked()) {
-        let contains_page =
-            |guard: &PageGuard<'_>| guard.as_ptr_range().contains(&page.cast_const().cast());
-        if let Some(index) = file.guards.iter().rposition(contains_page) {
-            file.guards.swap_remove(index);
-        }
+    if let Some(file) = unsafe { get_state_for_release(file) } {
+        file.unpin_page(page);
     }
     SQLITE_OK
 }

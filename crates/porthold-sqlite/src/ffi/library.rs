@@ -11,7 +11,8 @@ use rusqlite::ffi::{
 
 use super::connection::RawConnection;
 use super::extension::install_extension;
-use super::file::{OpenFile, find_file};
+use super::file::find_file;
+use super::open_file::OpenFile;
 use crate::{Database, Result};
 
 static INSTALLATION: OnceLock<Result<(), String>> = OnceLock::new();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use porthold_core::{Error, Lsn};
 
-use super::file::{OpenFile, find_file};
+use super::file::find_file;
 use super::functions::Call;
+use super::open_file::OpenFile;
 use super::queue_connection::QueueConnection;
 use super::statement::OwnedValue;
 use crate::error::VfsError;

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use porthold_core::{Deadline, Lsn};
+use porthold_core::{Deadline, LogBatch, Lsn};
 use porthold_embed::{BlockingCompute, Compute, ComputeConfig};
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_sqlite::Database;
@@ -10,6 +10,7 @@ use rusqlite::types::FromSql;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const LARGE_CACHE_BYTES: u64 = 16 << 20;
+pub const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
 
 pub struct Cluster {
     pub log: MemoryLog,
@@ -99,6 +100,11 @@ impl Node {
             .unwrap();
         connection
     }
+}
+
+/// Tells the appends of a SQLite commit, which rewrites the superblock, from the compute's own.
+pub fn is_commit(batch: &LogBatch) -> bool {
+    batch.bytes.len() > 100
 }
 
 pub fn query_value<T: FromSql>(connection: &Connection, sql: &str) -> T {

@@ -125,7 +125,7 @@ fn results_that_depend_on_a_lost_commit_are_never_returned() {
     let reader = old.create_accounts(10);
     assert_eq!(get_total(&old.connect()), 1_000);
     let queue = WriterQueue::start(old.connect()).unwrap();
-    old.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    old.log.gates().append.requests.hold_if(is_commit);
     let new = thread::scope(|scope| {
         let first = scope.spawn(|| queue.execute_blocking(|connection| deposit(connection, 1, 5)));
         let append = old.block_on(old.log.gates().append.requests.wait_for_held());
@@ -179,7 +179,7 @@ fn schema_of_a_lost_commit_is_forgotten() {
     let _reader = old.create_accounts(10);
     let queue = WriterQueue::start(old.connect()).unwrap();
     let create_table = |name| format!("CREATE TABLE {name} (x); INSERT INTO {name} VALUES (1)");
-    old.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    old.log.gates().append.requests.hold_if(is_commit);
     thread::scope(|scope| {
         let sql = create_table("lost");
         let lost = scope.spawn(|| queue.execute_blocking(move |queued| queued.execute_batch(&sql)));

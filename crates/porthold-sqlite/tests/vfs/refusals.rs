@@ -5,8 +5,6 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::fixture::*;
 
-const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
-
 /// Returns an in-memory connection with the database attached, so that pragmas bypass its VFS.
 fn attach_database(node: &Node) -> Connection {
     let connection = Connection::open_in_memory().unwrap();
@@ -243,6 +241,9 @@ fn refuses_bad_uris_with_a_reason() {
     let path = directory.path().join("bank");
     let error = Connection::open_with_flags_and_vfs(&path, OpenFlags::default(), "porthold");
     assert_contains(error.unwrap_err(), "must be a URI");
+    for uri in ["file:?vfs=porthold&dir=data", "file:bank?vfs=porthold&dir=data&mode=memory"] {
+        assert_contains(Connection::open(uri).unwrap_err(), "must be a URI");
+    }
     let uri = format!("file:bank?vfs=porthold&dir={}", directory.path().display());
     assert_contains(porthold_sqlite::Database::open(&uri).unwrap_err(), "cluster.toml");
 }

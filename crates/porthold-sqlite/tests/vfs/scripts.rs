@@ -27,7 +27,7 @@ fn connections_commit_without_waiting_for_each_other() {
     let connections: Vec<_> = (0..4).map(|_| primary.connect()).collect();
     let get_payee_balance =
         || query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0");
-    primary.log.gates().append.replies.hold_if(|batch| batch.bytes.len() > 100);
+    primary.log.gates().append.replies.hold_if(is_commit);
     let log_end = || cluster.log.end_lsn();
     thread::scope(|scope| {
         let mut calls = Vec::new();
@@ -110,7 +110,7 @@ fn constraint_error_that_depends_on_a_lost_commit_is_never_returned() {
     let (first, second) = (old.connect(), old.connect());
     let sql = "SELECT porthold_execute('INSERT INTO accounts (id, balance) VALUES (99, 1)')";
     let requests = &old.log.gates().append.requests;
-    requests.hold_if(|batch| batch.bytes.len() > 100);
+    requests.hold_if(is_commit);
     thread::scope(|scope| {
         let get_sequenced_lsn = || old.database.compute().begin_chain().unwrap().get_start_lsn();
         for connection in [first, second] {

@@ -6,8 +6,6 @@ use rusqlite::ffi::*;
 
 use crate::fixture::*;
 
-const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
-
 #[test]
 fn read_transaction_keeps_its_snapshot_and_blocks_no_writer() {
     let cluster = Cluster::new();
@@ -30,7 +28,7 @@ fn commit_is_invisible_and_unacknowledged_until_durable() {
     let primary = cluster.start_primary();
     let (writer, other) = (primary.create_accounts(10), primary.connect());
     other.busy_timeout(Duration::ZERO).unwrap();
-    primary.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    primary.log.gates().append.requests.hold_if(is_commit);
     let commit = thread::spawn(move || writer.execute_batch(DEPOSIT));
     let append = primary.block_on(primary.log.gates().append.requests.wait_for_held());
 
@@ -125,7 +123,7 @@ fn deposed_primary_forgets_its_lost_commit() {
     let cluster = Cluster::new();
     let old = cluster.start_primary();
     let connection = old.create_accounts(10);
-    old.log.gates().append.requests.hold_if(|batch| batch.bytes.len() > 100);
+    old.log.gates().append.requests.hold_if(is_commit);
     let commit = thread::spawn(move || {
         assert_fails(&connection, DEPOSIT, SQLITE_IOERR_FSYNC);
         assert_last_error("UNKNOWN");
@@ -150,7 +148,7 @@ fn next_write_builds_on_a_commit_whose_outcome_was_unknown() {
     let primary = cluster.start_primary();
     let connection = primary.create_accounts(10);
     let short_timeout = primary.try_connect("&timeout_ms=2000").unwrap();
-    primary.log.gates().append.replies.hold_if(|batch| batch.bytes.len() > 100);
+    primary.log.gates().append.replies.hold_if(is_commit);
     assert_fails(&short_timeout, DEPOSIT, SQLITE_IOERR_FSYNC);
     assert_eq!(get_total(&short_timeout), 1_000);
     assert_fails(&short_timeout, DEPOSIT, SQLITE_IOERR_LOCK);

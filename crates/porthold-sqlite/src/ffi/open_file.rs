@@ -1,0 +1,171 @@
+//! The state of one open database file, and what each of SQLite's requests does to it.
+
+use std::ffi::c_void;
+use std::sync::Arc;
+
+use porthold_embed::{OpenMode, PageGuard, Position};
+use rusqlite::ffi::{sqlite3, sqlite3_file};
+
+use super::connection::RawConnection;
+use super::refusals::is_exclusive_locking_compiled_in;
+use super::vfs::set_contended_lock;
+use crate::error::{VfsError, VfsResult};
+use crate::layout::BLOCK_BYTES;
+use crate::options::UriOptions;
+use crate::session::Session;
+use crate::{Database, WriterQueue};
+
+/// The header fields that SQLite compares after each shared lock, to validate its page cache.
+const VERSION_FIELDS: (u64, usize) = (24, 16);
+/// Differs from every real value of those fields, since no file has `u32::MAX` pages, and from the
+/// all-ones value that SQLite keeps after a read error.
+const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
+
+/// The fields are dropped in order, and the first two borrow from `database`.
+pub(super) struct OpenFile {
+    guards: Vec<PageGuard<'static>>,
+    pub session: Session<'static>,
+    /// Present once the connection has called `porthold_execute`.
+    pub script_queue: Option<Arc<WriterQueue>>,
+    pub database: Database,
+    /// The object that SQLite knows this file by.
+    object: *mut sqlite3_file,
+    /// Where SQLite keeps the connection that uses the file.
+    pub connection: *const *mut sqlite3,
+    /// Only reported back to `PRAGMA mmap_size`: a page at any offset can be fetched.
+    pub mmap_size: i64,
+    must_invalidate_page_cache: bool,
+    /// The result of the current write transaction's commit checks, once they have run.
+    is_commit_allowed: Option<bool>,
+    /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
+    pending_mode: Option<OpenMode>,
+    /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
+    may_inherit_locking_mode: bool,
+}
+
+impl OpenFile {
+    pub fn new(
+        object: *mut sqlite3_file,
+        name: &str,
+        parameters: &[(String, String)],
+    ) -> VfsResult<Self> {
+        let uri_options = UriOptions::parse(parameters)?;
+        let database = Database::resolve_uri(name, &uri_options)?;
+        let mut options = uri_options.connection;
+        options.is_read_only |= database.is_read_only();
+        // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
+        let store = unsafe { &*Arc::as_ptr(database.store()) };
+        Ok(Self {
+            guards: Vec::new(),
+            session: Session::new(store, options),
+            script_queue: None,
+            database,
+            object,
+            connection: std::ptr::null(),
+            mmap_size: 0,
+            must_invalidate_page_cache: false,
+            is_commit_allowed: None,
+            pending_mode: Some(uri_options.mode),
+            may_inherit_locking_mode: false,
+        })
+    }
+
+    fn get_connection(&self) -> RawConnection {
+        // SAFETY: SQLite sends `SQLITE_FCNTL_PDB` as it opens the file, and calls a method of the
+        // file only on the thread that is using that connection.
+        unsafe { RawConnection::new(*self.connection.as_ref().expect("SQLite named the owner")) }
+    }
+
+    /// Completes the open, once SQLite has made the file one of its connection's databases.
+    pub fn complete_open(&mut self) -> VfsResult<()> {
+        let Some(mode) = self.pending_mode else { return Ok(()) };
+        let (connection, options) = (self.get_connection(), self.session.options);
+        let is_attached = connection.get_file(c"main") != self.object;
+        // A database at a fixed LSN cannot become stale.
+        if !matches!(options.position, Position::At(_)) {
+            if is_attached && !options.allows_attach {
+                connection.check_attach()?;
+            }
+            self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
+        }
+        self.check_locking_mode()?;
+        self.database.acquire_role(mode, options.timeout)?;
+        self.pending_mode = None;
+        Ok(())
+    }
+
+    fn check_locking_mode(&self) -> VfsResult<()> {
+        match self.may_inherit_locking_mode {
+            true => self.get_connection().check_locking_mode(),
+            false => Ok(()),
+        }
+    }
+
+    pub fn acquire_shared_lock(&mut self) -> VfsResult<()> {
+        self.check_locking_mode()?;
+        self.complete_open()?;
+        self.session.begin_read()?;
+        self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
+        Ok(())
+    }
+
+    pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {
+        if !self.session.options.allows_autocommit_returning {
+            self.get_connection().check_returning()?;
+        }
+        self.is_commit_allowed = None;
+        self.session.begin_write().inspect_err(|_| {
+            if let Some(ticket) = self.session.get_ticket() {
+                set_contended_lock(self.session.store.write_lock.clone(), ticket);
+            }
+        })
+    }
+
+    /// As for [`Session::read_bytes`].
+    pub fn read_bytes(&mut self, offset: u64, output: &mut [u8]) -> VfsResult<bool> {
+        // If SQLite has cached pages, this is its first read under the lock. The LSN decides, not
+        // the header's change counter, which can repeat after a failover.
+        if std::mem::take(&mut self.must_invalidate_page_cache)
+            && (offset, output.len()) == VERSION_FIELDS
+        {
+            output.copy_from_slice(&UNMATCHED_VERSION);
+            return Ok(true);
+        }
+        self.session.read_bytes(offset, output)
+    }
+
+    /// Returns cached bytes, which stay valid until [`Self::unpin_page`].
+    #[inline]
+    pub fn try_pin_page(&mut self, offset: u64, length: usize) -> Option<*const u8> {
+        let guard = self.session.try_pin_block(offset, length)?;
+        let page = guard[(offset % BLOCK_BYTES) as usize..].as_ptr();
+        self.guards.push(guard);
+        Some(page)
+    }
+
+    #[inline]
+    pub fn unpin_page(&mut self, page: *const c_void) {
+        let contains_page = |guard: &PageGuard<'_>| guard.as_ptr_range().contains(&page.cast());
+        if let Some(index) = self.guards.iter().rposition(contains_page) {
+            self.guards.swap_remove(index);
+        }
+    }
+
+    /// Phase one of a commit. SQLite ignores errors in phase two of a commit to several databases.
+    pub fn check_commit(&mut self) -> VfsResult<()> {
+        // The rollback of a refused commit syncs again.
+        if self.is_commit_allowed.is_some() {
+            return Ok(());
+        }
+        let result = self.get_connection().check_commit(self.object);
+        self.is_commit_allowed = Some(result.is_ok());
+        result
+    }
+
+    pub fn commit_changes(&mut self) -> VfsResult<()> {
+        if self.is_commit_allowed == Some(false) {
+            return Err(VfsError::Refused("the transaction was refused earlier".into()));
+        }
+        self.session.commit_changes()
+    }
+}
