@@ -15,6 +15,7 @@ use wildmatch::WildMatch;
 pub use file::{parse_toml, read_toml};
 pub use settings::{DelayRange, Injection, LastWritten, Settings};
 pub use spec::ClusterSpec;
+pub use validation::LOG_NODE_COUNT;
 pub use validation::split_address;
 
 /// The name of the cluster file in a local cluster's directory.
@@ -100,6 +101,9 @@ pub struct ProcessConfig {
     pub admin_listen_address: Option<String>,
     /// The CPUs that the process may run on. The default is the inherited affinity.
     pub cpus: Option<Vec<usize>>,
+    /// One CPU for each worker thread, which is pinned to it. Other threads run on `cpus`. The
+    /// default is `cpus` if no other node of the host may use any of them, and otherwise no pinning.
+    pub worker_cpus: Option<Vec<usize>>,
     /// The number of worker threads. The default depends on the role and the available CPUs.
     pub thread_count: Option<usize>,
 }

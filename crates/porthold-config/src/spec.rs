@@ -29,6 +29,8 @@ pub struct ClusterSpec {
     pub injection: Injection,
     /// Node name patterns and their CPUs. The first matching pattern applies.
     pub cpu_sets: Vec<(String, Vec<usize>)>,
+    /// The same for the CPUs that worker threads are pinned to.
+    pub worker_cpu_sets: Vec<(String, Vec<usize>)>,
 }
 
 impl Default for ClusterSpec {
@@ -44,6 +46,7 @@ impl Default for ClusterSpec {
             settings: Settings::default(),
             injection: Injection::default(),
             cpu_sets: Vec::new(),
+            worker_cpu_sets: Vec::new(),
         }
     }
 }
@@ -91,9 +94,12 @@ impl ClusterSpec {
                 let mut node = NodeConfig::new(name, role, assign_addresses(role, index)?);
                 node.shard = (role == Role::Page).then_some(index / copy_count);
                 node.candidate = role == Role::Replica && index < candidate_count;
-                node.process.cpus = (self.cpu_sets.iter())
-                    .find(|(pattern, _)| WildMatch::new(pattern).matches(&node.name))
-                    .map(|(_, cpus)| cpus.clone());
+                let find_cpus = |sets: &[(String, Vec<usize>)]| {
+                    let is_match = |pattern| WildMatch::new(pattern).matches(&node.name);
+                    sets.iter().find(|(pattern, _)| is_match(pattern)).map(|(_, cpus)| cpus.clone())
+                };
+                (node.process.cpus, node.process.worker_cpus) =
+                    (find_cpus(&self.cpu_sets), find_cpus(&self.worker_cpu_sets));
                 nodes.push(node);
             }
         }

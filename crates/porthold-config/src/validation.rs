@@ -8,7 +8,8 @@ use porthold_core::{Error, Result};
 
 use crate::{ClusterConfig, DelayRange, Injection, NodeConfig, Role, Settings};
 
-pub(crate) const LOG_NODE_COUNT: u32 = 3;
+/// The number of log nodes in every cluster.
+pub const LOG_NODE_COUNT: u32 = 3;
 pub(crate) const MAX_NODE_COUNT: u32 = 1000;
 /// Keeps a page's byte offset within an `i64`.
 const MAX_PAGE_COUNT: u64 = 1 << 50;

@@ -1,5 +1,6 @@
 //! Types, log records and service traits shared by every Porthold crate.
 
+mod affinity;
 mod counters;
 mod error;
 mod file_format;
@@ -12,6 +13,7 @@ mod patch;
 mod record;
 mod redo;
 
+pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
 pub use error::{Error, Result};
 pub use file_format::FileFormat;
 pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};

@@ -80,6 +80,7 @@ struct Inputs {
     trace: Option<Arc<Trace>>,
     target: Target,
     notes: Vec<String>,
+    load_cpus: Vec<usize>,
 }
 
 /// Runs `porthold bench`. The current executable must be `porthold`, which it starts as each node.
@@ -101,17 +102,13 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
     let mut scenario = Scenario::load(arguments.scenario.as_deref(), &arguments.overrides)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let mut notes = Vec::new();
-    let (config, target) = if let Some(cluster_file) = &arguments.cluster {
+    let (config, mut target) = if let Some(cluster_file) = &arguments.cluster {
         let cluster = Cluster::attach(cluster_file)?;
         scenario.validate_for_running_cluster()?;
         notes.push(format!("the [cluster] section is ignored; {} applies", cluster_file.display()));
         (ClusterConfig::clone(&cluster.config()), Target::Running(cluster))
     } else {
-        let mut spec = scenario.to_cluster_spec();
-        if let Some(replica_cores) = scenario.cluster.replica_cores {
-            notes.extend(reserve_cores(&mut spec, replica_cores.into())?);
-        }
-        (scenario.preview_config()?, Target::Local(spec.into()))
+        (scenario.preview_config()?, Target::Local(scenario.to_cluster_spec().into()))
     };
     let computes = list_computes(&config);
     ensure!(!computes.is_empty(), "the cluster has no compute");
@@ -120,7 +117,17 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
         .map(|path| Trace::load(path, &computes, config.page_count).map(Arc::new))
         .transpose()?;
     scenario.validate_for_config(&config, trace.as_deref())?;
-    LoadPlan::new(&scenario, trace.as_ref(), &config, arguments.share.unwrap_or(Share::WHOLE), 0)?;
+    let share = arguments.share.unwrap_or(Share::WHOLE);
+    let load_thread_count =
+        LoadPlan::new(&scenario, trace.as_ref(), &config, share, 0, &[])?.threads.len();
+    let mut load_cpus = Vec::new();
+    if let (Target::Local(spec), Some(replica_cores)) =
+        (&mut target, scenario.cluster.replica_cores)
+    {
+        let plan = reserve_cores(spec, replica_cores.into(), load_thread_count)?;
+        notes.extend(plan.note);
+        load_cpus = plan.load_cpus;
+    }
     let end_us = scenario.compute_end_us(trace.as_deref());
     for fault in scenario.faults.iter().filter(|fault| fault.at.as_micros() >= end_us.into()) {
         notes.push(format!("the fault at {:?} is skipped: the workload ends before it", fault.at));
@@ -141,7 +148,7 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
             std::fs::read_dir(directory).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_empty, "--dir {} is not empty", directory.display());
     }
-    Ok(Inputs { arguments, scenario, trace, target, notes })
+    Ok(Inputs { arguments, scenario, trace, target, notes, load_cpus })
 }
 
 fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
@@ -225,6 +232,7 @@ async fn run_on_cluster(
         peers,
         progress: progress.clone(),
         notes: inputs.notes.clone(),
+        load_cpus: inputs.load_cpus.clone(),
     };
     let (text, exit_code) = if share.index > 0 {
         bench.follow_coordinator(scenario).await?

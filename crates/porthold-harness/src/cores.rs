@@ -1,14 +1,46 @@
-//! The division of the machine's cores between the measured replicas and everything else.
+//! The division of the machine's cores among the nodes and the load threads.
 
 use anyhow::Result;
-use porthold_config::ClusterSpec;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use porthold_config::{ClusterSpec, LOG_NODE_COUNT};
+use porthold_core::{list_process_cpus, set_thread_cpus};
 
-/// Gives each replica `replica_cores` cores in `spec`, and confines the other nodes, the calling
-/// thread and its future threads to the rest. Returns a note if the machine is too small for that.
-pub fn reserve_cores(spec: &mut ClusterSpec, replica_cores: usize) -> Result<Option<String>> {
-    let allowed = sched_getaffinity(None)?;
-    let cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+/// The least and the most cores that the primary gets to itself. A page or log node gets one.
+const PRIMARY_CORES: (usize, usize) = (4, 6);
+/// The cores that stay shared, for merges, disk writers and the checker.
+const MIN_SHARED_CORES: usize = 3;
+
+/// Which cores run what.
+#[derive(Debug, Default, PartialEq)]
+pub struct CorePlan {
+    /// One core for each load thread, or none if the threads use the shared cores.
+    pub load_cpus: Vec<usize>,
+    /// Set if the replicas have fewer cores than they asked for.
+    pub note: Option<String>,
+    shared_cpus: Vec<usize>,
+}
+
+/// Applies [`plan_cores`] to `spec`, and confines the calling thread and its future threads to the
+/// shared cores.
+pub fn reserve_cores(
+    spec: &mut ClusterSpec,
+    replica_cores: usize,
+    load_thread_count: usize,
+) -> Result<CorePlan> {
+    let plan = plan_cores(spec, list_process_cpus()?, replica_cores, load_thread_count);
+    if !plan.shared_cpus.is_empty() {
+        set_thread_cpus(&plan.shared_cpus)?;
+    }
+    Ok(plan)
+}
+
+/// Gives each replica `replica_cores` of `cpus`. If enough remain, every other worker and load
+/// thread gets one too, since a thread that waits for a core would be measured as latency.
+fn plan_cores(
+    spec: &mut ClusterSpec,
+    mut cpus: Vec<usize>,
+    replica_cores: usize,
+    load_thread_count: usize,
+) -> CorePlan {
     let required_count = spec.replica_count as usize * replica_cores;
     let reserved_count = required_count.min(cpus.len() - cpus.len().div_ceil(4));
     let note = (reserved_count < required_count).then(|| {
@@ -19,17 +51,48 @@ pub fn reserve_cores(spec: &mut ClusterSpec, replica_cores: usize) -> Result<Opt
         )
     });
     if reserved_count == 0 {
-        return Ok(note);
+        return CorePlan { note, ..CorePlan::default() };
     }
-    let (others, reserved) = cpus.split_at(cpus.len() - reserved_count);
-    let mut next_cpus = reserved.iter().copied().cycle();
+    let mut take_cpus = |count| cpus.split_off(cpus.len() - count);
+    let mut next_cpus = take_cpus(reserved_count).into_iter().cycle();
     for index in 0..spec.replica_count {
         let replica_cpus = next_cpus.by_ref().take(replica_cores.min(reserved_count)).collect();
         spec.cpu_sets.push((format!("replica-{index}"), replica_cpus));
     }
-    spec.cpu_sets.push(("*".into(), others.to_vec()));
-    let mut own_cpus = CpuSet::new();
-    others.iter().for_each(|&cpu| own_cpus.set(cpu));
-    sched_setaffinity(None, &own_cpus)?;
-    Ok(note)
+    let page_names = (0..spec.shard_count * spec.copy_count).map(|index| format!("page-{index}"));
+    let log_names = (0..LOG_NODE_COUNT).map(|index| format!("log-{index}"));
+    let service_names: Vec<_> = page_names.chain(log_names).collect();
+    let other_count = load_thread_count + service_names.len() + MIN_SHARED_CORES;
+    let primary_count = cpus.len().saturating_sub(other_count).min(PRIMARY_CORES.1);
+    let mut load_cpus = Vec::new();
+    if primary_count >= PRIMARY_CORES.0 {
+        let mut take_cpus = |count| cpus.split_off(cpus.len() - count);
+        spec.worker_cpu_sets.push(("primary".into(), take_cpus(primary_count)));
+        spec.worker_cpu_sets.extend(service_names.into_iter().map(|name| (name, take_cpus(1))));
+        load_cpus = take_cpus(load_thread_count);
+    }
+    spec.cpu_sets.push(("*".into(), cpus.clone()));
+    CorePlan { load_cpus, note, shared_cpus: cpus }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gives_every_worker_a_core_only_if_all_of_them_fit() {
+        let create_spec = || ClusterSpec { replica_count: 1, shard_count: 2, ..Default::default() };
+        let mut spec = create_spec();
+        let plan = plan_cores(&mut spec, (0..32).collect(), 4, 8);
+        let sets = spec.cpu_sets.iter().chain(&spec.worker_cpu_sets).flat_map(|(_, cpus)| cpus);
+        let mut cpus: Vec<_> = sets.chain(&plan.load_cpus).copied().collect();
+        cpus.sort_unstable();
+        assert_eq!(cpus, Vec::from_iter(0..32));
+        assert_eq!((spec.worker_cpu_sets.len(), plan.load_cpus.len()), (8, 8));
+
+        let mut spec = create_spec();
+        let plan = plan_cores(&mut spec, (0..16).collect(), 4, 8);
+        assert_eq!((spec.worker_cpu_sets.len(), plan.load_cpus.len()), (0, 0));
+        assert_eq!((&spec.cpu_sets[0].1[..], plan.shared_cpus.len()), (&[12, 13, 14, 15][..], 12));
+    }
 }

@@ -39,6 +39,8 @@ pub struct Bench {
     pub progress: Arc<ProgressLine>,
     /// Conditions that every report mentions.
     pub notes: Vec<String>,
+    /// The core of each load thread, if they have their own.
+    pub load_cpus: Vec<usize>,
 }
 
 /// Whether more runs follow on the same cluster.
@@ -156,7 +158,8 @@ impl Bench {
     ) -> Result<ActiveLoad> {
         self.progress.show_stage("connecting");
         let config = &self.cluster.config();
-        let plan = LoadPlan::new(scenario, self.trace.as_ref(), config, self.share, run_number)?;
+        let (trace, share) = (self.trace.as_ref(), self.share);
+        let plan = LoadPlan::new(scenario, trace, config, share, run_number, &self.load_cpus)?;
         let (history, index) = (&self.history, self.share.index);
         let queries =
             HistoryWriter::create(&history.locate_queries(run_number, index), config.database)?;

@@ -99,6 +99,7 @@ impl Shared {
     ) {
         let shared = self.clone();
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            porthold_core::unpin_thread();
             let run = std::panic::AssertUnwindSafe(|| body(&shared, shared.get_storage()?));
             let panicked = |_| Err(Error::Unavailable("a thread panicked".into()));
             std::panic::catch_unwind(run).unwrap_or_else(panicked).map_err(|e| shared.fail(e)).ok();

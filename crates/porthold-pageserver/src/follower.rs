@@ -52,6 +52,7 @@ impl Follower {
         let (ingest_jobs, mut jobs) = mpsc::channel::<IngestJob>(1);
         let ingested_store = store.clone();
         std::thread::spawn(move || {
+            porthold_core::unpin_thread();
             while let Some((batch, limit_lsn, outcome)) = jobs.blocking_recv() {
                 outcome.send(ingested_store.apply_batch(&batch, limit_lsn)).ok();
             }

@@ -8,7 +8,7 @@ use mio::event::Event;
 
 use crate::limits::{Limits, MAX_SMALL_REQUEST_BYTES};
 use crate::parser::RequestParser;
-use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session};
+use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
 use crate::socket::Socket;
 
 /// The most input that one turn receives, which bounds how long it delays other connections.
@@ -116,6 +116,22 @@ impl<'a> Connection<'a> {
             (self.input, self.parser) = Default::default();
             self.waker.wake_by_ref();
         }
+    }
+
+    /// Returns whether the connection holds no request, reply or unread input.
+    pub(crate) fn is_between_requests(&self) -> bool {
+        self.phase == Phase::Open
+            && self.session.is_idle()
+            && self.session.is_authenticated()
+            && self.input.is_empty()
+            && self.unsent.is_empty()
+            && self.socket.is_flushed()
+            && !(self.socket.is_readable() || self.socket.is_handshaking() || self.has_input_ended)
+    }
+
+    /// Takes apart a connection that [is between requests](Self::is_between_requests).
+    pub(crate) fn into_parts(self) -> (Socket, SessionState) {
+        (self.socket, self.session.into_state())
     }
 
     /// Returns whether every reply has reached the kernel, and no more will follow.

@@ -1,8 +1,7 @@
 //! One task that serves many connections from an epoll instance of its own.
 //!
-//! A task for each connection is a third slower: all of them share the runtime's epoll instance,
-//! and work stealing moves each socket's kernel state between cores on every request. See
-//! `journal/client-port-runtime.md`.
+//! The loop's buffers stay in the CPU cache, and a request that need not wait costs no task switch.
+//! See `journal/client-port-runtime.md`.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,19 +10,18 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
-use mio::{Events, Interest, Token};
+use mio::{Events, Token};
 use parking_lot::Mutex;
-use rustls::{ServerConfig, ServerConnection};
 use slab::Slab;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::balance::{BALANCE_INTERVAL, LoadMeter, Transfer, plan_transfer};
 use crate::connection::{Connection, RECEIVE_BYTES};
 use crate::metrics::Counter;
 use crate::port::{LoopState, PortState};
-use crate::session::{Scratch, Session};
+use crate::session::{Scratch, Session, SessionState};
 use crate::socket::Socket;
 
 /// How long the loop runs before it yields to the runtime's other tasks, such as replay.
@@ -32,8 +30,8 @@ const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
 
-/// An accepted socket and its connection id.
-pub(crate) type NewConnection = (std::net::TcpStream, u64);
+/// A connection that was accepted, or that another loop handed over.
+pub(crate) type NewConnection = (Socket, SessionState);
 
 /// The connections that asked for a turn.
 #[derive(Debug, Default)]
@@ -81,7 +79,7 @@ impl Selector {
 struct EventLoop<'a> {
     port: &'a PortState,
     state: &'a LoopState,
-    tls: Option<Arc<ServerConfig>>,
+    transfer: Transfer,
     selector: Selector,
     connections: Slab<Connection<'a>>,
     ready: Arc<Mutex<ReadyQueue>>,
@@ -104,7 +102,7 @@ pub(crate) async fn run_event_loop(
     let mut event_loop = EventLoop {
         port,
         state,
-        tls: port.credentials.get_server_config(),
+        transfer: Transfer::default(),
         selector,
         connections: Slab::new(),
         ready: Arc::default(),
@@ -119,6 +117,8 @@ pub(crate) async fn run_event_loop(
     let mut stall_timer = interval(stall_interval);
     // A pause of this process is not the clients' fault.
     stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut balance_timer, mut load_meter) = (interval(BALANCE_INTERVAL), LoadMeter::new());
+    balance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_stopping = false;
     std::future::poll_fn(|context| {
         while !is_stopping && let Poll::Ready(arrival) = arrivals.poll_recv(context) {
@@ -132,6 +132,10 @@ pub(crate) async fn run_event_loop(
         }
         while stall_timer.poll_tick(context).is_ready() {
             event_loop.close_stalled_connections(stall_interval);
+        }
+        while balance_timer.poll_tick(context).is_ready() {
+            state.load_percent.store(load_meter.take_load_percent(), Ordering::Relaxed);
+            event_loop.transfer = plan_transfer(state, &port.loops);
         }
         event_loop.run_time_slice(context);
         if is_stopping && event_loop.connections.iter().all(|(_, open)| open.is_lingering()) {
@@ -202,31 +206,36 @@ impl EventLoop<'_> {
         {
             self.connections.remove(key);
             self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+        } else if self.transfer.count > 0 && connection.is_between_requests() {
+            self.transfer_connection(key);
         }
     }
 
-    fn add_connection(&mut self, (stream, id): NewConnection) {
+    /// Hands an idle connection to the transfer's target, unless that is stopping or has a backlog.
+    fn transfer_connection(&mut self, key: usize) {
+        self.transfer.count -= 1;
+        let target_index = self.transfer.target_index;
+        let Some(sender) = self.port.arrivals[target_index].upgrade() else { return };
+        let Ok(permit) = sender.try_reserve() else { return };
+        let (mut socket, session) = self.connections.remove(key).into_parts();
+        // A registration left behind would only cause harmless turns.
+        let _ = socket.deregister(self.selector.0.get_ref().registry());
+        self.port.loops[target_index].connection_count.fetch_add(1, Ordering::Relaxed);
+        self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+        self.state.counters.increment(Counter::TransferredConnections);
+        permit.send((socket, session));
+    }
+
+    fn add_connection(&mut self, (mut socket, session): NewConnection) {
         let key = self.connections.vacant_key();
-        match self.register_socket(TcpStream::from_std(stream), key) {
-            Ok(socket) => {
-                let session = Session::new(id, self.port, &self.state.counters);
-                let waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
-                self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot set up a client connection");
-                self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
-            }
+        if let Err(error) = socket.register(self.selector.0.get_ref().registry(), Token(key)) {
+            tracing::warn!(%error, "cannot register a client connection");
+            self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+            return;
         }
-    }
-
-    fn register_socket(&self, mut stream: TcpStream, key: usize) -> io::Result<Socket> {
-        stream.set_nodelay(true)?;
-        let registry = self.selector.0.get_ref().registry();
-        registry.register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
-        let tls =
-            self.tls.clone().map(ServerConnection::new).transpose().map_err(io::Error::other)?;
-        Ok(Socket::new(stream, tls.map(Box::new)))
+        let session = Session::new(session, self.port, &self.state.counters);
+        let waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
+        self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
     }
 
     fn close_stalled_connections(&mut self, elapsed: Duration) {

@@ -12,6 +12,7 @@
 //! | `read`, `commit`, `control`, `handshake` | The commands |
 
 mod arguments;
+mod balance;
 mod commit;
 mod connection;
 mod control;

@@ -58,15 +58,14 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
     let compute = Compute::start(config, log.clone(), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
-    let port = ClientPort::start(
-        context.listener,
-        compute.clone(),
-        context.transport.credentials().clone(),
-        Limits::default(),
-    )
-    .map_err(|error| {
-        Error::Unavailable(format!("cannot serve address={}: {error}", context.node.address))
-    })?;
+    let port =
+        ClientPort::start(context.listener, compute.clone(), &context.transport, Limits::default())
+            .map_err(|error| {
+                Error::Unavailable(format!(
+                    "cannot serve address={}: {error}",
+                    context.node.address
+                ))
+            })?;
     let prewarm = (prewarmer.map(Arc::new))
         .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
     Ok(Arc::new(ComputeNode { log, pages, compute, port, prewarm }))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_core::Deadline;
-use porthold_rpc::{Credentials, accept_connection};
+use porthold_rpc::{Credentials, Transport, Workers, accept_connection};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -18,6 +18,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::event_loop::{NewConnection, Selector, run_event_loop};
 use crate::limits::{BufferBudget, Limits};
 use crate::metrics::Counters;
+use crate::session::SessionState;
+use crate::socket::Socket;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
@@ -29,6 +31,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 pub(crate) struct LoopState {
     pub(crate) counters: Counters,
     pub(crate) connection_count: AtomicUsize,
+    /// The recent load of the loop's thread.
+    pub(crate) load_percent: AtomicUsize,
 }
 
 /// What the connections of one port share.
@@ -37,7 +41,9 @@ pub(crate) struct PortState {
     pub(crate) credentials: Credentials,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
-    loops: Vec<LoopState>,
+    pub(crate) loops: Vec<LoopState>,
+    /// Each loop's queue of new connections. Only the acceptor keeps them open.
+    pub(crate) arrivals: Vec<mpsc::WeakSender<NewConnection>>,
     accepted_count: AtomicU64,
     refused_count: AtomicU64,
 }
@@ -70,10 +76,11 @@ pub struct ClientPort {
     state: Arc<PortState>,
     acceptor: AbortHandle,
     tasks: Mutex<JoinSet<()>>,
+    _workers: Workers,
 }
 
 impl ClientPort {
-    /// Serves `compute` on `listener`, with one event loop for each worker of the current runtime.
+    /// Serves `compute` on `listener`, with one event loop on each of the transport's workers.
     ///
     /// # Errors
     ///
@@ -81,7 +88,7 @@ impl ClientPort {
     pub fn start(
         listener: std::net::TcpListener,
         compute: Compute,
-        credentials: Credentials,
+        transport: &Transport,
         limits: Limits,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
@@ -89,21 +96,23 @@ impl ClientPort {
         SockRef::from(&listener)
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
         let listener = TcpListener::from_std(listener)?;
-        let loop_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let runtimes = transport.workers().list_runtimes();
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
         let state = Arc::new(PortState {
             compute,
-            credentials,
+            credentials: transport.credentials().clone(),
             budget: BufferBudget::new(limits.shared_buffer_bytes),
             limits,
-            loops: (0..loop_count).map(|_| LoopState::default()).collect(),
+            loops: runtimes.iter().map(|_| LoopState::default()).collect(),
+            arrivals: senders.iter().map(mpsc::Sender::downgrade).collect(),
             accepted_count: AtomicU64::new(0),
             refused_count: AtomicU64::new(0),
         });
-        let (mut tasks, mut senders) = (JoinSet::new(), Vec::new());
-        for index in 0..loop_count {
-            let (sender, arrivals) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
+        let mut tasks = JoinSet::new();
+        for (index, (runtime, arrivals)) in runtimes.iter().zip(receivers).enumerate() {
+            let _context = runtime.enter();
             let (state, selector) = (state.clone(), Selector::new()?);
-            senders.push(sender);
             // The loop yields after each time slice. Tokio's budget would make the commands that it
             // polls after the first 128 return early and be polled again.
             tasks.spawn(tokio::task::unconstrained(async move {
@@ -111,7 +120,12 @@ impl ClientPort {
             }));
         }
         let acceptor = tasks.spawn(accept_clients(listener, state.clone(), senders));
-        Ok(Self { state, acceptor, tasks: Mutex::new(tasks) })
+        Ok(Self {
+            state,
+            acceptor,
+            tasks: Mutex::new(tasks),
+            _workers: transport.workers().clone(),
+        })
     }
 
     /// Adds the port's counters and gauges to `output`, by Prometheus name.
@@ -146,12 +160,18 @@ async fn accept_clients(
             let _ = stream.write(refusal.as_bytes());
             continue;
         }
+        let socket = Socket::new(stream, port.credentials.get_server_config());
+        let Ok(socket) =
+            socket.inspect_err(|error| tracing::warn!(%error, "cannot set up a client connection"))
+        else {
+            continue;
+        };
         let (state, sender) = (port.loops.iter().zip(&senders))
             .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
             .expect("a runtime has a worker");
         state.connection_count.fetch_add(1, Ordering::Relaxed);
         let id = port.accepted_count.fetch_add(1, Ordering::Relaxed) + 1;
         // It fails only after that loop has panicked.
-        let _ = sender.send((stream, id)).await;
+        let _ = sender.send((socket, SessionState::new(id, &port))).await;
     }
 }

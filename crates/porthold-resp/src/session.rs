@@ -72,15 +72,31 @@ enum Outcome {
 /// The result of a running command, and its part of `Session::running_bytes`.
 type Completion = (Result<Outcome>, usize);
 
-/// The protocol state of one connection. Dropping it cancels the running commands.
-pub(crate) struct Session<'a> {
-    port: &'a PortState,
-    counters: &'a Counters,
+/// What a connection remembers between commands. It moves with the connection to another loop.
+pub(crate) struct SessionState {
     handshake: Handshake,
     is_inside_multi: bool,
     /// The highest LSN of any reply so far.
     session_lsn: Lsn,
     commit_order: CommitOrder,
+}
+
+impl SessionState {
+    pub(crate) fn new(id: u64, port: &PortState) -> Self {
+        Self {
+            handshake: Handshake::new(id, port),
+            is_inside_multi: false,
+            session_lsn: Lsn(0),
+            commit_order: CommitOrder::default(),
+        }
+    }
+}
+
+/// The protocol state of one connection. Dropping it cancels the running commands.
+pub(crate) struct Session<'a> {
+    port: &'a PortState,
+    counters: &'a Counters,
+    state: SessionState,
     running: FuturesOrdered<BoxFuture<'a, Completion>>,
     running_class: Class,
     running_bytes: usize,
@@ -90,14 +106,11 @@ pub(crate) struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub(crate) fn new(id: u64, port: &'a PortState, counters: &'a Counters) -> Self {
+    pub(crate) fn new(state: SessionState, port: &'a PortState, counters: &'a Counters) -> Self {
         Self {
             port,
             counters,
-            handshake: Handshake::new(id, port),
-            is_inside_multi: false,
-            session_lsn: Lsn(0),
-            commit_order: CommitOrder::default(),
+            state,
             running: FuturesOrdered::new(),
             running_class: Class::Other,
             running_bytes: 0,
@@ -106,8 +119,13 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Ends an idle session.
+    pub(crate) fn into_state(self) -> SessionState {
+        self.state
+    }
+
     pub(crate) fn is_authenticated(&self) -> bool {
-        self.handshake.is_authenticated()
+        self.state.handshake.is_authenticated()
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -142,7 +160,7 @@ impl<'a> Session<'a> {
             return Admission::Accepted;
         };
         let class = match () {
-            () if self.is_inside_multi => Class::Other,
+            () if self.state.is_inside_multi => Class::Other,
             () if name.eq_ignore_ascii_case(b"PAGE.READ") => Class::Read,
             () if name.eq_ignore_ascii_case(b"TXN.COMMIT") => Class::Commit,
             () => Class::Other,
@@ -187,11 +205,11 @@ impl<'a> Session<'a> {
         {
             match result {
                 Ok(Outcome::Read(mut request, data))
-                    if data.lsn < self.session_lsn
+                    if data.lsn < self.state.session_lsn
                         && !matches!(request.position, Position::At(_)) =>
                 {
                     // Rule 3. A newer LSN than this one would invalidate every later read too.
-                    request.position = Position::At(self.session_lsn);
+                    request.position = Position::At(self.state.session_lsn);
                     self.counters.increment(Counter::RepeatedReads);
                     let read = execute_read(request, self.port);
                     self.running.push_front(read.map(move |result| (result, bytes)).boxed());
@@ -199,7 +217,7 @@ impl<'a> Session<'a> {
                 }
                 Ok(Outcome::Read(request, data)) => self.put_read(&request, &data, output),
                 Ok(Outcome::Commit(lsn)) => {
-                    self.session_lsn = self.session_lsn.max(lsn);
+                    self.state.session_lsn = self.state.session_lsn.max(lsn);
                     output.put_integer(lsn.0);
                 }
                 Ok(Outcome::Encoded(reply)) => output.extend_from_slice(&reply),
@@ -210,7 +228,7 @@ impl<'a> Session<'a> {
     }
 
     fn start_read(&mut self, arguments: Arguments<'_>, scratch: &mut Scratch) -> Result<Admission> {
-        self.handshake.require_access(Access::ReadOnly)?;
+        self.state.handshake.require_access(Access::ReadOnly)?;
         let Scratch { output, read_request: request, read_data } = scratch;
         request.parse(arguments, self.port.compute.config().page_count)?;
         let reply_bytes = request.estimate_reply_bytes();
@@ -218,7 +236,7 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         }
         if let Position::Min(lsn) = &mut request.position {
-            *lsn = self.session_lsn.max(*lsn);
+            *lsn = self.state.session_lsn.max(*lsn);
         }
         if self.is_idle() && request.try_execute(&self.port.compute, read_data)? {
             self.counters.increment(Counter::ImmediateReads);
@@ -236,14 +254,17 @@ impl<'a> Session<'a> {
         request_bytes: usize,
         scratch: &Scratch,
     ) -> Result<Admission> {
-        self.handshake.require_access(Access::ReadWrite)?;
+        self.state.handshake.require_access(Access::ReadWrite)?;
         if !self.reserve_for_command(request_bytes, &scratch.output)? {
             return Ok(Admission::Deferred);
         }
         let compute = &self.port.compute;
         let (transaction, timeout) = parse_commit(arguments, compute.config().page_count)?;
-        let commit =
-            compute.commit_after(&mut self.commit_order, transaction, Deadline::now() + timeout);
+        let commit = compute.commit_after(
+            &mut self.state.commit_order,
+            transaction,
+            Deadline::now() + timeout,
+        );
         self.counters.increment(Counter::Commits);
         self.push_command(request_bytes, commit.map(|result| result.map(Outcome::Commit)));
         Ok(Admission::Accepted)
@@ -262,19 +283,19 @@ impl<'a> Session<'a> {
                 output.put_ok();
                 return Ok(Admission::Quit);
             }
-            b"DISCARD" if self.is_inside_multi => {
-                self.is_inside_multi = false;
+            b"DISCARD" if self.state.is_inside_multi => {
+                self.state.is_inside_multi = false;
                 output.put_ok();
             }
-            keyword if self.is_inside_multi || keyword == b"MULTI" => {
-                self.is_inside_multi = keyword != b"EXEC";
+            keyword if self.state.is_inside_multi || keyword == b"MULTI" => {
+                self.state.is_inside_multi = keyword != b"EXEC";
                 return Err(Error::Invalid(MULTI_REFUSAL.into()));
             }
             b"EXEC" => return Err(Error::Invalid("EXEC without MULTI".into())),
             b"DISCARD" => return Err(Error::Invalid("DISCARD without MULTI".into())),
-            b"AUTH" | b"HELLO" => self.handshake.execute(name, arguments, port, output)?,
+            b"AUTH" | b"HELLO" => self.state.handshake.execute(name, arguments, port, output)?,
             b"PAGE.PREFETCH" => {
-                self.handshake.require_access(Access::ReadOnly)?;
+                self.state.handshake.require_access(Access::ReadOnly)?;
                 check_limit("prefetch_count", arguments.len() as u64, MAX_OPERATIONS as u64)?;
                 let page_count = port.compute.config().page_count;
                 let pages = (0..arguments.len().max(1)).map(|_| arguments.take_page(page_count));
@@ -285,16 +306,16 @@ impl<'a> Session<'a> {
                 output.put_ok();
             }
             keyword => {
-                self.handshake.require_access(Access::ReadOnly)?;
+                self.state.handshake.require_access(Access::ReadOnly)?;
                 // The reply of ECHO is as long as its request.
                 if !self.reserve_for_command(request_bytes, output)? {
                     return Ok(Admission::Deferred);
                 }
                 match ControlCommand::parse(keyword, arguments.clone())? {
-                    None => self.handshake.execute(name, arguments, port, output)?,
+                    None => self.state.handshake.execute(name, arguments, port, output)?,
                     Some(command) => {
                         if command.needs_write_access() {
-                            self.handshake.require_access(Access::ReadWrite)?;
+                            self.state.handshake.require_access(Access::ReadWrite)?;
                         }
                         let reply = command.execute(&port.compute);
                         self.push_command(0, reply.map(|result| result.map(Outcome::Encoded)));
@@ -327,13 +348,13 @@ impl<'a> Session<'a> {
 
     #[inline]
     fn put_read(&mut self, request: &ReadRequest, data: &ReadData, output: &mut Vec<u8>) {
-        self.session_lsn = self.session_lsn.max(data.lsn);
+        self.state.session_lsn = self.state.session_lsn.max(data.lsn);
         request.encode_reply(data, output);
     }
 
     fn put_error(&mut self, error: &Error, output: &mut Vec<u8>) {
         if let Error::Conflict { lsn, .. } = *error {
-            self.session_lsn = self.session_lsn.max(lsn);
+            self.state.session_lsn = self.state.session_lsn.max(lsn);
         }
         self.counters.count_error(error);
         output.put_error(error);

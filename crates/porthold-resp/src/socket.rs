@@ -1,10 +1,13 @@
 //! A non-blocking socket under edge-triggered readiness, with optional TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
 
 use mio::event::Event;
 use mio::net::TcpStream;
-use rustls::ServerConnection;
+use mio::{Interest, Registry, Token};
+use porthold_rpc::configure_socket;
+use rustls::{ServerConfig, ServerConnection};
 
 /// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
 #[derive(Debug)]
@@ -52,17 +55,26 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    /// `stream` is registered for reading and writing, and has had no event yet.
-    pub(crate) fn new(stream: TcpStream, tls: Option<Box<ServerConnection>>) -> Self {
-        Self {
-            tcp: TrackedStream {
-                stream,
-                is_readable: false,
-                is_writable: true,
-                has_peer_closed: false,
-            },
-            tls,
-        }
+    /// Sets up an accepted, non-blocking `stream`.
+    pub(crate) fn new(
+        stream: std::net::TcpStream,
+        tls: Option<Arc<ServerConfig>>,
+    ) -> io::Result<Self> {
+        configure_socket(&stream)?;
+        let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?;
+        let stream = TcpStream::from_std(stream);
+        let tcp =
+            TrackedStream { stream, is_readable: false, is_writable: true, has_peer_closed: false };
+        Ok(Self { tcp, tls: tls.map(Box::new) })
+    }
+
+    /// Input that has already arrived causes an event too.
+    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.tcp.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.tcp.stream)
     }
 
     pub(crate) fn handle_event(&mut self, event: &Event) {

@@ -10,7 +10,7 @@ use porthold_compute::{Compute, ComputeConfig, Position, ReadOptions};
 use porthold_core::{Deadline, PageId};
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_resp::{ClientPort, Limits};
-use porthold_rpc::Credentials;
+use porthold_rpc::Transport;
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 
 #[global_allocator]
@@ -53,7 +53,7 @@ async fn serves_hits_without_allocating() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    let _port = ClientPort::start(listener, compute, Credentials::default(), Limits::default());
+    let _port = ClientPort::start(listener, compute, &Transport::default(), Limits::default());
 
     let array =
         "*6\r\n$9\r\nPAGE.READ\r\n$3\r\nMIN\r\n$1\r\n0\r\n$1\r\n1\r\n$1\r\n0\r\n$1\r\n3\r\n";

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Stream;
+use crate::{Stream, configure_socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_TOKEN_BYTES: usize = 16;
@@ -147,7 +147,7 @@ impl Credentials {
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
         let connect = async {
             let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
+            configure_socket(&socket)?;
             let Some(connector) = &self.connector else {
                 return Ok(Stream::Plain(socket));
             };
@@ -164,7 +164,7 @@ impl Credentials {
     ///
     /// The handshake's error, or `TimedOut` after 5 s.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
-        socket.set_nodelay(true)?;
+        configure_socket(&socket)?;
         let Some(acceptor) = &self.acceptor else {
             return Ok(Stream::Plain(socket));
         };

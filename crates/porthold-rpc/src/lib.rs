@@ -12,6 +12,7 @@ mod stream;
 mod timer;
 mod transport;
 pub mod wire;
+mod workers;
 
 pub use credentials::{Access, Credentials};
 pub use log_client::LogClient;
@@ -20,6 +21,7 @@ pub use node::{
     NodeStatus, ReadExplanation,
 };
 pub use page_client::PageClient;
-pub use stream::Stream;
+pub use stream::{Stream, configure_socket};
 pub use timer::Timer;
 pub use transport::{Channel, Transport, accept_connection, require_write_access};
+pub use workers::Workers;

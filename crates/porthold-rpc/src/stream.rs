@@ -1,9 +1,11 @@
 //! A TCP connection, with or without TLS.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -15,6 +17,25 @@ pub enum Stream {
     Plain(TcpStream),
     /// After a TLS handshake.
     Tls(Box<TlsStream<TcpStream>>),
+}
+
+/// Sets up a connected socket for small, latency-sensitive messages.
+///
+/// # Errors
+///
+/// The operating system's error if it refuses `TCP_NODELAY`.
+pub fn configure_socket(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    // Loopback has no congestion, and a model-based algorithm such as BBR costs CPU and paces.
+    if socket
+        .peer_addr()
+        .ok()
+        .and_then(|peer| peer.as_socket())
+        .is_some_and(|peer| peer.ip().is_loopback())
+    {
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
+    socket.set_tcp_nodelay(true)
 }
 
 macro_rules! delegate {

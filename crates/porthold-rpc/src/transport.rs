@@ -10,6 +10,9 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use porthold_core::{Error, Result};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::interceptor::InterceptedService;
 use tonic::service::{Interceptor, InterceptorLayer, Routes};
@@ -17,7 +20,7 @@ use tonic::transport::{Endpoint, Server};
 use tonic::{Request, Status};
 
 use crate::isolation::{Isolation, PeerStream};
-use crate::{Access, Credentials};
+use crate::{Access, Credentials, Workers};
 
 const WINDOW_BYTES: u32 = 16 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -29,6 +32,8 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A server that resumes from a pause reads calls together with their cancellations. Past this many,
 /// 20 by default, it closes the connection.
 const MAX_UNACCEPTED_RESETS: usize = 1024;
+/// Accepted sockets that wait for one worker. Further ones wait in the kernel's backlog.
+const ARRIVAL_QUEUE_LENGTH: usize = 256;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// Keeps a persistent `accept` error, such as `EMFILE`, from consuming a core.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -67,12 +72,23 @@ pub struct Transport {
     credentials: Arc<Credentials>,
     isolation: Arc<Isolation>,
     redirects: Arc<Mutex<HashMap<String, String>>>,
+    workers: Workers,
 }
 
 impl Transport {
     /// Returns a transport that presents and requires `credentials`.
     pub fn new(credentials: Credentials) -> Self {
         Self { credentials: Arc::new(credentials), ..Self::default() }
+    }
+
+    /// Spreads accepted connections over `workers`, and gives each its own per-page read streams.
+    pub fn with_workers(self, workers: Workers) -> Self {
+        Self { workers, ..self }
+    }
+
+    /// Returns the process's worker threads.
+    pub fn workers(&self) -> &Workers {
+        &self.workers
     }
 
     /// Returns the process's credentials.
@@ -136,11 +152,28 @@ impl Transport {
     ///
     /// [`Error::Unavailable`] if the server stops.
     pub async fn serve(&self, listener: TcpListener, routes: Routes) -> Result<()> {
+        let (mut servers, mut senders) = (JoinSet::new(), Vec::new());
+        for runtime in self.workers.list_runtimes() {
+            let (sender, sockets) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
+            servers.spawn_on(self.clone().serve_sockets(sockets, routes.clone()), &runtime);
+            senders.push(sender);
+        }
+        for sender in senders.iter().cycle() {
+            let Ok(socket) = accept_connection(&listener).await.into_std() else { continue };
+            if sender.send(socket).await.is_err() {
+                break;
+            }
+        }
+        Err(Error::Unavailable(format!("gRPC server stopped: {:?}", servers.join_next().await)))
+    }
+
+    async fn serve_sockets(
+        self,
+        sockets: mpsc::Receiver<std::net::TcpStream>,
+        routes: Routes,
+    ) -> Result<(), tonic::transport::Error> {
         let transport = self.clone();
-        let sockets = futures::stream::unfold(listener, async |listener| {
-            Some((accept_connection(&listener).await, listener))
-        });
-        let incoming = sockets
+        let incoming = ReceiverStream::new(sockets)
             .map(move |socket| transport.clone().accept_peer(socket))
             .buffer_unordered(MAX_PENDING_HANDSHAKES);
         let credentials = self.credentials.clone();
@@ -163,10 +196,10 @@ impl Transport {
             .add_routes(routes)
             .serve_with_incoming(incoming)
             .await
-            .map_err(|error| Error::Unavailable(format!("gRPC server stopped: {error}")))
     }
 
-    async fn accept_peer(self, socket: TcpStream) -> io::Result<PeerStream> {
+    async fn accept_peer(self, socket: std::net::TcpStream) -> io::Result<PeerStream> {
+        let socket = TcpStream::from_std(socket)?;
         Ok(PeerStream::new(self.credentials.accept(socket).await?, self.isolation))
     }
 }

@@ -88,6 +88,7 @@ impl Drop for Prefaulter {
 }
 
 fn commit_memory(table: &Weak<FrameTable>, progress: &Weak<Progress>) {
+    porthold_core::unpin_thread();
     while let (Some(table), Some(progress)) = (table.upgrade(), progress.upgrade()) {
         let claim = |index| (index < progress.target.load(Relaxed)).then_some(index + 1);
         let Ok(index) = progress.started.fetch_update(Relaxed, Relaxed, claim) else {

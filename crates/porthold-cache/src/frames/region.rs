@@ -183,3 +183,20 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Copies `source` over `target`, which is not in any CPU cache and will not be read soon. Ordinary
+/// stores would first load each line from memory, and would evict lines that are in use.
+pub(super) fn copy_bypassing_cache(source: &[u8], target: &mut [u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if let Ok(target) = bytemuck::try_cast_slice_mut::<_, std::arch::x86_64::__m128i>(target) {
+        assert_eq!(source.len(), size_of_val(target));
+        for (target, source) in target.iter_mut().zip(source.as_chunks::<16>().0) {
+            // SAFETY: `target` is an aligned, exclusive reference, and x86-64 includes SSE2. The
+            // fence below precedes any other access, as non-temporal stores require.
+            unsafe { std::arch::x86_64::_mm_stream_si128(target, bytemuck::cast(*source)) };
+        }
+        // SAFETY: x86-64 includes SSE.
+        return unsafe { std::arch::x86_64::_mm_sfence() };
+    }
+    target.copy_from_slice(source);
+}

@@ -11,6 +11,7 @@ use std::sync::atomic::fence;
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
 use super::checksum::{hash_blocks, hash_identity};
+use super::region::copy_bypassing_cache;
 use super::shared_file::SharedFile;
 use super::stamp::{POISONED, UNLINKED};
 use super::table::{FrameHeader, FrameId, FrameTable, PageGuard};
@@ -250,9 +251,9 @@ impl Drop for FrameEditor<'_> {
 impl FrameEditor<'_> {
     /// Replaces the frame's contents, leaving it unreadable until [`Self::set_stamp`].
     pub(super) fn fill(&mut self, page: PageId, version: Version, image: &[u8]) {
-        self.image.copy_from_slice(image);
+        copy_bypassing_cache(image, self.image);
         if let Some(checksum) = &mut self.checksum {
-            (checksum.block_sum, checksum.open_range) = (0, 0..image.len());
+            (checksum.block_sum, checksum.open_range) = (hash_blocks(image, 0..image.len()), 0..0);
         }
         self.version = version;
         self.section.0.page.set(page.0);

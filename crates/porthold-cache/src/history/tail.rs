@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use porthold_core::{Lsn, PageId};
 
 use crate::frames::prefetch_line;
-use crate::hash::hash_to_index;
+use crate::hash::{hash_for_sample, hash_to_index};
 
 /// Ring bytes for each hash bucket: about one typical entry.
 const BYTES_PER_BUCKET: usize = 128;
@@ -18,6 +18,20 @@ struct EntryHeader {
     page: u64,
     lsn: u64,
     length: u32,
+}
+
+/// The newest entry of a bucket.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Head {
+    position: u64,
+    /// A Bloom filter of the pages of the bucket's entries, which saves most lookups a walk.
+    filter: u64,
+}
+
+fn compute_filter_bits(page: PageId) -> u64 {
+    let hash = hash_for_sample(page);
+    1 << (hash % 64) | 1 << (hash / 64 % 64)
 }
 
 /// One page record in the tail.
@@ -34,21 +48,21 @@ pub(super) struct LogTail {
     buffer: Vec<u8>,
     ring_bytes: u64,
     max_entry_bytes: usize,
-    heads: Vec<u64>,
+    heads: Vec<Head>,
     start_position: u64,
     end_position: u64,
 }
 
 impl LogTail {
     pub(super) fn new(memory_bytes: usize) -> Self {
-        let bucket_count = (memory_bytes / (BYTES_PER_BUCKET + size_of::<u64>())).max(1);
-        let buffer_bytes = memory_bytes.saturating_sub(bucket_count * size_of::<u64>());
+        let bucket_count = (memory_bytes / (BYTES_PER_BUCKET + size_of::<Head>())).max(1);
+        let buffer_bytes = memory_bytes.saturating_sub(bucket_count * size_of::<Head>());
         let max_entry_bytes = (buffer_bytes / 4).min(2 << 20);
         Self {
             buffer: vec![0; buffer_bytes],
             ring_bytes: (buffer_bytes - max_entry_bytes) as u64,
             max_entry_bytes,
-            heads: vec![0; bucket_count],
+            heads: bytemuck::zeroed_vec(bucket_count),
             // Position 0 ends a chain.
             start_position: 1,
             end_position: 1,
@@ -82,8 +96,11 @@ impl LogTail {
             self.start_position += (HEADER_BYTES + oldest.record.len()) as u64;
         }
         let bucket = hash_to_index(entry.page, self.heads.len());
+        let head = &mut self.heads[bucket];
+        let kept_bits = if head.position < self.start_position { 0 } else { head.filter };
+        head.filter = kept_bits | compute_filter_bits(entry.page);
         let header = EntryHeader {
-            previous_position: std::mem::replace(&mut self.heads[bucket], self.end_position),
+            previous_position: std::mem::replace(&mut head.position, self.end_position),
             page: entry.page.0,
             lsn: entry.lsn.0,
             length: entry.record.len() as u32,
@@ -95,9 +112,12 @@ impl LogTail {
         self.end_position += entry_bytes as u64;
     }
 
-    /// Returns the entries that share a bucket with `page`, newest first. It includes other pages.
+    /// Returns the entries that share a bucket with `page`, newest first. It includes other pages,
+    /// and may be empty if `page` has no entry.
     pub(super) fn walk_bucket(&self, page: PageId) -> impl Iterator<Item = TailEntry<'_>> {
-        let mut position = self.heads[hash_to_index(page, self.heads.len())];
+        let head = self.heads[hash_to_index(page, self.heads.len())];
+        let mut position =
+            if compute_filter_bits(page) & !head.filter == 0 { head.position } else { 0 };
         std::iter::from_fn(move || {
             (position >= self.start_position).then(|| {
                 let entry;

@@ -13,9 +13,9 @@ use crate::request::{RequestSource, Target};
 use crate::scenario::Scenario;
 use crate::trace::Trace;
 
-/// Commands a second for each thread, which keep it about two thirds busy on loopback. See
+/// Commands a second for each thread, which keep it about three quarters busy on loopback. See
 /// `journal/load-generator.md`.
-const COMMANDS_PER_THREAD: u64 = 24_000;
+const COMMANDS_PER_THREAD: u64 = 32_000;
 /// Descriptors for files, status requests and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 256;
 const DEFAULT_SESSION_COUNT: u32 = 100_000;
@@ -54,6 +54,8 @@ pub struct ThreadPlan {
     /// The number of connections to each compute.
     pub connection_counts: Vec<usize>,
     pub seed: u64,
+    /// The core that the thread has to itself.
+    pub cpu: Option<usize>,
 }
 
 pub struct LoadPlan {
@@ -64,12 +66,14 @@ pub struct LoadPlan {
 }
 
 impl LoadPlan {
+    /// With `cpus`, there is one thread for each.
     pub fn new(
         scenario: &Scenario,
         trace: Option<&Arc<Trace>>,
         config: &ClusterConfig,
         share: Share,
         run_number: u32,
+        cpus: &[usize],
     ) -> Result<Self> {
         let workload = &scenario.workload;
         let computes = list_computes(config);
@@ -111,6 +115,7 @@ impl LoadPlan {
             (peak_rate.div_ceil(COMMANDS_PER_THREAD) as usize).min(max_threads).max(1),
             usize::from,
         );
+        let thread_count = if cpus.is_empty() { thread_count } else { cpus.len() };
         let table_count = count_file_tables(&connection_counts)?;
         let thread_count = thread_count.max(table_count);
 
@@ -146,7 +151,8 @@ impl LoadPlan {
                 _ => Share { index, count: thread_count }.divide(count).max(1),
             };
             let connection_counts = connection_counts.iter().map(divide).collect();
-            ThreadPlan { source, connection_counts, seed: scenario.seed ^ index as u64 }
+            let (seed, cpu) = (scenario.seed ^ index as u64, cpus.get(index).copied());
+            ThreadPlan { source, connection_counts, seed, cpu }
         });
         Ok(Self { threads: threads.collect(), share, needs_file_tables: table_count > 1 })
     }

@@ -65,7 +65,7 @@ impl Fixture {
                 ClientPort::start(
                     listener,
                     compute.clone(),
-                    Credentials::default(),
+                    &porthold_rpc::Transport::default(),
                     Limits::default(),
                 )
                 .unwrap(),
@@ -128,7 +128,7 @@ impl Fixture {
             queries: &queries,
             commits: &commits,
         };
-        let plan = LoadPlan::new(scenario, trace.as_ref(), config, Share::WHOLE, 0).unwrap();
+        let plan = LoadPlan::new(scenario, trace.as_ref(), config, Share::WHOLE, 0, &[]).unwrap();
         let load = Load::start(plan, context).await.unwrap();
         self.write_filler(filler_count, &load.state, commits.create_recorder()).await;
         clock.set_interval(Interval { offset_us: clock.get_real_us(), limit_us: u64::MAX });

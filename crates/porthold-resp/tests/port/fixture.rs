@@ -9,7 +9,7 @@ use porthold_compute::{Compute, ComputeConfig, StartRole};
 use porthold_core::Deadline;
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_resp::{ClientPort, Limits};
-use porthold_rpc::{Credentials, Stream};
+use porthold_rpc::{Credentials, Stream, Transport, Workers};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
@@ -43,6 +43,7 @@ pub struct Server {
     pub compute: Compute,
     pub port: ClientPort,
     pub address: String,
+    pub workers: Workers,
     credentials: Credentials,
 }
 
@@ -64,9 +65,10 @@ impl ServerOptions {
             Compute::start(config, Arc::new(log.clone()), Arc::new(pages.clone())).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let port =
-            ClientPort::start(listener, compute.clone(), credentials.clone(), limits).unwrap();
-        Server { log, pages, compute, port, address, credentials }
+        let workers = Workers::start("port", 2, &[]).unwrap();
+        let transport = Transport::new(credentials.clone()).with_workers(workers.clone());
+        let port = ClientPort::start(listener, compute.clone(), &transport, limits).unwrap();
+        Server { log, pages, compute, port, address, workers, credentials }
     }
 
     pub async fn start(self) -> Server {

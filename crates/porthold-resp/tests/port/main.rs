@@ -1,5 +1,6 @@
 //! Tests the client port through real sockets, on in-memory services.
 
+mod balancing;
 mod commands;
 mod fixture;
 mod limits;

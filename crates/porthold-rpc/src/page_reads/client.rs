@@ -20,22 +20,23 @@ use super::connection::maintain_connection;
 use super::dispatcher::Dispatcher;
 use super::routing::{NodeSet, Router};
 use super::{Progress, ReadReply, ReadRequest};
-use crate::Transport;
+use crate::{Transport, Workers};
 
 const UNKNOWN_LSN: u64 = u64::MAX;
 
 /// Reads from whichever of a group of equivalent nodes can answer soonest.
 ///
-/// Its tasks run on the runtime that created it, until it is dropped. Reads may be polled anywhere.
+/// Each of the transport's workers has a lane: its own streams and requests. The lanes' tasks run
+/// until the client is dropped. Reads may be polled anywhere.
 pub struct ReadClient {
-    shared: Arc<Shared>,
+    lanes: Vec<Arc<Lane>>,
     _tasks: JoinSet<()>,
 }
 
-pub(super) struct Shared {
+/// Aligned so that two workers' lanes share no cache line.
+#[repr(align(128))]
+pub(super) struct Lane {
     pub database: DatabaseId,
-    /// The origin of the ticks at which busy streams send.
-    pub created_at: std::time::Instant,
     dispatcher: Mutex<Dispatcher>,
     has_checks: Notify,
     /// The router's summary, for readers that must not take the lock.
@@ -55,32 +56,39 @@ impl ReadClient {
             let (node_count, limit) = (nodes.len(), NodeSet::MAX_NODES);
             return Err(Error::Invalid(format!("{node_count} copies, expected 1 to {limit}")));
         }
-        let now = Instant::now();
-        let router = Router::new(nodes.iter().map(|node| node.name.clone()), now);
-        let shared = Arc::new(Shared {
-            database,
-            created_at: now.into_std(),
-            dispatcher: Mutex::new(Dispatcher::new(router, now)),
-            has_checks: Notify::new(),
-            applied_lsn: AtomicU64::new(UNKNOWN_LSN),
-            durable_lsn: AtomicU64::new(UNKNOWN_LSN),
-        });
-        let mut tasks = JoinSet::new();
-        for (index, node) in nodes.into_iter().enumerate() {
-            // Reports a malformed address now, instead of on every attempt to connect.
-            transport.connect(&node.address)?;
-            let task = maintain_connection(shared.clone(), index, node.clone(), transport.clone());
-            tasks.spawn(task.in_current_span());
+        // Reports a malformed address now, instead of on every attempt to connect.
+        nodes.iter().try_for_each(|node| transport.connect(&node.address).map(drop))?;
+        let (mut lanes, mut tasks) = (Vec::new(), JoinSet::new());
+        for runtime in transport.workers().list_runtimes() {
+            let now = Instant::now();
+            let router = Router::new(nodes.iter().map(|node| node.name.clone()), now);
+            let lane = Arc::new(Lane {
+                database,
+                dispatcher: Mutex::new(Dispatcher::new(router, now)),
+                has_checks: Notify::new(),
+                applied_lsn: AtomicU64::new(UNKNOWN_LSN),
+                durable_lsn: AtomicU64::new(UNKNOWN_LSN),
+            });
+            for (index, &node) in nodes.iter().enumerate() {
+                let task =
+                    maintain_connection(lane.clone(), index, node.clone(), transport.clone());
+                tasks.spawn_on(task.in_current_span(), &runtime);
+            }
+            tasks.spawn_on(run_checks(lane.clone()), &runtime);
+            lanes.push(lane);
         }
-        tasks.spawn(run_checks(shared.clone()));
-        Ok(Self { shared, _tasks: tasks })
+        Ok(Self { lanes, _tasks: tasks })
+    }
+
+    fn get_lane(&self) -> &Lane {
+        self.lanes.get(Workers::get_current_index()).unwrap_or(&self.lanes[0])
     }
 
     /// Sends `request`, and resolves by its deadline. While no node is serving, it waits for one.
     ///
     /// Dropping the future cancels the request and affects no other.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadReply> {
-        let mut registration = Registration { shared: &self.shared, id: None };
+        let mut registration = Registration { lane: self.get_lane(), id: None };
         std::future::poll_fn(move |context| registration.poll_outcome(request, context.waker()))
             .await
     }
@@ -90,31 +98,34 @@ impl ReadClient {
     pub fn get_progress(&self) -> Option<Progress> {
         let load =
             |lsn: &AtomicU64| Some(Lsn(lsn.load(Relaxed))).filter(|lsn| lsn.0 != UNKNOWN_LSN);
-        let (applied_lsn, durable_lsn) = (&self.shared.applied_lsn, &self.shared.durable_lsn);
+        let Lane { applied_lsn, durable_lsn, .. } = self.get_lane();
         Some(Progress { applied_lsn: load(applied_lsn)?, durable_lsn: load(durable_lsn)? })
     }
 
     /// Adds the client's measurements to any already present, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
-        let dispatcher = lock_spinning(&self.shared.dispatcher);
-        let serving_nodes = dispatcher.router.nodes.iter().filter(|node| node.progress.is_some());
-        let values = [
-            ("requests_total", dispatcher.counters.requests),
-            ("hedges_total", dispatcher.counters.hedges),
-            ("retries_total", dispatcher.counters.retries),
-            ("timeouts_total", dispatcher.counters.timeouts),
-            ("overloaded_total", dispatcher.counters.overloads),
-            ("in_flight", dispatcher.count_requests() as u64),
-            ("serving_nodes", serving_nodes.count() as u64),
-        ];
-        drop(dispatcher);
-        for (name, value) in values {
-            *metrics.entry(format!("{prefix}_{name}")).or_default() += value as f64;
+        for (index, lane) in self.lanes.iter().enumerate() {
+            let dispatcher = lock_spinning(&lane.dispatcher);
+            let nodes = dispatcher.router.nodes.iter();
+            let serving_count = nodes.filter(|node| index == 0 && node.progress.is_some()).count();
+            let values = [
+                ("requests_total", dispatcher.counters.requests),
+                ("hedges_total", dispatcher.counters.hedges),
+                ("retries_total", dispatcher.counters.retries),
+                ("timeouts_total", dispatcher.counters.timeouts),
+                ("overloaded_total", dispatcher.counters.overloads),
+                ("in_flight", dispatcher.count_requests() as u64),
+                ("serving_nodes", serving_count as u64),
+            ];
+            drop(dispatcher);
+            for (name, value) in values {
+                *metrics.entry(format!("{prefix}_{name}")).or_default() += value as f64;
+            }
         }
     }
 }
 
-impl Shared {
+impl Lane {
     /// Runs `change` under the lock, then wakes the tasks that it made ready.
     pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher) -> T) -> T {
         let mut dispatcher = lock_spinning(&self.dispatcher);
@@ -142,13 +153,13 @@ impl Shared {
     }
 }
 
-async fn run_checks(shared: Arc<Shared>) {
+async fn run_checks(lane: Arc<Lane>) {
     loop {
-        shared.has_checks.notified().await;
+        lane.has_checks.notified().await;
         loop {
             // Tokio rounds up to its next millisecond, so this ticks about once a millisecond.
             tokio::time::sleep(Duration::from_micros(500)).await;
-            let has_checks = shared.update(|dispatcher| {
+            let has_checks = lane.update(|dispatcher| {
                 dispatcher.run_checks(Instant::now());
                 dispatcher.has_checks()
             });
@@ -161,7 +172,7 @@ async fn run_checks(shared: Arc<Shared>) {
 
 /// A request's entry in the dispatcher, which dropping removes.
 struct Registration<'a> {
-    shared: &'a Shared,
+    lane: &'a Lane,
     id: Option<u64>,
 }
 
@@ -169,12 +180,11 @@ impl Registration<'_> {
     fn poll_outcome(&mut self, request: ReadRequest, waker: &Waker) -> Poll<Result<ReadReply>> {
         let Some(id) = self.id else {
             let now = Instant::now();
-            self.id =
-                Some(self.shared.update(|dispatcher| dispatcher.submit(request, waker, now))?);
+            self.id = Some(self.lane.update(|dispatcher| dispatcher.submit(request, waker, now))?);
             return Poll::Pending;
         };
         let outcome =
-            std::task::ready!(lock_spinning(&self.shared.dispatcher).poll_outcome(id, waker));
+            std::task::ready!(lock_spinning(&self.lane.dispatcher).poll_outcome(id, waker));
         self.id = None;
         Poll::Ready(outcome)
     }
@@ -183,7 +193,7 @@ impl Registration<'_> {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            lock_spinning(&self.shared.dispatcher).cancel(id);
+            lock_spinning(&self.lane.dispatcher).cancel(id);
         }
     }
 }

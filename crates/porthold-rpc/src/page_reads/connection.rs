@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,10 +14,9 @@ use porthold_core::{Error, Lsn, Result};
 use rand::Rng;
 use tokio::time::MissedTickBehavior;
 
-use super::client::Shared;
+use super::client::Lane;
 use super::{HEARTBEAT_INTERVAL, MAX_REPLY_BATCH_BYTES, Progress, compute_reply_checksum};
 use crate::Transport;
-use crate::timer::Timer;
 use crate::wire::page_reads_client::PageReadsClient;
 use crate::wire::{self, decode_status};
 
@@ -30,13 +29,9 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Keeps a message of requests far below gRPC's default limit of 4 MiB.
 const MAX_BATCH_REQUESTS: usize = 1024;
-/// A stream with this many unanswered requests is busy.
-const BUSY_REQUESTS: usize = 8;
-/// A busy stream sends at most once in this interval, since a write costs more than a fetch.
-const SEND_TICK_NANOS: u64 = 400_000;
 
 pub(super) async fn maintain_connection(
-    shared: Arc<Shared>,
+    lane: Arc<Lane>,
     index: usize,
     node: NodeConfig,
     transport: Transport,
@@ -44,7 +39,7 @@ pub(super) async fn maintain_connection(
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     loop {
         let mut connection = Connection {
-            shared: shared.clone(),
+            lane: lane.clone(),
             index,
             is_closed: Arc::default(),
             has_received: false,
@@ -55,7 +50,7 @@ pub(super) async fn maintain_connection(
             reconnect_delay = MIN_RECONNECT_DELAY;
         }
         drop(connection);
-        shared.update_progress(|dispatcher, now| dispatcher.handle_disconnect(index, error, now));
+        lane.update_progress(|dispatcher, now| dispatcher.handle_disconnect(index, error, now));
         let jittered_delay = reconnect_delay.mul_f64(rand::rng().random_range(0.5..1.5));
         tokio::time::sleep(jittered_delay).await;
         reconnect_delay = (2 * reconnect_delay).min(MAX_RECONNECT_DELAY);
@@ -63,7 +58,7 @@ pub(super) async fn maintain_connection(
 }
 
 struct Connection {
-    shared: Arc<Shared>,
+    lane: Arc<Lane>,
     index: usize,
     /// Ends the request stream, which the HTTP/2 task owns, before it can take the requests of
     /// the next connection. Accessed under the dispatcher's lock.
@@ -80,7 +75,7 @@ impl Connection {
         let report_silence = || Error::Unavailable(format!("{address} is silent"));
         let mut client = PageReadsClient::new(transport.connect(address)?)
             .max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
-        let opening = client.read(self.create_request_stream()?);
+        let opening = client.read(self.create_request_stream());
         let response =
             tokio::time::timeout(RECONNECT_INTERVALS * HEARTBEAT_INTERVAL, opening).await;
         let mut replies =
@@ -99,7 +94,7 @@ impl Connection {
                 _ = interval.tick() => {
                     silent_count += 1;
                     if silent_count == SILENT_INTERVALS {
-                        self.shared.update_progress(|dispatcher, now| {
+                        self.lane.update_progress(|dispatcher, now| {
                             dispatcher.handle_progress(self.index, None, now);
                         });
                     } else if silent_count == RECONNECT_INTERVALS {
@@ -110,17 +105,12 @@ impl Connection {
         }
     }
 
-    /// Yields whatever has gathered in the outbox: at once, or on a busy stream at the next tick.
-    fn create_request_stream(&self) -> Result<impl Stream<Item = wire::PageReadBatch> + use<>> {
-        let (shared, index, is_closed) = (self.shared.clone(), self.index, self.is_closed.clone());
-        let database = Bytes::copy_from_slice(&shared.database.0.to_le_bytes());
-        let (mut timer, mut next_tick) = (Timer::new()?, None);
-        Ok(stream::poll_fn(move |context| {
-            if let Some(tick) = next_tick {
-                ready!(timer.poll_until(context, tick));
-                next_tick = None;
-            }
-            shared.update(|dispatcher| {
+    /// Yields whatever has gathered in the outbox since the HTTP/2 task last ran.
+    fn create_request_stream(&self) -> impl Stream<Item = wire::PageReadBatch> + use<> {
+        let (lane, index, is_closed) = (self.lane.clone(), self.index, self.is_closed.clone());
+        let database = Bytes::copy_from_slice(&lane.database.0.to_le_bytes());
+        stream::poll_fn(move |context| {
+            lane.update(|dispatcher| {
                 if is_closed.load(Relaxed) {
                     return Poll::Ready(None);
                 }
@@ -131,20 +121,15 @@ impl Connection {
                 }
                 let request_count = outbox.requests.len().min(MAX_BATCH_REQUESTS);
                 let requests = outbox.requests.drain(..request_count).collect();
-                let is_busy = dispatcher.router.nodes[index].unanswered_count >= BUSY_REQUESTS;
-                if is_busy && outbox.requests.is_empty() {
-                    let now_nanos = shared.created_at.elapsed().as_nanos() as u64;
-                    let tick_nanos = now_nanos.next_multiple_of(SEND_TICK_NANOS);
-                    next_tick = Some(shared.created_at + Duration::from_nanos(tick_nanos));
-                }
+                dispatcher.router.nodes[index].unsent_count -= request_count;
                 Poll::Ready(Some(wire::PageReadBatch { database: database.clone(), requests }))
             })
-        }))
+        })
     }
 
     /// An error breaks the stream, because the id of a damaged reply cannot be trusted.
     fn handle_batch(&mut self, batch: wire::PageReplyBatch) -> Result<()> {
-        let (database, index) = (self.shared.database, self.index);
+        let (database, index) = (self.lane.database, self.index);
         if batch.database[..] != database.0.to_le_bytes() {
             return Err(Error::Invalid(format!("a node does not hold database {database}")));
         }
@@ -158,7 +143,7 @@ impl Connection {
             applied_lsn: Lsn(progress.applied_lsn),
             durable_lsn: Lsn(progress.durable_lsn),
         });
-        self.shared.update_progress(|dispatcher, now| {
+        self.lane.update_progress(|dispatcher, now| {
             let health = &mut dispatcher.router.nodes[index];
             health.last_heard = Some(now);
             health.refusal = None;
@@ -173,7 +158,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.shared.update(|dispatcher| {
+        self.lane.update(|dispatcher| {
             self.is_closed.store(true, Relaxed);
             dispatcher.wakers.extend(dispatcher.outboxes[self.index].waker.take());
         });

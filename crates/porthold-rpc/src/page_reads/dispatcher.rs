@@ -205,7 +205,7 @@ impl Dispatcher {
         self.outboxes[node] = Outbox::default();
         self.router.record_progress(node, None, now);
         let health = &mut self.router.nodes[node];
-        health.unanswered_count = 0;
+        (health.unanswered_count, health.unsent_count) = (0, 0);
         health.refusal =
             matches!(error, Error::Invalid(_) | Error::Unauthorized(_)).then_some(error);
         for (_, entry) in &mut self.entries {
@@ -333,6 +333,7 @@ impl Dispatcher {
         }
         let request = entry.request;
         health.unanswered_count += 1;
+        health.unsent_count += 1;
         entry.holders = entry.holders.with(node);
         entry.last_node = node;
         entry.sent_at = now;

@@ -12,6 +12,8 @@ const SLOW_STRIKES: u8 = 6;
 const MAX_STRIKES: u8 = 8;
 /// A slow node gets one request in this many, to learn whether it has recovered.
 const PROBE_PERIOD: u64 = 256;
+/// Requests join a node's unsent batch up to this size, since a write costs more than a fetch.
+const MAX_SHARED_BATCH: usize = 16;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
 
 /// A set of a group's nodes, by index.
@@ -51,6 +53,8 @@ pub(super) struct NodeHealth {
     pub unanswered_count: usize,
     /// Why the node cannot serve this client, if retrying does not help.
     pub refusal: Option<Error>,
+    /// Requests in the outbox, which the stream sends with one system call.
+    pub unsent_count: usize,
     strikes: u8,
 }
 
@@ -134,7 +138,8 @@ impl Router {
     }
 
     /// Returns the suitable node outside `excluded` that has the fewest unanswered requests, which
-    /// spreads load evenly and keeps it off a paused node. Slow nodes come last.
+    /// spreads load evenly and keeps it off a paused node. A node with a small unsent batch comes
+    /// first, and slow nodes come last.
     pub fn choose_node(&mut self, need_lsn: Lsn, excluded: NodeSet) -> Option<usize> {
         self.choice_count += 1;
         let is_probe = self.choice_count.is_multiple_of(PROBE_PERIOD);
@@ -149,7 +154,8 @@ impl Router {
                     false => 1,
                     true => 2,
                 };
-                (rank, health.unanswered_count)
+                let has_open_batch = (1..MAX_SHARED_BATCH).contains(&health.unsent_count);
+                (rank, !has_open_batch, health.unanswered_count)
             })
     }
 }

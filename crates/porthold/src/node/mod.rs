@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use porthold_cluster::DataDirectory;
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
-use porthold_rpc::{Credentials, Node, NodeContext, Transport};
+use porthold_rpc::{Credentials, Node, NodeContext, Transport, Workers};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -66,8 +66,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     if !arguments.allow_faults && std::mem::take(&mut cluster.injection) != Injection::default() {
         tracing::warn!("ignoring the injection table, which requires --allow-faults");
     }
-    let runtime = resources::build_runtime(&cluster, &node)?;
-    let result = runtime.block_on(serve_node(&arguments, Arc::new(cluster), node));
+    let workers = resources::start_workers(&cluster, &node)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(serve_node(&arguments, Arc::new(cluster), node, workers));
     // Blocked threads must not delay the exit.
     runtime.shutdown_background();
     result
@@ -77,10 +78,12 @@ async fn serve_node(
     arguments: &NodeArguments,
     cluster: Arc<ClusterConfig>,
     node: NodeConfig,
+    workers: Workers,
 ) -> Result<()> {
     let mut termination = pin!(listen_for_termination()?);
     let mut reloads = signal(SignalKind::hangup())?;
-    let transport = Transport::new(Credentials::load_for_node(&cluster, &arguments.cluster)?);
+    let credentials = Credentials::load_for_node(&cluster, &arguments.cluster)?;
+    let transport = Transport::new(credentials).with_workers(workers);
     let path =
         arguments.data_dir.clone().unwrap_or_else(|| arguments.cluster.with_file_name(&node.name));
     let lock_directory =
@@ -114,7 +117,8 @@ async fn serve_node(
         admin_address,
         "starting"
     );
-    let role = start_role(context).await?;
+    // The role's own tasks run on the first worker. This thread keeps the admin port and signals.
+    let role = transport.workers().list_runtimes()[0].spawn(start_role(context)).await??;
     let server = Arc::new(AdminServer::new(
         &cluster,
         &node,

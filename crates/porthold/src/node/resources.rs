@@ -2,39 +2,56 @@
 
 use anyhow::Result;
 use porthold_config::{ClusterConfig, NodeConfig, Role, split_address};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use porthold_core::set_thread_cpus;
+use porthold_rpc::Workers;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::process::{count_cpus, refuse};
 
 /// Holds every connection of a client pool that reconnects at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// Applies the node's CPU set, which later threads inherit, and builds its runtime.
-pub fn build_runtime(cluster: &ClusterConfig, node: &NodeConfig) -> Result<Runtime> {
+/// Applies the node's CPU set, which later threads inherit, and starts its workers.
+pub fn start_workers(cluster: &ClusterConfig, node: &NodeConfig) -> Result<Workers> {
     if let Some(cpus) = &node.process.cpus {
-        let mut set = CpuSet::new();
-        cpus.iter().filter(|&&cpu| cpu < CpuSet::MAX_CPU).for_each(|&cpu| set.set(cpu));
-        sched_setaffinity(None, &set)
+        set_thread_cpus(cpus)
             .map_err(|error| refuse(format!("cannot run on cpus={cpus:?}: {error}")))?;
     }
-    let thread_count = node
-        .process
-        .thread_count
-        .unwrap_or_else(|| choose_thread_count(cluster, node, count_cpus()));
-    Ok(Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name(&node.name)
-        .enable_all()
-        .build()?)
+    let worker_cpus = choose_worker_cpus(cluster, node);
+    let thread_count = node.process.thread_count.unwrap_or_else(|| match worker_cpus.len() {
+        0 => choose_thread_count(cluster, node, count_cpus()),
+        cpu_count => cpu_count,
+    });
+    Ok(Workers::start(&node.name, thread_count, worker_cpus)?)
+}
+
+fn get_host(node: &NodeConfig) -> Option<&str> {
+    split_address(&node.address).map(|(host, _)| host)
+}
+
+/// Returns the CPUs to pin workers to. Left alone, a kernel may queue two workers on one CPU while
+/// another is idle. A pinned worker cannot avoid other processes, so only reserved CPUs qualify.
+fn choose_worker_cpus<'a>(cluster: &ClusterConfig, node: &'a NodeConfig) -> &'a [usize] {
+    let is_reserved = |cpus: &&Vec<usize>| {
+        let is_neighbor =
+            |other: &&NodeConfig| other.name != node.name && get_host(other) == get_host(node);
+        cluster.nodes.iter().filter(is_neighbor).all(|other| {
+            other.process.cpus.as_ref().is_some_and(|set| !set.iter().any(|cpu| cpus.contains(cpu)))
+        })
+    };
+    let process = &node.process;
+    process
+        .worker_cpus
+        .as_ref()
+        .or(process.cpus.as_ref().filter(is_reserved))
+        .map_or(&[], |cpus| cpus)
 }
 
 /// A node with a host or a CPU set to itself uses all of it. Otherwise the nodes of one role divide
 /// the CPUs, up to a limit: idle workers cost wake-ups.
 fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: usize) -> usize {
     fn get_location(node: &NodeConfig) -> (Option<&str>, &Option<Vec<usize>>) {
-        (split_address(&node.address).map(|(host, _)| host), &node.process.cpus)
+        (get_host(node), &node.process.cpus)
     }
     let neighbors = cluster.nodes.iter().filter(|other| get_location(other) == get_location(node));
     if neighbors.clone().count() == 1 {
