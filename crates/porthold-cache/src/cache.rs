@@ -200,7 +200,6 @@ impl Cache {
             pool.frame_limit()
         };
         self.sweep_frames(frame_limit, FramePool::release_frames);
-
         Ok(())
     }
 

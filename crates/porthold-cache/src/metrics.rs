@@ -1,5 +1,6 @@
 //! Counters.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -9,6 +10,9 @@ use crossbeam_utils::CachePadded;
 use crate::eviction::SIZE_FACTORS;
 
 const STRIPE_COUNT: usize = 256;
+/// Single hits are counted this many at a time. It is prime, so that the caches which a thread reads
+/// in turn each get their share.
+const HIT_STEP: u32 = 251;
 
 porthold_core::define_counters! {
     /// Slices read.
@@ -75,7 +79,6 @@ impl Metrics {
     pub(crate) fn new() -> Self {
         Self {
             stripes: Box::new(std::array::from_fn(|_| CachePadded::default())),
-
             estimated_misses: Default::default(),
         }
     }
@@ -84,6 +87,24 @@ impl Metrics {
     pub(crate) fn add(&self, counter: Counter, count: usize) {
         let total = &self.stripes[get_stripe_index()][counter as usize];
         total.store(total.load(Relaxed) + count as u64, Relaxed);
+    }
+
+    /// Counts one hit, at a third of the cost of [`Self::add`]. See `journal/metrics-cost.md`.
+    #[inline(always)]
+    pub(crate) fn count_hit(&self) {
+        thread_local! {
+            static HITS_UNTIL_STEP: Cell<u32> = const { Cell::new(HIT_STEP) };
+        }
+        HITS_UNTIL_STEP.set(HITS_UNTIL_STEP.get() - 1);
+        if HITS_UNTIL_STEP.get() == 0 {
+            HITS_UNTIL_STEP.set(HIT_STEP);
+            self.add_hit_step();
+        }
+    }
+
+    #[cold]
+    fn add_hit_step(&self) {
+        self.add(Counter::Reads, HIT_STEP as usize);
     }
 
     pub(crate) fn add_estimated_misses(&self, counts: [u64; SIZE_FACTORS.len()]) {

@@ -80,10 +80,13 @@ impl<'a> Snapshot<'a> {
     ///
     /// Returns `None`, with `output` unspecified, where [`Self::read`] would fetch or fail, and
     /// for the first read of a page that was read ahead or survived a restart.
-    #[inline]
+    ///
+    /// Each thread adds these hits to `cache_reads_total` a few hundred at a time.
+    // Out of line, the copy loses its constant length. See `journal/metrics-cost.md`.
+    #[inline(always)]
     pub fn try_read(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
         let page_lsn = self.read_resident(page, offset, output)?;
-        self.cache.0.metrics.add(Counter::Reads, 1);
+        self.cache.0.metrics.count_hit();
         Some(page_lsn)
     }
 

@@ -4,6 +4,7 @@
 mod peers;
 mod porthold;
 mod replay;
+mod single_thread;
 mod versions;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,6 +21,7 @@ const BATCH_LENGTH: usize = 16;
 /// Slices from this index on are changed by replay, so the bytes of the others are known.
 const FIRST_WRITTEN_SLICE: usize = PAGE_SIZE / SLICE_BYTES - 1;
 const KEYS_PER_THREAD: usize = 1 << 21;
+const DISTRIBUTIONS: [&str; 3] = ["uniform", "zipf", "one page"];
 
 #[derive(Parser)]
 struct Arguments {
@@ -37,6 +39,9 @@ struct Arguments {
         default_value = "porthold,porthold-shared,quick_cache,moka,foyer"
     )]
     caches: Vec<String>,
+    /// Time a fixed number of reads on one thread, without replay.
+    #[arg(long, conflicts_with = "threads")]
+    single_thread: bool,
 }
 
 /// A page and the index of a slice in it.
@@ -134,16 +139,29 @@ fn main() {
             let cache =
                 runtime.block_on(porthold::create_cache(page_count, name == "porthold-shared"));
             println!("{name}: filled in {:.1?}", start.elapsed());
-            replay::report_catch_up(&porthold::SingleReads(cache.clone()), page_count);
-            versions::report_old_reads(&cache, page_count);
+            if !arguments.single_thread {
+                replay::report_catch_up(&porthold::SingleReads(cache.clone()), page_count);
+                versions::report_old_reads(&cache, page_count);
+            }
             subjects.push((name.clone(), Box::new(porthold::SingleReads(cache.clone()))));
             subjects.push((format!("{name}, batched"), Box::new(porthold::BatchedReads(cache))));
         } else {
             subjects.push((name.clone(), peers::create_peer(name, page_count)));
         }
     }
+    if arguments.single_thread {
+        for distribution in DISTRIBUTIONS {
+            let keys = generate_keys(distribution, page_count, 0);
+            for (name, subject) in &subjects {
+                let time_ns =
+                    single_thread::measure_fastest_pass(&**subject, &keys, arguments.runs);
+                println!("{distribution}, {name}: {time_ns:.2} ns");
+            }
+        }
+        return;
+    }
     println!("| Keys | Threads | Cache | Million reads/s, each run |\n|---|---|---|---|");
-    for distribution in ["uniform", "zipf", "one page"] {
+    for distribution in DISTRIBUTIONS {
         let thread_limit = arguments.threads.iter().max().map_or(0, |&count| count as u64);
         let key_lists: Vec<_> =
             (0..thread_limit).map(|seed| generate_keys(distribution, page_count, seed)).collect();

@@ -72,3 +72,18 @@ async fn rejects_changes_out_of_order_and_drops_a_page_whose_redo_fails() {
     assert_eq!(fixture.get_metric("cache_resident_pages"), 0);
     assert_eq!(fixture.read_value(7, lsn).await, Ok((1, lsn)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn counts_single_hits_for_each_of_two_caches_read_in_turn() {
+    let fixtures = [(); 2].map(|()| Fixture::new(create_config(16)));
+    for fixture in &fixtures {
+        fixture.read_value(7, Lsn(0)).await.unwrap();
+    }
+    for fixture in fixtures.iter().cycle().take(20_000) {
+        fixture.cache.snapshot().try_read(PageId(7), 0, &mut [0; 8]).unwrap();
+    }
+    for fixture in &fixtures {
+        let read_count = fixture.get_metric("cache_reads_total");
+        assert!(read_count.abs_diff(10_001) <= 251, "read_count={read_count}");
+    }
+}
