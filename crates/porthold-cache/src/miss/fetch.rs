@@ -5,6 +5,7 @@ use std::time::Duration;
 use porthold_core::{Error, Lsn, PageImage, PageRequest, Result};
 use tokio::time::Instant;
 
+use super::admission::Permit;
 use super::load::LoadPlan;
 use crate::ReadOptions;
 use crate::cache::Shared;
@@ -39,10 +40,7 @@ pub(super) async fn fetch_image(
         let permit = if plan.applied_lsn.is_some_and(|applied_lsn| applied_lsn < not_modified_since)
         {
             shared.metrics.add(Counter::Waits, 1);
-            shared
-                .admission
-                .admit_wait()
-                .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?
+            admit_wait(shared)?
         } else {
             shared.admission.acquire_slot(plan.options).await?.ok_or_else(describe_timeout)?
         };
@@ -60,6 +58,11 @@ pub(super) async fn fetch_image(
         };
         Box::pin(tokio::time::sleep_until(deadline.min(Instant::now() + delay))).await;
     }
+}
+
+/// Admits a read that waits for the page service to catch up, or counts its refusal.
+pub(super) fn admit_wait(shared: &Shared) -> Result<Permit<'_>> {
+    shared.admission.admit_wait().inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))
 }
 
 /// Checks that `image` answers `request` and that its interval joins the plan's (invariant 6).

@@ -7,6 +7,7 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 use porthold_core::{Lsn, PageId, PageImage, Result};
 use rustc_hash::FxHashMap;
 
+use super::fetch::admit_wait;
 use super::load::LoadPlan;
 use crate::cache::State;
 
@@ -21,6 +22,7 @@ struct Flight {
     id: u64,
     /// The LSN that the load may have to wait for.
     required_lsn: Lsn,
+    is_waiting: bool,
     /// Any waiter drives the load, which is cancelled only when the last waiter is.
     future: WeakShared<LoadFuture>,
 }
@@ -34,9 +36,11 @@ pub(crate) struct FlightTable {
 
 impl FlightTable {
     /// Returns the load of `page`, unless it may wait for a change that a read at `lsn` excludes.
-    /// The caller must not drop the result while it holds the lock.
-    fn join(&self, page: PageId, lsn: Lsn) -> Option<Shared<LoadFuture>> {
-        self.flights.get(&page).filter(|flight| flight.required_lsn <= lsn)?.future.upgrade()
+    /// Also returns whether it waits for the page service. The caller must not drop the result while
+    /// it holds the lock.
+    fn join(&self, page: PageId, lsn: Lsn) -> Option<(Shared<LoadFuture>, bool)> {
+        let flight = self.flights.get(&page).filter(|flight| flight.required_lsn <= lsn)?;
+        Some((flight.future.upgrade()?, flight.is_waiting))
     }
 
     fn remove(&mut self, page: PageId, id: u64) {
@@ -97,7 +101,7 @@ impl Snapshot<'_> {
     ) -> Shared<LoadFuture> {
         let id = state.flights.next_id;
         state.flights.next_id += 1;
-        let (page, required_lsn) = (plan.page, plan.required_lsn);
+        let (page, required_lsn, is_waiting) = (plan.page, plan.required_lsn, plan.is_waiting());
         let registration = Registration { cache: self.cache.clone(), page, id: Some(id) };
         let load = async move {
             let image = plan.load(&registration.cache.0).await?;
@@ -105,7 +109,10 @@ impl Snapshot<'_> {
         };
         let future = load.boxed().shared();
         let weak_future = future.downgrade().expect("the future has not been polled");
-        state.flights.flights.insert(page, Flight { id, required_lsn, future: weak_future });
+        state
+            .flights
+            .flights
+            .insert(page, Flight { id, required_lsn, is_waiting, future: weak_future });
         future
     }
 
@@ -124,8 +131,7 @@ impl Snapshot<'_> {
             return None;
         }
         let plan = LoadPlan::new(shared, state, page, self.lsn, options);
-        let is_waiting = plan.predict_source() == ReadSource::Wait && plan.applied_lsn.is_some();
-        (!is_waiting).then(|| self.start_flight(state, plan, placement))
+        (!plan.is_waiting()).then(|| self.start_flight(state, plan, placement))
     }
 
     /// Plans a load of the newest version of a page that is not resident, if a load at this
@@ -157,7 +163,7 @@ impl Snapshot<'_> {
         // snapshot, the second makes its own.
         let mut is_first_attempt = true;
         loop {
-            let (future, is_joined) = {
+            let (future, is_joined, is_waiting) = {
                 let state = &mut *shared.state.lock();
                 let is_resident = state.pool.prepare_read(page);
                 if is_resident
@@ -165,21 +171,25 @@ impl Snapshot<'_> {
                 {
                     return Ok(page_lsn);
                 }
-                if is_first_attempt && let Some(future) = state.flights.join(page, self.lsn) {
-                    (future, true)
+                if is_first_attempt
+                    && let Some((future, is_waiting)) = state.flights.join(page, self.lsn)
+                {
+                    (future, true, is_waiting)
                 } else {
                     let plan = (is_first_attempt && !is_resident)
                         .then(|| self.plan_newest_load(state, page, options))
                         .flatten()
                         .unwrap_or_else(|| LoadPlan::new(shared, state, page, self.lsn, options));
 
-                    (self.start_flight(state, plan, placement), false)
+                    (self.start_flight(state, plan, placement), false, false)
                 }
             };
             shared.metrics.add(Counter::Misses, usize::from(is_first_attempt));
             is_first_attempt = false;
             let image = if is_joined {
                 shared.metrics.add(Counter::SharedMisses, 1);
+                // Otherwise the readers of one popular page could hold every client connection.
+                let _permit = is_waiting.then(|| admit_wait(shared)).transpose()?;
                 let Ok(Ok(image)) =
                     Box::pin(tokio::time::timeout_at(options.deadline, future)).await
                 else {

@@ -66,6 +66,11 @@ impl LoadPlan {
         self.applied_lsn.is_some_and(|applied_lsn| applied_lsn >= self.required_lsn)
     }
 
+    /// Returns whether the load waits for a page service that is known to be behind.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.applied_lsn.is_some() && self.predict_source() == ReadSource::Wait
+    }
+
     /// Returns how the load proceeds if nothing fails.
     pub(crate) fn predict_source(&self) -> ReadSource {
         match &self.surviving_image {

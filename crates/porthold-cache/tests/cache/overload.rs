@@ -33,6 +33,21 @@ async fn waits_on_a_stalled_service_are_bounded_and_delay_no_other_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_that_share_one_wait_on_a_stalled_service_are_bounded_too() {
+    let fixture = &Fixture::new(CacheConfig { roll_forward: false, ..create_config(64) });
+    fixture.pages.set_applied_limit(Lsn(0));
+    let lsn = fixture.write_value(7, 1);
+    let delays = join_all((0..400).map(|index| async move {
+        tokio::time::sleep(Duration::from_millis(2 * index)).await;
+        let start = Deadline::now();
+        fixture.read_value(7, lsn).await.unwrap_err();
+        start.elapsed()
+    }))
+    .await;
+    assert_eq!(delays.iter().filter(|delay| !delay.is_zero()).count(), 32);
+}
+
+#[tokio::test(start_paused = true)]
 async fn refusals_shrink_the_limit_and_retries_are_bounded() {
     let fixture = Fixture::new(CacheConfig { readahead: false, ..create_config(64) });
     let requests = &fixture.pages.gates().requests;
