@@ -14,6 +14,8 @@ const WARM_SHARE: f64 = 0.95;
 const STEADY_SAMPLE_COUNT: usize = 3;
 /// A hit ratio is taken over at least this many reads, which keeps its standard error below 1%.
 const MIN_READ_COUNT: f64 = 8000.0;
+/// The hit ratio must also hold on average for this long afterwards.
+const HOLD_DURATION_US: u64 = 1_500_000;
 /// How long after a restart the nodes are sampled ten times a second.
 const FINE_SAMPLING_DURATION: Duration = Duration::from_secs(5);
 /// With more replicas, frequent samples would be a load of their own.
@@ -64,10 +66,13 @@ pub fn measure_recovery(samples: &[CacheSample], restart_us: Range<u64>) -> Opti
     let [steady_reads, steady_misses, steady_fetches] = sum_counts(steady);
     // Without reads a ratio is NaN, and the comparison is false.
     let min_hit_ratio = WARM_SHARE * (1.0 - steady_misses / steady_reads);
+    let is_warm = |[reads, misses, _]: [f64; 3]| 1.0 - misses / reads >= min_hit_ratio;
     let index = (0..after.len()).find(|&last| {
         let mut windows = (0..=last).rev().map(|first| sum_counts(&after[first..=last]));
         let window = windows.find(|[reads, ..]| *reads >= MIN_READ_COUNT);
-        window.is_some_and(|[reads, misses, _]| 1.0 - misses / reads >= min_hit_ratio)
+        let hold_end_us = after[last].real_us + HOLD_DURATION_US;
+        let held = &after[last..after.partition_point(|sample| sample.real_us <= hold_end_us)];
+        window.is_some_and(is_warm) && is_warm(sum_counts(held))
     })?;
     let [reads, _, fetches] = sum_counts(&after[..=index]);
     Some(Recovery {
@@ -91,9 +96,16 @@ mod tests {
 
     #[test]
     fn a_sample_with_few_reads_is_combined_with_those_before_it() {
-        let counts = [(100.0, 20.0), (4.0, 3.0), (4.0, 0.0), (4.0, 1.0)];
+        let counts = [(100.0, 20.0), (4.0, 3.0), (4.0, 0.0), (4.0, 0.5)];
         let recovery = measure_recovery(&create_samples(&counts), 999_000..1_001_000);
         assert_eq!(recovery.map(|recovery| recovery.elapsed_ms), Some(3001));
+    }
+
+    #[test]
+    fn a_warm_sample_does_not_count_if_cold_ones_follow() {
+        let counts = [(100.0, 20.0), (100.0, 20.0), (100.0, 50.0), (100.0, 20.0)];
+        let recovery = measure_recovery(&create_samples(&counts), 1_000_000..1_000_000);
+        assert_eq!(recovery.map(|recovery| recovery.elapsed_ms), Some(3000));
     }
 
     #[test]
