@@ -29,7 +29,7 @@ const MAX_READ_INDEX_BYTES: u64 = 16 << 20;
 /// A run is merged with those after it once they cover this many times as much log. A higher
 /// ratio indexes each change fewer times, and leaves more filters to probe.
 const MERGE_RATIO: u64 = 24;
-/// The most folded patches that a read applies on the connection's task.
+/// The most patches that a read applies on the connection's task.
 const MAX_INLINE_STEPS: usize = 64;
 
 #[derive(Default)]
@@ -245,16 +245,17 @@ impl PageIndex {
 }
 
 impl ChangePlan {
-    /// Returns whether [`Self::fold`] is quick and needs no I/O.
-    pub fn is_in_memory(&self) -> bool {
-        self.0.len() <= MAX_INLINE_STEPS && self.0.iter().all(Step::is_in_memory)
+    /// Returns whether [`Self::fold`] is quick, given that it needs no disk.
+    pub fn is_short(&self) -> bool {
+        self.0.len() <= MAX_INLINE_STEPS
     }
 
     /// Returns the LSN of the last change and the fold of all of them, or `None` if there is none.
-    pub fn fold(self, storage: &Storage) -> Result<Option<(Lsn, Patch)>> {
+    /// Unless `may_block`, it fails if a patch is not in memory.
+    pub fn fold(self, storage: &Storage, may_block: bool) -> Result<Option<(Lsn, Patch)>> {
         let mut patch = Patch::default();
         for step in self.0.iter().rev() {
-            step.apply(storage, &mut patch)?;
+            step.apply(storage, &mut patch, may_block)?;
         }
         Ok(self.0.first().map(|newest| (newest.lsn, patch)))
     }

@@ -69,16 +69,12 @@ enum Action {
 }
 
 impl Step {
-    pub fn is_in_memory(&self) -> bool {
-        !matches!(self.action, Action::Read { .. })
-    }
-
-    pub fn apply(&self, storage: &Storage, patch: &mut Patch) -> Result<()> {
+    pub fn apply(&self, storage: &Storage, patch: &mut Patch, may_block: bool) -> Result<()> {
         match self.action {
             Action::Discard => patch.zero_page(),
             Action::Fold(ref bytes) => patch.fold(PatchView::parse(bytes)?),
             Action::Read { offset, length, checksum } => {
-                let bytes = storage.read_slice(offset, length.into())?;
+                let bytes = storage.read_slice(offset, length.into(), may_block)?;
                 if compute_checksum(&bytes) as u16 != checksum {
                     return Err(Error::Corrupt(format!(
                         "patch checksum mismatch at lsn={}",

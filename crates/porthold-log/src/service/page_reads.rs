@@ -58,8 +58,13 @@ impl Handler {
     }
 
     /// Replies with nothing, or with the LSN of the last change and the fold of every change.
-    fn fold_changes(&self, request: &ReadRequest, plan: ChangePlan) -> Result<ReadReply> {
-        let folded = self.0.check_integrity(plan.fold(self.0.get_storage()?))?;
+    fn fold_changes(
+        &self,
+        request: &ReadRequest,
+        plan: ChangePlan,
+        may_block: bool,
+    ) -> Result<ReadReply> {
+        let folded = self.0.check_integrity(plan.fold(self.0.get_storage()?, may_block))?;
         let bytes = folded.map_or_else(Bytes::new, |(lsn, patch)| {
             [&lsn.0.to_le_bytes(), patch.view().as_bytes()].concat().into()
         });
@@ -76,7 +81,7 @@ impl ReadHandler for Handler {
             shared.get_storage()?,
             request.high_lsn,
         ))?;
-        self.fold_changes(request, self.plan_changes(request)?)
+        self.fold_changes(request, self.plan_changes(request)?, true)
     }
 
     fn try_read(&self, request: &ReadRequest) -> Option<Result<ReadReply>> {
@@ -86,7 +91,7 @@ impl ReadHandler for Handler {
             shared.index.try_extend(storage, MAX_INLINE_INDEX_BYTES);
         }
         // Every error is left to `read`.
-        let plan = self.plan_changes(request).ok().filter(ChangePlan::is_in_memory)?;
-        Some(self.fold_changes(request, plan))
+        let plan = self.plan_changes(request).ok().filter(ChangePlan::is_short)?;
+        self.fold_changes(request, plan, false).ok().map(Ok)
     }
 }

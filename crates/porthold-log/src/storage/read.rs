@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, Bytes};
 use porthold_core::{Error, LogBatch, Lsn, Result};
+use porthold_rpc::page_reads::read_cached;
 use raft::eraftpb::Entry;
 
 use super::entry_table::Source;
@@ -142,11 +143,12 @@ impl Storage {
         if entry_end_lsn.saturating_sub(start_lsn.0) < size_of::<u64>() as u64 {
             return Ok(None);
         }
-        Ok(Some(self.read_slice(start_lsn, size_of::<u64>())?.get_u64_le()))
+        Ok(Some(self.read_slice(start_lsn, size_of::<u64>(), true)?.get_u64_le()))
     }
 
-    /// Reads `length` committed bytes of one record. The caller verifies them. It may block.
-    pub fn read_slice(&self, offset: Lsn, length: usize) -> Result<Bytes> {
+    /// Reads `length` committed bytes of one record. The caller verifies them. Unless `may_block`,
+    /// bytes that need the disk are [`Error::Unavailable`].
+    pub fn read_slice(&self, offset: Lsn, length: usize, may_block: bool) -> Result<Bytes> {
         let (source, distance_to_end) = {
             let table = self.table.read();
             let index = table.find_committed_index(offset)?.expect("the bytes are committed");
@@ -159,7 +161,13 @@ impl Storage {
             }
             Source::Disk { file, frame } => {
                 let start = frame.end.0 - distance_to_end;
-                read_range(&file, Position(start)..Position(start + length as u64))
+                if may_block {
+                    return read_range(&file, Position(start)..Position(start + length as u64));
+                }
+                let mut buffer = vec![0; length];
+                read_cached(&file, Position(start).get_offset(), &mut buffer)
+                    .then(|| buffer.into())
+                    .ok_or_else(|| Error::Unavailable(format!("lsn={offset} is not in memory")))
             }
         }
     }

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, BufMut};
 use porthold_core::{Error, FileFormat, Lsn, PageId, PatchView, Result, compute_checksum};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use porthold_rpc::page_reads::read_cached;
 
 use super::ShardIdentity;
 use super::entry::visit_patches;
@@ -148,14 +148,4 @@ pub(super) fn encode_trailer(index_offset: u64, index_checksum: u32) -> Vec<u8> 
 
 fn report_unreadable(error: io::Error) -> Error {
     Error::Corrupt(format!("cannot read the file: {error}"))
-}
-
-/// Fills `buffer` from the page cache, or returns false. A blocking read then reports any error.
-fn read_cached(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
-    match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(length) => length == buffer.len(),
-        // A file system that cannot tell, such as tmpfs, is assumed to be fast.
-        Err(Errno::OPNOTSUPP) => file.read_exact_at(buffer, offset).is_ok(),
-        Err(_) => false,
-    }
 }

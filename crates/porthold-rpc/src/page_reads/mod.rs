@@ -4,6 +4,7 @@
 //! what they share: batching, checksums, deadlines, waiting for an LSN, injected delay and
 //! capacity, failover, hedging and retries.
 
+mod cached_file;
 mod client;
 mod connection;
 mod dispatcher;
@@ -21,6 +22,7 @@ use bytes::{BufMut, Bytes};
 use porthold_core::{DatabaseId, Deadline, Lsn, PageId, Priority, Result, compute_checksum};
 use prost::Message;
 
+pub use self::cached_file::read_cached;
 pub use self::client::ReadClient;
 pub use self::server::ReadServer;
 use crate::wire;
