@@ -52,6 +52,19 @@ impl Default for ClusterSpec {
 }
 
 impl ClusterSpec {
+    /// Builds the cluster file with addresses that no node is meant to use, for validation and tests.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] for a value out of range.
+    pub fn build_placeholder_config(&self, database: DatabaseId) -> Result<ClusterConfig> {
+        let mut port = 0;
+        self.build_config(database, |_, _| {
+            port += 2;
+            Ok([port - 1, port].map(|port| format!("127.0.0.1:{port}")))
+        })
+    }
+
     /// Builds and validates the cluster file. `assign_addresses` gets each node's role and index
     /// within that role, and returns its address and admin address.
     ///

@@ -279,10 +279,7 @@ impl Scenario {
 
     /// Returns the local cluster's file with placeholder addresses, for validation.
     pub fn preview_config(&self) -> Result<ClusterConfig> {
-        let mut ports = 1..;
-        Ok(self.to_cluster_spec().build_config(Default::default(), |_, _| {
-            Ok([(); 2].map(|()| format!("127.0.0.1:{}", ports.next().unwrap_or(0))))
-        })?)
+        Ok(self.to_cluster_spec().build_placeholder_config(Default::default())?)
     }
 
     /// Returns the specification of the local cluster, without CPU sets.

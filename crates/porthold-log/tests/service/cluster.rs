@@ -120,10 +120,7 @@ impl TestCluster {
             .try_init()
             .ok();
         let spec = ClusterSpec { shard_count: 1, copy_count: 2, ..ClusterSpec::default() };
-        let mut ports = 1..;
-        let create_addresses =
-            |_, _| Ok([(); 2].map(|()| format!("127.0.0.1:{}", ports.next().unwrap())));
-        let mut config = spec.build_config(DatabaseId(rand::random()), create_addresses).unwrap();
+        let mut config = spec.build_placeholder_config(DatabaseId(rand::random())).unwrap();
         // `create_config` replaces the addresses of the log nodes, and no other is ever used.
         config.nodes.sort_by_key(|node| node.role != Role::Log);
         let mut cluster = Self {

@@ -15,11 +15,7 @@ const MODEL_PAGES: u64 = 9;
 
 fn build_cluster(database: u128, shard_count: u32) -> Arc<ClusterConfig> {
     let spec = ClusterSpec { shard_count, fill_seed: FILL_SEED, ..ClusterSpec::default() };
-    let mut ports = 1..;
-    let mut assign_address = || format!("127.0.0.1:{}", ports.next().unwrap());
-    let cluster =
-        spec.build_config(DatabaseId(database), |_, _| Ok([assign_address(), assign_address()]));
-    Arc::new(cluster.unwrap())
+    Arc::new(spec.build_placeholder_config(DatabaseId(database)).unwrap())
 }
 
 /// A store, the log that it follows, and a plain model that keeps every image of the first pages.

@@ -54,11 +54,8 @@ mod tests {
     use super::*;
 
     fn create_cluster() -> ClusterConfig {
-        let mut ports = 1..;
         let spec = ClusterSpec { page_count: 1 << 30, ..ClusterSpec::default() };
-        let mut create_addresses =
-            || [(); 2].map(|()| format!("127.0.0.1:{}", ports.next().unwrap_or(0)));
-        spec.build_config(DatabaseId(7), |_, _| Ok(create_addresses())).unwrap()
+        spec.build_placeholder_config(DatabaseId(7)).unwrap()
     }
 
     #[test]

@@ -26,10 +26,7 @@ async fn start_secure_server(has_tls: bool, limits: Limits) -> Server {
     ] {
         std::fs::write(directory.path().join(file_name), contents).unwrap();
     }
-    let mut ports = 1..;
-    let assign_addresses =
-        |_, _| Ok([(); 2].map(|()| format!("127.0.0.1:{}", ports.next().unwrap())));
-    let mut cluster = ClusterSpec::default().build_config(DatabaseId(1), assign_addresses).unwrap();
+    let mut cluster = ClusterSpec::default().build_placeholder_config(DatabaseId(1)).unwrap();
     (cluster.credentials, cluster.tls) = (Some(".".into()), has_tls);
     let credentials =
         Credentials::load_for_node(&cluster, &directory.path().join("cluster.toml")).unwrap();

@@ -97,9 +97,7 @@ mod tests {
     fn divides_shared_cpus_and_uses_dedicated_ones() {
         let cpu_sets = vec![("replica-0".into(), (0..6).collect())];
         let spec = ClusterSpec { replica_count: 40, cpu_sets, ..ClusterSpec::default() };
-        let mut ports = 1..;
-        let assign = |_, _| Ok([(); 2].map(|()| format!("localhost:{}", ports.next().unwrap())));
-        let cluster = spec.build_config(Default::default(), assign).unwrap();
+        let cluster = spec.build_placeholder_config(Default::default()).unwrap();
         let choose = |name, cpu_count| {
             choose_thread_count(&cluster, cluster.find_node(name).unwrap(), cpu_count)
         };
@@ -113,9 +111,7 @@ mod tests {
     #[test]
     fn gives_a_candidate_as_many_threads_as_the_primary() {
         let spec = ClusterSpec { replica_count: 3, candidate_count: 2, ..ClusterSpec::default() };
-        let mut ports = 1..;
-        let assign = |_, _| Ok([(); 2].map(|()| format!("localhost:{}", ports.next().unwrap())));
-        let cluster = spec.build_config(Default::default(), assign).unwrap();
+        let cluster = spec.build_placeholder_config(Default::default()).unwrap();
         let thread_counts = ["primary", "replica-1", "replica-2"]
             .map(|name| choose_thread_count(&cluster, cluster.find_node(name).unwrap(), 32));
         assert_eq!(thread_counts, [8, 8, 4]);
