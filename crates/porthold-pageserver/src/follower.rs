@@ -38,8 +38,8 @@ type IngestJob = (LogBatch, Lsn, oneshot::Sender<Result<Applied>>);
 pub(crate) struct Follower {
     shared: Arc<Shared>,
     store: Arc<Store>,
-    /// Large batches go to one thread, which ends with this sender. glibc keeps freed memory in the
-    /// arena of the thread that allocated it, so each thread of a pool would retain memtables.
+    /// Large batches go to one thread, which ends with this sender. An allocator keeps freed memory
+    /// with the thread that allocated it, so each thread of a pool would retain memtables.
     ingest_jobs: mpsc::Sender<IngestJob>,
     /// The highest end of the log that was read to hold a lag.
     log_end_lsn: Lsn,

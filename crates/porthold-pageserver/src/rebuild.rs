@@ -63,16 +63,18 @@ pub(crate) async fn copy_runs(
     store: Arc<Store>,
     min_durable_lsn: Lsn,
 ) -> Result<()> {
-    let report_silence = |_| Error::Unavailable(format!("{address} is silent"));
+    let describe_silence = |_| Error::Unavailable(format!("{address} is silent"));
     let mut client = RunTransferClient::new(transport.connect(address)?);
     let request = CopyRunsRequest { min_durable_lsn: min_durable_lsn.0 };
     let response = tokio::time::timeout(CHUNK_TIMEOUT, client.copy_runs(request)).await;
-    let mut chunks = response.map_err(report_silence)?.map_err(decode_status)?.into_inner();
+    let mut chunks = response.map_err(describe_silence)?.map_err(decode_status)?.into_inner();
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let receive = async move {
         loop {
             let chunk = tokio::time::timeout(CHUNK_TIMEOUT, chunks.message()).await;
-            let Some(chunk) = chunk.map_err(report_silence)?.map_err(decode_status)? else { break };
+            let Some(chunk) = chunk.map_err(describe_silence)?.map_err(decode_status)? else {
+                break;
+            };
             if sender.send(chunk).await.is_err() {
                 break;
             }
@@ -89,8 +91,8 @@ fn write_runs(store: &Store, mut chunks: mpsc::Receiver<RunChunk>) -> Result<()>
         let mut file = store.create_file()?;
         file.append(&chunk.bytes)?;
         while !chunk.is_end_of_file {
-            let report_truncated = || Error::Unavailable("the copy ended inside a file".into());
-            chunk = chunks.blocking_recv().ok_or_else(report_truncated)?;
+            let describe_truncated = || Error::Unavailable("the copy ended inside a file".into());
+            chunk = chunks.blocking_recv().ok_or_else(describe_truncated)?;
             file.append(&chunk.bytes)?;
         }
         store.import_run(file)?;

@@ -107,13 +107,13 @@ impl Directory {
     pub fn create_file(&self) -> Result<PendingFile<'_>> {
         let suffix = format!(".{PARTIAL_EXTENSION}");
         let file = NamedTempFile::with_suffix_in(suffix, &self.path);
-        let file = file.map_err(|error| self.report_io_error(error))?;
+        let file = file.map_err(|error| self.describe_io_error(error))?;
         let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
         Ok(PendingFile { directory: self, writer, size_bytes: 0, synced_bytes: 0 })
     }
 
     fn load_run(&self, listed: &ListedFile) -> Result<Run> {
-        let file = File::open(&listed.path).map_err(|error| self.report_io_error(error))?;
+        let file = File::open(&listed.path).map_err(|error| self.describe_io_error(error))?;
         let run = Run::load(file, self.identity)?;
         if self.locate_run(&run.index) != listed.path {
             return Err(Error::Corrupt("the file's name differs from its interval".into()));
@@ -129,7 +129,7 @@ impl Directory {
     fn set_aside(&self, path: &Path) -> Result<()> {
         match fs::rename(path, path.with_extension(DAMAGED_EXTENSION)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(self.report_io_error(error))
+                Err(self.describe_io_error(error))
             }
             _ => Ok(()),
         }
@@ -137,7 +137,7 @@ impl Directory {
 
     fn list_paths(&self, extension: &str) -> Result<Vec<PathBuf>> {
         let list = || fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect();
-        let mut paths: Vec<_> = io::Result::map_err(list(), |error| self.report_io_error(error))?;
+        let mut paths: Vec<_> = io::Result::map_err(list(), |error| self.describe_io_error(error))?;
         paths.retain(|path| path.extension().is_some_and(|actual| actual == extension));
         paths.sort();
         Ok(paths)
@@ -157,7 +157,7 @@ impl Directory {
 
     fn sync_names(&self) -> Result<()> {
         let outcome = File::open(&self.path).and_then(|directory| directory.sync_all());
-        outcome.map_err(|error| self.report_io_error(error))
+        outcome.map_err(|error| self.describe_io_error(error))
     }
 
     fn check_open(&self) -> Result<()> {
@@ -167,7 +167,7 @@ impl Directory {
         }
     }
 
-    fn report_io_error(&self, error: io::Error) -> Error {
+    fn describe_io_error(&self, error: io::Error) -> Error {
         Error::Unavailable(format!("{}: {error}", self.path.display()))
     }
 }
@@ -185,7 +185,7 @@ pub(crate) struct PendingFile<'a> {
 impl PendingFile<'_> {
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.directory.check_open()?;
-        self.writer.write_all(bytes).map_err(|error| self.directory.report_io_error(error))?;
+        self.writer.write_all(bytes).map_err(|error| self.directory.describe_io_error(error))?;
         self.size_bytes += bytes.len() as u64;
         if self.size_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
             self.sync()?;
@@ -198,7 +198,7 @@ impl PendingFile<'_> {
         if self.synced_bytes < self.size_bytes {
             let outcome =
                 self.writer.flush().and_then(|()| self.writer.get_ref().as_file().sync_data());
-            outcome.map_err(|error| self.directory.report_io_error(error))?;
+            outcome.map_err(|error| self.directory.describe_io_error(error))?;
             self.directory.written_bytes.fetch_add(self.size_bytes - self.synced_bytes, Relaxed);
             self.synced_bytes = self.size_bytes;
         }
@@ -210,7 +210,7 @@ impl PendingFile<'_> {
         self.sync()?;
         let file = self.writer.get_ref().reopen();
         Run::load(
-            file.map_err(|error| self.directory.report_io_error(error))?,
+            file.map_err(|error| self.directory.describe_io_error(error))?,
             self.directory.identity,
         )
     }
@@ -221,7 +221,7 @@ impl PendingFile<'_> {
         self.sync()?;
         directory.check_open()?;
         let file = self.writer.into_parts().0.persist(directory.locate_run(&index));
-        let file = file.map_err(|error| directory.report_io_error(error.error))?;
+        let file = file.map_err(|error| directory.describe_io_error(error.error))?;
         directory.sync_names()?;
         Ok(Run::new(file, index, self.size_bytes))
     }

@@ -21,10 +21,10 @@ impl<'a> Entry<'a> {
         if bytes.is_empty() {
             return Ok(None);
         }
-        let report_truncated = || Error::Corrupt("truncated entry".into());
-        let mut header = bytes.split_off(..HEADER_BYTES).ok_or_else(report_truncated)?;
+        let describe_truncated = || Error::Corrupt("truncated entry".into());
+        let mut header = bytes.split_off(..HEADER_BYTES).ok_or_else(describe_truncated)?;
         let (page, lsn) = (PageId(header.get_u64_le()), Lsn(header.get_u64_le()));
-        let patch = bytes.split_off(..header.get_u16_le().into()).ok_or_else(report_truncated)?;
+        let patch = bytes.split_off(..header.get_u16_le().into()).ok_or_else(describe_truncated)?;
         Ok(Some(Self { page, lsn, patch }))
     }
 

@@ -50,10 +50,10 @@ impl Run {
     ///
     /// Fails with `Corrupt` if the file is damaged, and `Invalid` if it is not of this shard.
     pub(super) fn load(file: File, identity: ShardIdentity) -> Result<Self> {
-        let size_bytes = file.metadata().map_err(report_unreadable)?.len();
+        let size_bytes = file.metadata().map_err(describe_unreadable)?.len();
         let read_range = |start: u64, end: u64| {
             let mut bytes = vec![0; end.saturating_sub(start) as usize];
-            file.read_exact_at(&mut bytes, start).map(|()| bytes).map_err(report_unreadable)
+            file.read_exact_at(&mut bytes, start).map(|()| bytes).map_err(describe_unreadable)
         };
         let header = read_range(0, FileFormat::HEADER_BYTES as u64)?;
         RUN_FORMAT.check_header(&header, identity.database)?;
@@ -85,7 +85,7 @@ impl Run {
 
     /// Reads raw bytes of the file, for a copy that the receiver verifies.
     pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| self.report_damage(error))
+        self.file.read_exact_at(buffer, offset).map_err(|error| self.mark_damaged(error))
     }
 
     /// Reads a block into `buffer` and verifies it. Returns false if `mode` prevented that.
@@ -98,7 +98,7 @@ impl Run {
             return Ok(false);
         }
         if compute_checksum(buffer) != location.checksum {
-            return Err(self.report_damage(format!("checksum mismatch at {}", location.offset)));
+            return Err(self.mark_damaged(format!("checksum mismatch at {}", location.offset)));
         }
         Ok(true)
     }
@@ -108,7 +108,7 @@ impl Run {
         self.index.block_keys.partition_point(|key| *key <= (page, lsn)).checked_sub(1)
     }
 
-    fn report_damage(&self, cause: impl std::fmt::Display) -> Error {
+    fn mark_damaged(&self, cause: impl std::fmt::Display) -> Error {
         self.is_damaged.store(true, Relaxed);
         let RunIndex { start_lsn, end_lsn, .. } = self.index;
         Error::Corrupt(format!("run of LSNs {start_lsn} to {end_lsn}: {cause}"))
@@ -146,6 +146,6 @@ pub(super) fn encode_trailer(index_offset: u64, index_checksum: u32) -> Vec<u8> 
     trailer
 }
 
-fn report_unreadable(error: io::Error) -> Error {
+fn describe_unreadable(error: io::Error) -> Error {
     Error::Corrupt(format!("cannot read the file: {error}"))
 }

@@ -72,12 +72,12 @@ impl RunIndex {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let report_malformed =
+        let describe_malformed =
             || Error::Corrupt(format!("malformed index of {} bytes", bytes.len()));
-        let (mut index, mut rest) = Self::decode_fields(bytes).map_err(|_| report_malformed())?;
+        let (mut index, mut rest) = Self::decode_fields(bytes).map_err(|_| describe_malformed())?;
         while let Some(mut fields) = rest.split_off(..17) {
             if fields[0] >= 64 {
-                return Err(report_malformed());
+                return Err(describe_malformed());
             }
             let range = AlignedRange { level: fields.get_u8(), index: fields.get_u64_le() };
             index.discards.insert_aligned(range, Lsn(fields.get_u64_le()));
@@ -88,7 +88,7 @@ impl RunIndex {
             && !index.filter.words.is_empty()
             && index.block_keys.is_sorted()
             && index.block_locations.iter().all(|block| block.length <= MAX_BLOCK_BYTES);
-        if is_valid { Ok(index) } else { Err(report_malformed()) }
+        if is_valid { Ok(index) } else { Err(describe_malformed()) }
     }
 
     /// Decodes everything but the discards, and returns their bytes.

@@ -9,20 +9,22 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::fixture::{SMALL_CACHE, Workspace, call, retry};
+use crate::fixture::{SMALL_CACHE, Workspace, call, retry_until_ok};
 
 /// Returns `page` in hexadecimal, from the primary of the cluster that `target` names.
 fn read_page(workspace: &Workspace, target: &str, position: &str, page: u64) -> Value {
     let address = workspace.list_nodes(target)[0]["address"].take();
     let command = format!("PAGE.READ {position} FORMAT HEX {page} 0 {PAGE_SIZE}");
-    retry(|| call(address.as_str().unwrap(), &Credentials::default(), &command))[1][1].take()
+    retry_until_ok(|| call(address.as_str().unwrap(), &Credentials::default(), &command))[1][1]
+        .take()
 }
 
 #[test]
 fn restores_a_sparse_database_as_of_an_lsn_under_a_new_identity() {
     let workspace = Workspace::start_cluster("--replicas 0 --shards 2 --copies 1 --fill-seed 9");
-    let commit =
-        |command: &str| retry(|| workspace.call("primary", &format!("TXN.COMMIT {command}")));
+    let commit = |command: &str| {
+        retry_until_ok(|| workspace.call("primary", &format!("TXN.COMMIT {command}")))
+    };
     commit("a WRITE 0 8190 ab WRITE 64 0 cd WRITE 389999999 100 ef WRITE 5001 0 gone");
     commit("b DISCARD 5000 1000000");
     // A restart moves the changes so far from memory to the page nodes' files.

@@ -13,7 +13,7 @@ use porthold_rpc::{Credentials, LogClient, Transport};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{
-    Process, SMALL_CACHE, Workspace, call, get_http, parse_slice, retry, wait_until,
+    Process, SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok, send_http_get, wait_until,
 };
 
 const TARGET: &str = "--cluster cluster.toml";
@@ -74,15 +74,17 @@ impl Deployment {
         fs::read_to_string(self.workspace.locate("credentials/read-only.token")).unwrap()
     }
 
-    fn add(&self, id: &str, amount: i64) {
+    fn commit_addition(&self, id: &str, amount: i64) {
         let (address, credentials) =
             (self.get_address("primary"), self.load_credentials("cluster.toml"));
-        retry(|| call(&address, &credentials, &format!("TXN.COMMIT {id} ADD 7 0 {amount}")));
+        retry_until_ok(|| {
+            call(&address, &credentials, &format!("TXN.COMMIT {id} ADD 7 0 {amount}"))
+        });
     }
 
-    fn read(&self, credentials: &Credentials) -> i64 {
+    fn read_number(&self, credentials: &Credentials) -> i64 {
         let address = self.get_address("replica-0");
-        parse_slice(&retry(|| call(&address, credentials, "PAGE.READ FORMAT I64 7 0 8")))
+        parse_slice(&retry_until_ok(|| call(&address, credentials, "PAGE.READ FORMAT I64 7 0 8")))
     }
 }
 
@@ -102,23 +104,23 @@ fn enforces_tokens_over_tls_on_every_port() {
         .assert_refused(&format!("node {TARGET} log-0 --create"), "porthold credentials");
     deployment.workspace.run("credentials");
     let reader = deployment.create_client("reader", &deployment.read_token());
-    let stranger = deployment.create_client("stranger", "0123456789abcdef");
+    let wrong_token = deployment.create_client("wrong_token", "0123456789abcdef");
     // A second run issues a certificate that existing clients still accept.
     deployment.workspace.run("credentials");
     deployment.create_database();
-    deployment.add("first", 5);
+    deployment.commit_addition("first", 5);
     let (workspace, primary) = (&deployment.workspace, deployment.get_address("primary"));
 
-    assert_eq!(deployment.read(&reader), 5);
+    assert_eq!(deployment.read_number(&reader), 5);
     for command in ["TXN.COMMIT second ADD 7 0 1", "CACHE.CLEAR", "CACHE.RESIZE 1048576"] {
         assert!(call(&primary, &reader, command).unwrap_err().starts_with("NOAUTH"), "{command}");
     }
-    assert!(call(&primary, &stranger, "PAGE.READ 7 0 8").is_err());
+    assert!(call(&primary, &wrong_token, "PAGE.READ 7 0 8").is_err());
     assert!(call(&primary, &Credentials::default(), "PING").is_err());
 
     workspace.wait_until_running("--cluster reader/cluster.toml");
     workspace.assert_refused("promote --cluster reader/cluster.toml replica-0", "read-write token");
-    let nodes = workspace.list_nodes("--cluster stranger/cluster.toml");
+    let nodes = workspace.list_nodes("--cluster wrong_token/cluster.toml");
     assert!(
         nodes
             .iter()
@@ -127,7 +129,7 @@ fn enforces_tokens_over_tls_on_every_port() {
     workspace.assert_refused(&format!("fault {TARGET} isolate log-0"), "--allow-faults");
     workspace.assert_refused(&format!("fault {TARGET} lag"), "--allow-faults");
 
-    for credentials in [reader, stranger] {
+    for credentials in [reader, wrong_token] {
         let result = open_log_writer(deployment.load_config(), credentials);
         assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
     }
@@ -152,13 +154,13 @@ fn requires_a_token_without_tls_except_for_health_checks() {
     deployment.workspace.run("credentials");
     deployment.start_node("replica-0", "");
     let node = deployment.load_config().find_node("replica-0").unwrap().clone();
-    retry(|| call(&node.address, &deployment.load_credentials("cluster.toml"), "ECHO up"));
+    retry_until_ok(|| call(&node.address, &deployment.load_credentials("cluster.toml"), "ECHO up"));
     assert!(
         call(&node.address, &Credentials::default(), "PAGE.READ 7 0 8")
             .unwrap_err()
             .starts_with("NOAUTH")
     );
-    let get_code = |path, token| get_http(&node.admin_address, path, token).0;
+    let get_code = |path, token| send_http_get(&node.admin_address, path, token).0;
     assert_eq!(
         ["/health", "/ready", "/metrics", "/status"].map(|path| get_code(path, None)),
         [200, 503, 401, 401]
@@ -170,7 +172,7 @@ fn requires_a_token_without_tls_except_for_health_checks() {
 fn replaces_a_log_node_and_a_page_node_at_new_addresses_while_running() {
     let mut deployment = Deployment::init("");
     deployment.create_database();
-    deployment.add("first", 1);
+    deployment.commit_addition("first", 1);
     deployment.nodes.retain(|name, _| name != "log-0" && name != "page-0");
     let mut config = deployment.load_config();
     for node in config.nodes.iter_mut().filter(|node| node.name == "log-0" || node.name == "page-0")
@@ -193,15 +195,15 @@ fn replaces_a_log_node_and_a_page_node_at_new_addresses_while_running() {
         kill_process(Pid::from_child(process), Signal::TERM).unwrap();
         assert!(process.wait().unwrap().success());
     }
-    deployment.add("second", 10);
-    assert_eq!(deployment.read(&Credentials::default()), 11);
+    deployment.commit_addition("second", 10);
+    assert_eq!(deployment.read_number(&Credentials::default()), 11);
 }
 
 #[test]
 fn refuses_a_wrong_directory_a_port_in_use_and_an_open_listener() {
     let mut deployment = Deployment::init("");
     deployment.create_database();
-    deployment.add("first", 1);
+    deployment.commit_addition("first", 1);
     let assert_refused = |deployment: &Deployment, arguments: &str, expected: &str| {
         deployment.workspace.assert_refused(&format!("node {arguments}"), expected);
     };

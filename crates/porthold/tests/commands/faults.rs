@@ -3,14 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
-use crate::fixture::{Workspace, retry, wait_until};
+use crate::fixture::{Workspace, retry_until_ok, wait_until};
 
 const MIB: u64 = 1 << 20;
 
 #[test]
 fn keeps_commits_across_kills_restarts_and_wipes() {
     let workspace = Workspace::start_cluster("--replicas 1");
-    workspace.add("primary", 7, 1);
+    workspace.commit_addition("primary", 7, 1);
     let old_pid = workspace.get_node("replica-0")["pid"].clone();
     fs::write(workspace.locate("porthold-data/replica-0/data/state"), "").unwrap();
     workspace.run("fault restart replica-*");
@@ -24,28 +24,28 @@ fn keeps_commits_across_kills_restarts_and_wipes() {
     assert_eq!(workspace.get_node("log-0")["state"], "stopped");
     workspace.run("fault wipe-disk log-0 page-0");
     assert!(!workspace.locate("porthold-data/log-0").exists());
-    workspace.add("primary", 7, 10);
+    workspace.commit_addition("primary", 7, 10);
     workspace.run("fault start");
     workspace.wait_until_running("");
 
     // The rebuilt nodes now have to serve.
     workspace.run("fault kill log-1 page-1");
-    workspace.add("primary", 7, 100);
+    workspace.commit_addition("primary", 7, 100);
     workspace.run("fault wipe-cache *");
-    assert_eq!(workspace.read("replica-0", 7), 111);
+    assert_eq!(workspace.read_number("replica-0", 7), 111);
 
     workspace.run("fault restart * --cold");
-    assert_eq!(workspace.read("primary", 7), 111);
+    assert_eq!(workspace.read_number("primary", 7), 111);
 }
 
 #[test]
 fn isolates_a_replica_from_nodes_but_not_from_clients() {
     let workspace = Workspace::start_cluster("--replicas 1");
-    let old_lsn = workspace.add("primary", 7, 1);
-    assert_eq!(workspace.read("replica-0", 7), 1);
+    let old_lsn = workspace.commit_addition("primary", 7, 1);
+    assert_eq!(workspace.read_number("replica-0", 7), 1);
     workspace.run("fault isolate replica-0");
     assert_eq!(workspace.get_node("replica-0")["state"], "isolated");
-    let new_lsn = workspace.add("primary", 7, 10);
+    let new_lsn = workspace.commit_addition("primary", 7, 10);
     workspace.call("replica-0", &format!("PAGE.READ AT {old_lsn} 7 0 8")).unwrap();
     for position in [format!("MIN {new_lsn}"), "LATEST".into()] {
         let error = workspace
@@ -59,7 +59,7 @@ fn isolates_a_replica_from_nodes_but_not_from_clients() {
     assert_eq!(workspace.get_node("replica-0")["state"], "paused");
     workspace.run("fault heal");
     workspace.run("fault resume");
-    assert_eq!(workspace.read("replica-0", 7), 11);
+    assert_eq!(workspace.read_number("replica-0", 7), 11);
 }
 
 #[test]
@@ -67,29 +67,29 @@ fn commits_with_any_one_log_node_isolated() {
     let workspace = Workspace::start_cluster("--replicas 0");
     for name in ["log-0", "log-1", "log-2"] {
         workspace.run(&format!("fault isolate {name}"));
-        let lsn = workspace.add("primary", 7, 1);
+        let lsn = workspace.commit_addition("primary", 7, 1);
         assert!(workspace.get_lsn(name) < lsn);
         workspace.run(&format!("fault heal {name}"));
         wait_until(|| workspace.get_lsn(name) >= lsn);
     }
-    assert_eq!(workspace.read("primary", 7), 3);
+    assert_eq!(workspace.read_number("primary", 7), 3);
 }
 
 #[test]
 fn promotes_a_replica_and_lets_a_candidate_take_over() {
     let workspace = Workspace::start_cluster("--replicas 2 --candidates 1");
-    workspace.add("primary", 7, 1);
+    workspace.commit_addition("primary", 7, 1);
     workspace.assert_refused("promote log-0", "expected a compute");
     workspace.assert_refused("promote replica-*", "matches 2 nodes");
     workspace.run("promote replica-1");
     assert_eq!(workspace.get_node("replica-1")["role"], "primary");
-    workspace.add("replica-1", 7, 10);
+    workspace.commit_addition("replica-1", 7, 10);
     wait_until(|| workspace.get_node("primary")["role"] == "replica");
 
     workspace.run("fault kill replica-1");
     workspace.assert_refused("promote replica-1", "it is stopped");
-    workspace.add("replica-0", 7, 100);
-    assert_eq!(workspace.read("primary", 7), 111);
+    workspace.commit_addition("replica-0", 7, 100);
+    assert_eq!(workspace.read_number("primary", 7), 111);
 }
 
 #[test]
@@ -107,7 +107,7 @@ fn holds_and_releases_page_service_lag() {
     assert!(get_lag() >= 7 * MIB);
 
     workspace.run("fault lag replica-0");
-    let lsn = workspace.add("primary", 1000, 1);
+    let lsn = workspace.commit_addition("primary", 1000, 1);
     let error =
         workspace.call("replica-0", &format!("PAGE.READ MIN {lsn} TIMEOUT 200 0 0 8")).unwrap_err();
     assert!(error.starts_with("TIMEOUT"), "{error}");
@@ -138,12 +138,12 @@ fn explains_a_fetch_a_hit_and_a_wait() {
     };
     let has_source = |page, source| explain(page)["source"].as_str().unwrap().starts_with(source);
     wait_until(|| has_source(7, "fetch"));
-    workspace.read("replica-0", 7);
+    workspace.read_number("replica-0", 7);
     assert!(has_source(7, "hit"));
 
     workspace.run("fault lag");
-    let lsn = retry(|| workspace.call("primary", "TXN.COMMIT first WRITE 9000 0 x"));
-    workspace.read("replica-0", 7);
+    let lsn = retry_until_ok(|| workspace.call("primary", "TXN.COMMIT first WRITE 9000 0 x"));
+    workspace.read_number("replica-0", 7);
     assert!(has_source(9000, "wait"), "{}", explain(9000));
     assert_eq!(explain(9000)["bound_lsn"], lsn);
     workspace.assert_refused("explain replica-0 390000000", "page=390000000");
@@ -152,11 +152,11 @@ fn explains_a_fetch_a_hit_and_a_wait() {
 #[test]
 fn raises_the_horizon_although_the_primary_never_runs_for_the_retention_period() {
     let workspace = Workspace::start_cluster("--replicas 0 --set retention=5s");
-    let old_lsn = workspace.add("primary", 7, 1);
-    workspace.add("primary", 7, 1);
+    let old_lsn = workspace.commit_addition("primary", 7, 1);
+    workspace.commit_addition("primary", 7, 1);
     wait_until(|| {
         workspace.run("fault restart primary --cold");
-        workspace.add("primary", 7, 1);
+        workspace.commit_addition("primary", 7, 1);
         std::thread::sleep(Duration::from_millis(1500));
         let reply = workspace.call("primary", &format!("PAGE.READ AT {old_lsn} 7 0 8"));
         reply.is_err_and(|error| error.starts_with("TOOOLD"))
@@ -177,11 +177,11 @@ fn refuses_old_log_disks_while_a_page_node_or_a_compute_remembers_more() {
             }
         }
     };
-    workspace.add("primary", 7, 1);
+    workspace.commit_addition("primary", 7, 1);
     workspace.run("fault kill log-*");
     copy_log_disks("porthold-data", "old");
     workspace.run("fault start");
-    let lsn = workspace.add("primary", 7, 10);
+    let lsn = workspace.commit_addition("primary", 7, 10);
     for name in ["primary", "page-0"] {
         // The file ends with the start LSN of the record, and then its header.
         let path = workspace.locate(&format!("porthold-data/{name}/data/last-record"));
@@ -211,5 +211,5 @@ fn refuses_old_log_disks_while_a_page_node_or_a_compute_remembers_more() {
     }
     copy_log_disks("current", "porthold-data");
     workspace.run("fault start");
-    assert_eq!(workspace.read("primary", 7), 11);
+    assert_eq!(workspace.read_number("primary", 7), 11);
 }

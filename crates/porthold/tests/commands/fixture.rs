@@ -118,7 +118,7 @@ impl Workspace {
 
     #[track_caller]
     pub fn wait_until_running(&self, target: &str) {
-        retry(|| {
+        retry_until_ok(|| {
             let pending =
                 self.list_nodes(target).into_iter().find(|node| node["state"] != "running");
             pending.map_or(Ok(()), |node| Err(node.to_string()))
@@ -132,15 +132,17 @@ impl Workspace {
 
     /// Adds `amount` to the integer at the start of `page` on `name`, and returns the LSN.
     #[track_caller]
-    pub fn add(&self, name: &str, page: u64, amount: i64) -> u64 {
+    pub fn commit_addition(&self, name: &str, page: u64, amount: i64) -> u64 {
         let command = format!("TXN.COMMIT {} ADD {page} 0 {amount}", rand::random::<u64>());
-        retry(|| self.call(name, &command)).as_u64().unwrap()
+        retry_until_ok(|| self.call(name, &command)).as_u64().unwrap()
     }
 
     /// Returns the latest integer at the start of `page` on `name`.
     #[track_caller]
-    pub fn read(&self, name: &str, page: u64) -> i64 {
-        parse_slice(&retry(|| self.call(name, &format!("PAGE.READ FORMAT I64 {page} 0 8"))))
+    pub fn read_number(&self, name: &str, page: u64) -> i64 {
+        parse_slice(&retry_until_ok(|| {
+            self.call(name, &format!("PAGE.READ FORMAT I64 {page} 0 8"))
+        }))
     }
 }
 
@@ -173,7 +175,7 @@ fn convert_reply(reply: Reply<'_>) -> Value {
 }
 
 /// Sends a plain HTTP `GET`, and returns the status code and the body.
-pub fn get_http(address: &str, path: &str, token: Option<&str>) -> (u16, String) {
+pub fn send_http_get(address: &str, path: &str, token: Option<&str>) -> (u16, String) {
     let mut stream = TcpStream::connect(address).unwrap();
     let authorization =
         token.map_or(String::new(), |token| format!("Authorization: Bearer {token}\r\n"));
@@ -185,7 +187,7 @@ pub fn get_http(address: &str, path: &str, token: Option<&str>) -> (u16, String)
 
 /// Repeats `attempt` until it succeeds, and panics with its last error on timeout.
 #[track_caller]
-pub fn retry<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
+pub fn retry_until_ok<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         match attempt() {
@@ -198,7 +200,7 @@ pub fn retry<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
 
 #[track_caller]
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    retry(|| condition().then_some(()).ok_or("the condition is false".into()));
+    retry_until_ok(|| condition().then_some(()).ok_or("the condition is false".into()));
 }
 
 /// Returns the processes whose command line names a path in `workspace`.

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{Process, SMALL_CACHE, Workspace, get_http, list_processes, wait_until};
+use crate::fixture::{Process, SMALL_CACHE, Workspace, list_processes, send_http_get, wait_until};
 
 /// Starts `up` in the foreground, with one node restarted by another command and one paused.
 fn start_foreground(workspace: &Workspace) -> Process {
@@ -39,7 +39,7 @@ fn serves_on_return_and_keeps_data_and_addresses_across_down() {
     assert_eq!(names, ["primary", "replica-0", "log-0", "log-1", "log-2", "page-0", "page-1"]);
     assert!(nodes.iter().all(|node| node["state"] == "running" && node["pid"].is_u64()));
     workspace.call("primary", "TXN.COMMIT first ADD 389999999 0 100").unwrap();
-    assert_eq!(workspace.read("replica-0", 389_999_999), 100);
+    assert_eq!(workspace.read_number("replica-0", 389_999_999), 100);
     workspace.assert_refused("up --detach", "in use by a running cluster");
 
     workspace.run("down");
@@ -65,7 +65,7 @@ fn serves_on_return_and_keeps_data_and_addresses_across_down() {
     assert!(nodes.iter().all(
         |node| workspace.get_node(node["name"].as_str().unwrap())["address"] == node["address"]
     ));
-    assert_eq!(workspace.read("replica-1", 389_999_999), 100);
+    assert_eq!(workspace.read_number("replica-1", 389_999_999), 100);
 }
 
 #[test]
@@ -136,19 +136,20 @@ fn refuses_bad_values_and_creates_nothing() {
 #[test]
 fn adds_and_removes_a_replica_and_reports_health_and_metrics() {
     let workspace = Workspace::start_cluster("--replicas 0");
-    let lsn = workspace.add("primary", 3, 5);
+    let lsn = workspace.commit_addition("primary", 3, 5);
     assert!(workspace.run("add-replica").starts_with("replica-0 is serving"));
-    assert_eq!(workspace.read("replica-0", 3), 5);
+    assert_eq!(workspace.read_number("replica-0", 3), 5);
 
     for (name, primary_code) in
         [("primary", 200), ("replica-0", 503), ("log-0", 503), ("page-0", 503)]
     {
         let address = workspace.get_address(name, "admin_address");
-        let codes = ["/health", "/ready", "/primary"].map(|path| get_http(&address, path, None).0);
+        let codes =
+            ["/health", "/ready", "/primary"].map(|path| send_http_get(&address, path, None).0);
         assert_eq!(codes, [200, 200, primary_code], "{name}");
     }
     let (_, metrics) =
-        get_http(&workspace.get_address("primary", "admin_address"), "/metrics", None);
+        send_http_get(&workspace.get_address("primary", "admin_address"), "/metrics", None);
     assert!(
         metrics.contains(
             "# TYPE porthold_port_commits_total counter\nporthold_port_commits_total 1\n"

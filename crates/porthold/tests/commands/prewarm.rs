@@ -3,7 +3,7 @@
 use std::fs;
 use std::ops::Range;
 
-use crate::fixture::{Workspace, get_http, retry, wait_until};
+use crate::fixture::{Workspace, retry_until_ok, send_http_get, wait_until};
 
 /// More than half of a cache, so that the compute counts as warm at once.
 const HOT_PAGES: Range<u64> = 1000..1700;
@@ -12,13 +12,13 @@ const HOT_PAGES: Range<u64> = 1000..1700;
 fn read_pages(workspace: &Workspace, name: &str, indexes: Range<u64>) {
     for chunk in Vec::from_iter(indexes).chunks(100) {
         let slices = String::from_iter(chunk.iter().map(|index| format!(" {} 0 8", 2 * index)));
-        retry(|| workspace.call(name, &format!("PAGE.READ{slices}")));
+        retry_until_ok(|| workspace.call(name, &format!("PAGE.READ{slices}")));
     }
 }
 
 /// Returns a metric of the current process of `name`, or `None` if it has no such metric.
 fn get_metric(workspace: &Workspace, name: &str, metric: &str) -> Option<u64> {
-    let (_, body) = get_http(&workspace.get_address(name, "admin_address"), "/status", None);
+    let (_, body) = send_http_get(&workspace.get_address(name, "admin_address"), "/status", None);
     let status: serde_json::Value = serde_json::from_str(&body).unwrap();
     status["metrics"][metric].as_f64().map(|value| value as u64)
 }
@@ -38,12 +38,12 @@ fn assert_hits(workspace: &Workspace, name: &str, indexes: Range<u64>) {
 #[test]
 fn cold_replica_loads_its_own_list_or_else_that_of_a_warm_peer() {
     let workspace = Workspace::start_cluster("--replicas 3");
-    workspace.add("primary", 2 * HOT_PAGES.start, 5);
+    workspace.commit_addition("primary", 2 * HOT_PAGES.start, 5);
     read_pages(&workspace, "replica-1", HOT_PAGES);
     workspace.run("fault restart replica-0 replica-2 --cold");
     wait_for_prewarm(&workspace, "replica-0");
     assert_hits(&workspace, "replica-0", HOT_PAGES);
-    assert_eq!(workspace.read("replica-0", 2 * HOT_PAGES.start), 5);
+    assert_eq!(workspace.read_number("replica-0", 2 * HOT_PAGES.start), 5);
 
     // `down` frees the shared memory, so only the saved lists remain.
     workspace.run("down");
@@ -55,7 +55,7 @@ fn cold_replica_loads_its_own_list_or_else_that_of_a_warm_peer() {
     wait_for_prewarm(&workspace, "replica-0");
     assert_hits(&workspace, "replica-0", HOT_PAGES);
     wait_until(|| get_metric(&workspace, "replica-1", "prewarm_invalid_lists_total") == Some(1));
-    assert_eq!(workspace.read("replica-1", 2 * HOT_PAGES.start), 5);
+    assert_eq!(workspace.read_number("replica-1", 2 * HOT_PAGES.start), 5);
 }
 
 #[test]

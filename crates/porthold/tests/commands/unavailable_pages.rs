@@ -1,6 +1,6 @@
 //! Promise P4 on real processes: a read that cannot be answered exactly fails by its deadline.
 
-use crate::fixture::{Workspace, parse_slice, retry, wait_until};
+use crate::fixture::{Workspace, parse_slice, retry_until_ok, wait_until};
 
 /// Changed and then read, so that it is cached.
 const CACHED_PAGE: u64 = 100;
@@ -27,14 +27,14 @@ fn assert_times_out(workspace: &Workspace, page: u64, lsn: u64) {
 /// of the last commit too.
 fn start_lagging_cluster(options: &str) -> (Workspace, u64) {
     let workspace = Workspace::start_cluster(&format!("--replicas 1 {options}"));
-    workspace.add("primary", CHANGED_PAGE, 1);
-    let lsn = workspace.add("primary", CACHED_PAGE, 1);
-    assert_eq!(workspace.read("replica-0", CACHED_PAGE), 1);
+    workspace.commit_addition("primary", CHANGED_PAGE, 1);
+    let lsn = workspace.commit_addition("primary", CACHED_PAGE, 1);
+    assert_eq!(workspace.read_number("replica-0", CACHED_PAGE), 1);
     wait_until(|| ["page-0", "page-1"].iter().all(|name| workspace.get_lsn(name) >= lsn));
     workspace.run("fault lag");
-    workspace.add("primary", CHANGED_PAGE, 10);
-    let lsn = workspace.add("primary", CACHED_PAGE, 10);
-    assert_eq!(workspace.read("replica-0", CACHED_PAGE), 11);
+    workspace.commit_addition("primary", CHANGED_PAGE, 10);
+    let lsn = workspace.commit_addition("primary", CACHED_PAGE, 10);
+    assert_eq!(workspace.read_number("replica-0", CACHED_PAGE), 11);
     (workspace, lsn)
 }
 
@@ -46,10 +46,10 @@ fn miss_fails_while_the_page_service_is_down() {
             workspace.run(&format!("fault {action} page-*"));
             assert_times_out(&workspace, CHANGED_PAGE, lsn);
             assert_times_out(&workspace, UNCHANGED_PAGE, lsn);
-            assert_eq!(retry(|| read_with_timeout(&workspace, CACHED_PAGE, lsn)), 11);
+            assert_eq!(retry_until_ok(|| read_with_timeout(&workspace, CACHED_PAGE, lsn)), 11);
         }
         workspace.run("fault start");
-        assert_eq!(workspace.read("replica-0", CHANGED_PAGE), 11);
+        assert_eq!(workspace.read_number("replica-0", CHANGED_PAGE), 11);
     }
 }
 
@@ -62,15 +62,15 @@ fn changed_page_fails_while_the_page_service_is_behind_and_no_records_apply() {
         }
         // The restart empties the log tail, and leaves an outdated copy in shared memory.
         workspace.run("fault kill replica-0");
-        let lsn = workspace.add("primary", CACHED_PAGE, 100);
+        let lsn = workspace.commit_addition("primary", CACHED_PAGE, 100);
         workspace.run("fault start replica-0");
-        assert_eq!(retry(|| read_with_timeout(&workspace, UNCHANGED_PAGE, lsn)), 0);
+        assert_eq!(retry_until_ok(|| read_with_timeout(&workspace, UNCHANGED_PAGE, lsn)), 0);
         assert_times_out(&workspace, CHANGED_PAGE, lsn);
         assert_times_out(&workspace, CACHED_PAGE, lsn);
 
         workspace.run("fault lag --bytes 0B");
-        assert_eq!(workspace.read("replica-0", CHANGED_PAGE), 11);
-        assert_eq!(workspace.read("replica-0", CACHED_PAGE), 111);
+        assert_eq!(workspace.read_number("replica-0", CHANGED_PAGE), 11);
+        assert_eq!(workspace.read_number("replica-0", CACHED_PAGE), 111);
     }
 }
 
@@ -78,11 +78,11 @@ fn changed_page_fails_while_the_page_service_is_behind_and_no_records_apply() {
 fn roll_forward_fails_while_the_log_is_down() {
     let (workspace, lsn) = start_lagging_cluster("--set max_staleness=1h");
     workspace.run("fault restart replica-0 --cold");
-    assert_eq!(workspace.read("replica-0", CACHED_PAGE), 11);
+    assert_eq!(workspace.read_number("replica-0", CACHED_PAGE), 11);
     workspace.run("fault kill log-*");
     // Prewarm may have loaded the page while the log was up.
     workspace.run("fault wipe-cache replica-0");
     assert_times_out(&workspace, CHANGED_PAGE, lsn);
     workspace.run("fault start");
-    assert_eq!(workspace.read("replica-0", CHANGED_PAGE), 11);
+    assert_eq!(workspace.read_number("replica-0", CHANGED_PAGE), 11);
 }
