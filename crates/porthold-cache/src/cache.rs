@@ -143,6 +143,9 @@ impl Cache {
     ///
     /// [`Error::Timeout`] at the deadline.
     pub async fn wait_for_lsn(&self, lsn: Lsn, deadline: Deadline) -> Result<()> {
+        if self.visible_lsn() >= lsn {
+            return Ok(());
+        }
         let wait = async {
             loop {
                 let publication = self.0.publication.notified();
@@ -231,6 +234,7 @@ impl Cache {
             [
                 ("cache_resident_pages", pool.resident_count()),
                 ("cache_capacity_pages", pool.frame_limit().into()),
+                ("cache_uncommitted_bytes", pool.count_uncommitted_bytes() as u64),
                 ("cache_evictions_total", pool.eviction_count()),
                 ("cache_corrupt_frames_total", pool.corrupt_count()),
                 ("cache_frequency_weight", pool.get_frequency_weight() as u64),

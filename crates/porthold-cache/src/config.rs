@@ -43,6 +43,11 @@ pub struct CacheConfig {
     pub roll_forward: bool,
     /// Whether sequential scans are read ahead.
     pub readahead: bool,
+    /// Whether the whole capacity is committed in the background from the start, instead of as the
+    /// cache fills. That keeps the first touch of memory, up to 4 s of CPU for each GiB, away from
+    /// the first load. It is off because an idle cache would hold its memory: turn it on where the
+    /// process has its cores and memory to itself. See `journal/thread-per-core.md`.
+    pub preallocate: bool,
     /// Keeps the pages for the next process, which then needs few fetches to warm up. It is off by
     /// default because the embedder must choose a path and delete the file. If the file cannot be
     /// used, the cache logs a warning and uses private memory. See `journal/warm-restart.md`.
@@ -60,6 +65,7 @@ impl Default for CacheConfig {
             last_written: LastWrittenKind::Window,
             roll_forward: true,
             readahead: true,
+            preallocate: false,
             shared_memory: None,
             seed: 0,
         }

@@ -77,6 +77,7 @@ impl Compute {
             config,
             log,
             monitor: Default::default(),
+            latest_groups: Default::default(),
             started_at: Instant::now(),
             ready: Default::default(),
             driver_exit: Default::default(),

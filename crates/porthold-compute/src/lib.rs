@@ -41,6 +41,7 @@ mod config;
 mod driver;
 mod election;
 mod inbox;
+mod latest;
 mod log_monitor;
 mod metrics;
 mod pins;

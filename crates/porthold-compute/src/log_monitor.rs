@@ -24,6 +24,7 @@ type Round = Arc<SetOnce<Result<LogStatus>>>;
 pub(crate) struct LogMonitor {
     /// The round that is not sent yet, if anyone waits for it.
     next_round: CachePadded<Mutex<Option<Round>>>,
+    sent_round_count: CachePadded<AtomicU64>,
     round_requested: CachePadded<Notify>,
     last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
     last_epoch: AtomicU64,
@@ -44,6 +45,11 @@ impl LogMonitor {
 
     pub fn get_last_epoch(&self) -> Epoch {
         Epoch(self.last_epoch.load(Ordering::Acquire))
+    }
+
+    /// Returns a count that rises before each status request is sent.
+    pub fn count_sent_rounds(&self) -> u64 {
+        self.sent_round_count.load(Ordering::SeqCst)
     }
 
     fn join_next_round(&self) -> Round {
@@ -105,6 +111,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let mut last_sample_at = None;
     loop {
         let round = monitor.next_round.lock().take();
+        monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
         let sent_at = Instant::now();
         let result = shared.log.read_status(sent_at + STATUS_TIMEOUT).await;
         shared.counters.status_rounds.fetch_add(1, Ordering::Relaxed);

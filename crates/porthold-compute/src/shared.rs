@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::ComputeConfig;
 use crate::inbox::{Inbox, Reply, Request};
+use crate::latest::LatestGroups;
 use crate::log_monitor::LogMonitor;
 use crate::metrics::Counters;
 use crate::sequencer::Sequencer;
@@ -26,6 +27,7 @@ pub(crate) struct Shared {
     pub log: Arc<dyn LogService>,
     pub cache: Cache,
     pub monitor: LogMonitor,
+    pub latest_groups: LatestGroups,
     pub started_at: Instant,
     /// Set once invariant 9 is met and the start role is settled.
     pub ready: SetOnce<()>,

@@ -50,7 +50,7 @@ impl Compute {
         if let Some(snapshot) = self.try_snapshot(position)? {
             return Ok(snapshot);
         }
-        let (shared, cache) = (&*self.shared, self.cache());
+        let cache = self.cache();
         if let Position::Min(lsn) | Position::At(lsn) = position {
             cache.wait_for_lsn(lsn, deadline).await?;
             if let Some(snapshot) = self.try_snapshot(position)? {
@@ -58,8 +58,7 @@ impl Compute {
             }
         }
         // A `Min` read on a stale compute is answered only if it can be made linearizable.
-        let end_lsn = shared.confirm_status(deadline, |status| status.end_lsn).await?;
-        cache.wait_for_lsn(end_lsn, deadline).await?;
+        self.shared.wait_for_log_end(deadline).await?;
         Ok(cache.snapshot())
     }
 }

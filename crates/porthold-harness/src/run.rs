@@ -180,12 +180,30 @@ impl Bench {
     }
 
     /// Runs the load and the faults, and leaves every machine's history in the history directory.
+    /// Waits while the computes make progress in committing their caches' memory, which is part
+    /// of starting them.
+    async fn wait_until_memory_committed(&self) {
+        let mut last_bytes = f64::INFINITY;
+        loop {
+            let nodes = self.cluster.get_status().await;
+            let sizes = nodes.iter().filter_map(|node| node.metrics.get("cache_uncommitted_bytes"));
+            let pending_bytes: f64 = sizes.sum();
+            if pending_bytes == 0.0 || pending_bytes >= last_bytes {
+                return;
+            }
+            last_bytes = pending_bytes;
+            self.progress.show_stage("committing cache memory");
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+
     async fn drive_load(
         &mut self,
         scenario: &Scenario,
         run_number: u32,
         kind: RunKind,
     ) -> Result<Observations> {
+        self.wait_until_memory_committed().await;
         let clock = Arc::new(Clock::new(Instant::now(), 0));
         let start_lsn = read_end_lsn(&self.cluster).await?;
         let mut peers = std::mem::take(&mut self.peers);

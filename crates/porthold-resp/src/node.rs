@@ -56,6 +56,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     config.cache.shared_memory = shared_memory_path
         .clone()
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
+    config.cache.preallocate = transport.workers().are_pinned();
     let compute = Compute::start(config, log.clone(), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let port =

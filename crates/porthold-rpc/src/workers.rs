@@ -24,6 +24,7 @@ pub struct Workers(Option<Arc<Threads>>);
 #[derive(Debug)]
 struct Threads {
     runtimes: Vec<Handle>,
+    are_pinned: bool,
     _stop: DropGuard,
 }
 
@@ -35,7 +36,11 @@ impl Workers {
     /// The operating system's error if it refuses a thread or a descriptor.
     pub fn start(name: &str, count: usize, cpus: &[usize]) -> io::Result<Self> {
         let stop = CancellationToken::new();
-        let mut threads = Threads { runtimes: Vec::new(), _stop: stop.clone().drop_guard() };
+        let mut threads = Threads {
+            runtimes: Vec::new(),
+            are_pinned: !cpus.is_empty(),
+            _stop: stop.clone().drop_guard(),
+        };
         for index in 0..count.max(1) {
             let cpu = cpus.get(index).copied();
             let runtime = Builder::new_current_thread()
@@ -60,6 +65,11 @@ impl Workers {
     /// Returns the runtime of each thread, by index.
     pub fn list_runtimes(&self) -> Vec<Handle> {
         self.0.as_ref().map_or_else(|| vec![Handle::current()], |threads| threads.runtimes.clone())
+    }
+
+    /// Returns whether the threads have CPUs reserved for them.
+    pub fn are_pinned(&self) -> bool {
+        self.0.as_ref().is_some_and(|threads| threads.are_pinned)
     }
 
     /// Returns the calling thread's index, or 0 if it is not a worker.

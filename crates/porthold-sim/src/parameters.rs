@@ -148,6 +148,7 @@ pub(crate) fn draw_capacity_bytes(context: &Context) -> u64 {
 pub(crate) fn draw_cache_config(context: &Context) -> CacheConfig {
     // No `..Default::default()`: a new setting must be added here before this compiles.
     CacheConfig {
+        preallocate: false,
         capacity_bytes: draw_capacity_bytes(context),
         log_memory_bytes: context.choose(&[0, 500, 4000, 50_000, 1 << 20]),
         page_size: PAGE_SIZE,

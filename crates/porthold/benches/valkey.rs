@@ -16,12 +16,12 @@ use futures::future::try_join_all;
 use porthold_cluster::resp::{Connection, Reply, encode_array_header, encode_bulk, encode_number};
 use porthold_cluster::{Cluster, StartOptions};
 use porthold_config::ClusterSpec;
-use porthold_core::{PAGE_SIZE, PageId, fill_initial_page};
+use porthold_core::{PAGE_SIZE, PageId, fill_initial_page, set_thread_cpus};
 use porthold_rpc::Credentials;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::process::{Pid, Signal, kill_process};
 
 const PAGE_COUNT: u64 = 50_000;
 const FILL_SEED: u64 = 1;
@@ -136,7 +136,7 @@ impl Load<'_> {
 
     fn measure_rate(&self) -> Result<f64> {
         let run_thread = |index: usize| {
-            pin_thread(CLIENT_CORES)?;
+            set_thread_cpus(&[CLIENT_CORES.start + index])?;
             let seeds = (index..CONNECTION_COUNT).step_by(CLIENT_CORES.len());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let counts =
@@ -153,13 +153,6 @@ impl Load<'_> {
     }
 }
 
-/// Restricts the calling thread, and the processes that it starts, to `cores`.
-fn pin_thread(cores: Range<usize>) -> Result<()> {
-    let mut set = CpuSet::new();
-    cores.for_each(|core| set.set(core));
-    Ok(sched_setaffinity(None, &set)?)
-}
-
 fn read_cpu_time(pid: u32) -> Result<Duration> {
     let text = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
     // utime and stime are fields 14 and 15 (proc_pid_stat(5)). Field 2 may contain spaces.
@@ -174,7 +167,7 @@ async fn start_valkey(
     pages: &[Vec<u8>],
 ) -> Result<(tokio::process::Child, String)> {
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    pin_thread(SERVER_CORES)?;
+    set_thread_cpus(&Vec::from_iter(SERVER_CORES))?;
     let mut process = tokio::process::Command::new(&arguments.valkey)
         .args(["--bind", "127.0.0.1", "--port", &address.port().to_string(), "--save", ""])
         .args(["--io-threads", &SERVER_CORES.len().to_string(), "--tcp-backlog", "1024"])
@@ -182,7 +175,7 @@ async fn start_valkey(
         .kill_on_drop(true)
         .spawn()
         .with_context(|| format!("cannot start --valkey={}", arguments.valkey.display()))?;
-    pin_thread(CLIENT_CORES)?;
+    set_thread_cpus(&Vec::from_iter(CLIENT_CORES))?;
     let mut connection = loop {
         if let Some(status) = process.try_wait()? {
             bail!("Valkey ended with {status}");
@@ -242,6 +235,7 @@ async fn main() -> Result<()> {
         (&replica.address, replica_pid, Command::PortholdMin),
         (&replica.address, replica_pid, Command::PortholdLatest),
     ];
+    let valkey_pid = Pid::from_raw(targets[0].1 as i32).context("Valkey has pid=0")?;
     for (address, _, command) in targets {
         warm_server(address, command, &pages).await?;
     }
@@ -253,6 +247,10 @@ async fn main() -> Result<()> {
             print!("{depth:5}");
             let mut rates = [0.0; 3];
             for ((address, pid, command), rate) in targets.into_iter().zip(&mut rates) {
+                // Valkey's I/O threads keep spinning after their load has ended.
+                let signal =
+                    if command == Command::ValkeyGetRange { Signal::CONT } else { Signal::STOP };
+                kill_process(valkey_pid, signal)?;
                 let (start, start_cpu_time) = (Instant::now() + WARM_UP, read_cpu_time(pid)?);
                 let load =
                     Load { address, command, depth, arguments: &arguments, pages: &pages, start };

@@ -70,7 +70,7 @@ impl FramePool {
             frame_limit: 0,
             resident_count: 0,
             eviction_count: 0,
-            prefaulter: Prefaulter::new(inherited_count as usize * page_size),
+            prefaulter: Prefaulter::new(inherited_count as usize * page_size, config.preallocate),
             corrupt_count: 0,
             file,
             backed_count: 0,
@@ -112,6 +112,10 @@ impl FramePool {
 
     pub(crate) fn is_memory_pending(&self) -> bool {
         self.prefaulter.is_pending(self.table().get_image_offset(FrameId(self.allocated_count)))
+    }
+
+    pub(crate) fn count_uncommitted_bytes(&self) -> usize {
+        self.prefaulter.count_pending_bytes()
     }
 
     pub(crate) fn has_free_frame(&self) -> bool {

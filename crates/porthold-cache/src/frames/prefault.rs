@@ -32,29 +32,40 @@ struct Progress {
 pub(super) struct Prefaulter {
     progress: Arc<Progress>,
     threads: Vec<Thread>,
+    commits_all: bool,
 }
 
 impl Prefaulter {
-    /// `inherited_bytes` of images are left from an earlier process.
-    pub(super) fn new(inherited_bytes: usize) -> Self {
+    /// `inherited_bytes` of images are left from an earlier process. With `commits_all`, the
+    /// threads run ahead to the frame limit.
+    pub(super) fn new(inherited_bytes: usize, commits_all: bool) -> Self {
         let inherited_count = inherited_bytes / HUGE_PAGE_BYTES;
         let progress = Arc::new(Progress { inherited_count, ..Progress::default() });
-        Self { progress, threads: Vec::new() }
+        Self { progress, threads: Vec::new(), commits_all }
     }
 
     /// Keeps memory committed ahead of the first `used_count` of `frame_limit` frames.
     pub(super) fn advance(&mut self, table: &Arc<FrameTable>, used_count: u32, frame_limit: u32) {
         let [used_bytes, limit_bytes] =
             [used_count, frame_limit].map(|count| count as usize * table.page_size);
-        let target_bytes =
-            (used_bytes + used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES)).min(limit_bytes);
-        let target = target_bytes / HUGE_PAGE_BYTES;
+        let lead_bytes = match self.commits_all {
+            true => limit_bytes,
+            false => used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES),
+        };
+        let target = (used_bytes + lead_bytes).min(limit_bytes) / HUGE_PAGE_BYTES;
         if limit_bytes > INITIAL_BYTES && self.progress.target.swap(target, Relaxed) < target {
             if self.threads.is_empty() {
                 self.spawn_threads(table);
             }
             self.threads.iter().for_each(Thread::unpark);
         }
+    }
+
+    /// Returns how much the threads have yet to commit.
+    pub(super) fn count_pending_bytes(&self) -> usize {
+        let Progress { target, finished, .. } = &*self.progress;
+        let page_count = target.load(Relaxed).saturating_sub(finished.load(Relaxed));
+        if self.threads.is_empty() { 0 } else { page_count * HUGE_PAGE_BYTES }
     }
 
     /// Returns whether the threads have not reached the image at `offset` yet, but will.

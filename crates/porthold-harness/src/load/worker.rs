@@ -105,7 +105,9 @@ pub(super) fn run_worker(
         let mut timer = Timer::new()?;
         loop {
             let Some(wake_us) = worker.borrow_mut().start_due_work() else { break };
-            if is_busy_polling || wake_us <= state.clock.get_real_us() {
+            // The limit lets the thread sleep while the clock is stopped.
+            let poll_limit_us = if is_busy_polling { MAX_SLEEP_US / 2 } else { 0 };
+            if wake_us <= state.clock.get_real_us() + poll_limit_us {
                 tokio::task::yield_now().await;
                 continue;
             }
