@@ -23,6 +23,8 @@ use crate::{Error, ProcessState, Result};
 
 /// Covers a node's start-up and a log election.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// Above a node's own timeout for a promotion, so that its error, which names the cause, arrives.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(35);
 const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers writing a request to a paused node's socket.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -263,7 +265,7 @@ impl Cluster {
                     return Ok(());
                 }
             }
-            self.call_admin(node, path, Some(body), COMMAND_TIMEOUT).await
+            self.call_admin(node, path, Some(body), REPLY_TIMEOUT).await
         })
         .await
     }

@@ -50,7 +50,7 @@ impl Cluster {
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if `path` exists or `lsn` is outside the retained log.
+    /// [`Error::Invalid`] if `path` exists or has no directory, or if `lsn` is not retained.
     pub async fn export(
         &self,
         path: &Path,
@@ -59,6 +59,11 @@ impl Cluster {
     ) -> Result<ExportSummary> {
         if path.exists() {
             return Err(Error::Invalid(format!("{} exists", path.display())));
+        } else if !path.with_file_name(".").is_dir() {
+            return Err(Error::Invalid(format!(
+                "the directory of {} does not exist",
+                path.display()
+            )));
         }
         let transport = Transport::new(self.credentials.clone());
         let lsn = self.resolve_lsn(&transport, lsn).await?;
@@ -90,7 +95,12 @@ impl Cluster {
     pub(super) async fn resolve_lsn(&self, transport: &Transport, lsn: Option<Lsn>) -> Result<Lsn> {
         self.require_supervisor().await?;
         let log = LogClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
-        let status = log.read_status(Instant::now() + LOG_TIMEOUT).await?;
+        let status = log.read_status(Instant::now() + LOG_TIMEOUT).await.map_err(|error| match error {
+            porthold_core::Error::Timeout { .. } => Error::Unavailable(format!(
+                "the log service did not answer in {LOG_TIMEOUT:?}; `porthold status` shows its nodes"
+            )),
+            error => error.into(),
+        })?;
         let (lsn, horizon, end_lsn) =
             (lsn.unwrap_or(status.end_lsn), status.retention.horizon, status.end_lsn);
         if !(horizon..=end_lsn).contains(&lsn) {

@@ -36,6 +36,7 @@ fn restores_a_sparse_database_as_of_an_lsn_under_a_new_identity() {
     assert!(workspace.run(&format!("export backup --at {lsn}")).starts_with("Wrote 5 pages"));
     assert_eq!(workspace.call("primary", "SNAPSHOT.LIST"), Ok(json!([])));
     workspace.assert_refused("export backup", "backup exists");
+    workspace.assert_refused("export missing/backup", "directory of missing/backup");
     workspace.assert_refused("export other --at 99999999", "lsn=99999999");
     workspace.assert_refused("import backup", "new identity");
 
