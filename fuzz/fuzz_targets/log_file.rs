@@ -6,7 +6,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
-use porthold_log::parse_file;
+use porthold_log::fuzz_file_parsers;
 
 const DATABASE: DatabaseId = DatabaseId(1);
 
@@ -36,13 +36,13 @@ fuzz_target!(|input: (Vec<Frame<'_>>, &[u8])| {
     let (frames, rest) = input;
     let mut manifest = start_file(b"PHLOGMAN");
     append_with_checksum(&mut manifest, rest);
-    let _ = parse_file(&manifest, DATABASE);
+    let _ = fuzz_file_parsers(&manifest, DATABASE);
 
     // The first frame is valid, which shows that this file still matches the format.
     let mut segment = start_file(b"PHLOGSEG");
     append_frame(&mut segment, ([1, 1, 0], &[], &[]));
     frames.iter().for_each(|&frame| append_frame(&mut segment, frame));
     segment.extend(rest);
-    let entry_count = parse_file(&segment, DATABASE).unwrap();
+    let entry_count = fuzz_file_parsers(&segment, DATABASE).unwrap();
     assert!((1..=frames.len() + 1).contains(&entry_count));
 });

@@ -218,6 +218,18 @@ impl LogBatch {
         Lsn(self.start_lsn.0 + self.bytes.len() as u64)
     }
 
+    /// Returns where each record starts, and its length and checksum as one little-endian word.
+    /// Unlike [`Self::records`], it reads nothing else and verifies nothing.
+    pub fn list_headers(&self) -> impl Iterator<Item = (Lsn, u64)> {
+        let mut offset = 0;
+        std::iter::from_fn(move || {
+            let header = u64::from_le_bytes(*self.bytes.get(offset..)?.first_chunk()?);
+            let start_lsn = Lsn(self.start_lsn.0 + offset as u64);
+            offset += (header as u32 as usize).max(RECORD_HEADER_BYTES);
+            Some((start_lsn, header))
+        })
+    }
+
     /// Returns each record with its LSN. The iterator ends after the first error.
     pub fn records(&self) -> impl Iterator<Item = Result<(Lsn, Record<'_>)>> {
         let mut offset = 0;

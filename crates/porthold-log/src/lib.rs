@@ -16,4 +16,5 @@ mod storage;
 
 pub use node::{start_node, start_node_with_options};
 pub use options::LogOptions;
-pub use storage::parse_file;
+#[doc(hidden)]
+pub use storage::fuzz_file_parsers;

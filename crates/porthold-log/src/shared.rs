@@ -102,7 +102,9 @@ impl Shared {
             porthold_core::unpin_thread();
             let run = std::panic::AssertUnwindSafe(|| body(&shared, shared.get_storage()?));
             let panicked = |_| Err(Error::Unavailable("a thread panicked".into()));
-            std::panic::catch_unwind(run).unwrap_or_else(panicked).map_err(|e| shared.fail(e)).ok();
+            if let Err(error) = std::panic::catch_unwind(run).unwrap_or_else(panicked) {
+                shared.fail(error);
+            }
         });
         match thread {
             Ok(thread) => self.threads.lock().push(thread),

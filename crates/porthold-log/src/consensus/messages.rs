@@ -34,7 +34,7 @@ pub(super) fn is_bulk(kind: i32) -> bool {
     kind == MessageType::MsgAppend as i32 || kind == MessageType::MsgSnapshot as i32
 }
 
-fn report_replaced() -> Error {
+fn describe_replaced() -> Error {
     Error::Unavailable("the entries were truncated or replaced".into())
 }
 
@@ -123,7 +123,7 @@ pub(super) fn decode_entries(header: &LogEntries, mut payload: Bytes) -> Result<
 }
 
 async fn attach_payloads(shared: &Arc<Shared>, entries: &[Entry]) -> Result<Packet<LogEntries>> {
-    let plan = shared.get_storage()?.plan_entry_read(entries).ok_or_else(report_replaced)?;
+    let plan = shared.get_storage()?.plan_entry_read(entries).ok_or_else(describe_replaced)?;
     let payloads = if plan.is_in_memory() {
         plan.read_payloads()?
     } else {
@@ -149,9 +149,9 @@ pub(crate) async fn read_entries(
     let entries = describe_entries(storage, indexes.clone(), Some(MAX_MESSAGE_BYTES));
     // `attach_payloads` then confirms that the entries still follow the one checked here.
     if storage.table.read().find_term(indexes.start - 1) != Some(previous_term) {
-        return Err(report_replaced());
+        return Err(describe_replaced());
     }
-    attach_payloads(shared, &entries.ok_or_else(report_replaced)?).await
+    attach_payloads(shared, &entries.ok_or_else(describe_replaced)?).await
 }
 
 /// Reads everything that outlives truncation: the checkpoint and the commit ids.

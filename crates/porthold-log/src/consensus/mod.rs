@@ -65,11 +65,11 @@ impl View {
     }
 
     pub fn get_leadership(&self) -> Result<Leadership> {
-        self.leadership.ok_or_else(report_not_leader)
+        self.leadership.ok_or_else(describe_not_leader)
     }
 }
 
-pub(crate) fn report_not_leader() -> Error {
+pub(crate) fn describe_not_leader() -> Error {
     Error::Unavailable("the log node is not the leader".into())
 }
 
@@ -101,13 +101,13 @@ impl ConsensusHandle {
     pub async fn read_index(&self) -> Result<View> {
         let (sender, view) = oneshot::channel();
         self.send_event(Event::ReadIndex(sender)).await?;
-        view.await.map_err(|_| report_not_leader())
+        view.await.map_err(|_| describe_not_leader())
     }
 
     /// Waits until this node is the leader. The client bounds the wait.
     pub async fn wait_for_leadership(&self) -> Result<()> {
         let mut view = self.view.clone();
-        view.wait_for(|view| view.leadership.is_some()).await.map_err(|_| report_not_leader())?;
+        view.wait_for(|view| view.leadership.is_some()).await.map_err(|_| describe_not_leader())?;
         Ok(())
     }
 }

@@ -139,8 +139,10 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
     };
     let lost_count = summaries.iter().filter(|summary| is_lost(summary)).count();
     if lost_count > (summaries.len() - 1) / 2 {
+        let hint = if has_history { "" } else { "; a new database needs --create" };
         return Err(Error::Unavailable(format!(
-            "{lost_count} of {} log disks are empty or damaged, which exceeds the failure budget",
+            "{lost_count} of {} log disks are empty or damaged, which exceeds the failure \
+             budget{hint}",
             summaries.len()
         )));
     }

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use porthold_core::{Error, LogBatch, Lsn, Result};
 use porthold_rpc::Timer;
 use porthold_rpc::wire::LogInterval;
@@ -25,8 +25,7 @@ const MAX_WAKEUP_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Tells the subscriptions of new commits until the node stops.
 pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
-    let mut timer = Timer::new()
-        .map_err(|error| Error::Unavailable(format!("cannot create a timer: {error}")))?;
+    let mut timer = Timer::new()?;
     let mut commits = shared.committed_lsn.subscribe();
     let mut next_wakeup = Instant::now();
     while commits.changed().await.is_ok() {
@@ -39,7 +38,7 @@ pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
-fn report_behind(shared: &Shared) -> Error {
+fn describe_behind(shared: &Shared) -> Error {
     Error::Unavailable(format!("{} is behind the leader or has none", shared.name))
 }
 
@@ -48,7 +47,7 @@ pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
     let mut committed_lsn = shared.committed_lsn.subscribe();
     match timeout(HEARTBEAT_INTERVAL, committed_lsn.wait_for(|end_lsn| *end_lsn >= lsn)).await {
         Ok(Ok(_)) => Ok(()),
-        _ => Err(report_behind(shared)),
+        _ => Err(describe_behind(shared)),
     }
 }
 
@@ -70,7 +69,7 @@ pub(super) async fn serve_subscription(
         is_verified = is_verified || observation.verify_last_record(&shared).await?;
         // Only a node that is level with the leader may say that there is nothing new.
         if plan.is_none() && !shared.is_current() {
-            return Err(report_behind(&shared));
+            return Err(describe_behind(&shared));
         }
         // The first heartbeat confirms that this node can serve the position.
         if heartbeat_delay.is_none() {
@@ -102,18 +101,9 @@ pub(super) async fn serve_subscription(
 }
 
 /// Returns the records of `batch` from `start_lsn`, which must be the start of one.
-fn skip_records(
-    LogBatch { start_lsn: mut position, mut bytes }: LogBatch,
-    start_lsn: Lsn,
-) -> Result<Bytes> {
-    while position < start_lsn {
-        // A record starts with its length.
-        let length = (&bytes[..]).get_u32_le();
-        bytes.advance(length as usize);
-        position.0 += u64::from(length);
-    }
-    if position != start_lsn {
+fn skip_records(batch: LogBatch, start_lsn: Lsn) -> Result<Bytes> {
+    if !batch.list_headers().any(|(lsn, _)| lsn == start_lsn) {
         return Err(Error::Invalid(format!("start_lsn={start_lsn} is inside a record")));
     }
-    Ok(bytes)
+    Ok(batch.bytes.slice((start_lsn.0 - batch.start_lsn.0) as usize..))
 }

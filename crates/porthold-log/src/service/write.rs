@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tonic::Streaming;
 
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
-use crate::consensus::{Event, View, report_not_leader};
+use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
@@ -133,10 +133,10 @@ async fn open_session(
     if view.get_epoch() + 1 == claim.epoch {
         consensus.send_event(Event::OpenEpoch(claim.clone())).await?;
         let changed = views.wait_for(|view| view.get_epoch() >= claim.epoch || !is_in_term(view));
-        view = changed.await.map_err(|_| report_not_leader())?.clone();
+        view = changed.await.map_err(|_| describe_not_leader())?.clone();
     }
     match view.get_writer() {
-        _ if !is_in_term(&view) => Err(report_not_leader()),
+        _ if !is_in_term(&view) => Err(describe_not_leader()),
         Some(writer) if writer.claim.as_ref() == Some(&claim) => {
             Ok(Session { term, epoch: claim.epoch, epoch_lsn: writer.epoch_lsn })
         }
@@ -217,10 +217,10 @@ async fn send_acknowledgements(
         if epoch != session.epoch {
             return Err(Error::Fenced { epoch: Epoch(epoch) });
         } else if view.get_leadership()?.term != session.term {
-            return Err(report_not_leader());
+            return Err(describe_not_leader());
         }
         if let Ok(changed) = timeout(HEARTBEAT_INTERVAL, views.changed()).await {
-            changed.map_err(|_| report_not_leader())?;
+            changed.map_err(|_| describe_not_leader())?;
         }
     }
 }

@@ -85,7 +85,6 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
 /// writes. See `journal/assumptions.md`.
 fn drop_cached_pages(file: &File) -> io::Result<()> {
     file.sync_data()?;
-    #[cfg(target_os = "linux")]
     rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
     Ok(())
 }
@@ -104,7 +103,7 @@ pub(super) fn load_frames(table: &mut EntryTable, mut position: Position, bytes:
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
 mod tests {
     use std::fs;
 

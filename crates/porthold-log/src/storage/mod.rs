@@ -35,7 +35,7 @@ pub(crate) struct Storage {
 /// # Errors
 ///
 /// If `bytes` is neither kind of file of `database`.
-pub fn parse_file(bytes: &[u8], database: DatabaseId) -> Result<usize> {
+pub fn fuzz_file_parsers(bytes: &[u8], database: DatabaseId) -> Result<usize> {
     if manifest::parse_manifest(bytes, database).is_ok() {
         return Ok(0);
     }

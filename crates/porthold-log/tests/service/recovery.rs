@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use porthold_core::{DatabaseId, Error, LogService, Lsn};
-use porthold_log::parse_file;
+use porthold_log::fuzz_file_parsers;
 use porthold_rpc::{AdminCommand, NodeState};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -182,16 +182,16 @@ async fn parses_only_a_prefix_of_any_mutated_file() {
     let database = cluster.config.database;
     let segment = std::fs::read(&cluster.list_files(0, "segment")[0]).unwrap();
     let manifest = std::fs::read(cluster.locate_directory(0).join("manifest")).unwrap();
-    let entry_count = parse_file(&segment, database).unwrap();
-    assert!(entry_count >= 3 && parse_file(&manifest, database).is_ok());
+    let entry_count = fuzz_file_parsers(&segment, database).unwrap();
+    assert!(entry_count >= 3 && fuzz_file_parsers(&manifest, database).is_ok());
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..2000 {
         let (mut segment, mut manifest) = (segment.clone(), manifest.clone());
         segment[random.random_range(0..2000)] ^= random.random_range(1..=255);
-        assert!(parse_file(&segment, database).unwrap_or(0) < entry_count);
+        assert!(fuzz_file_parsers(&segment, database).unwrap_or(0) < entry_count);
         let offset = random.random_range(0..manifest.len());
-        assert!(parse_file(&manifest[..offset], database).is_err());
+        assert!(fuzz_file_parsers(&manifest[..offset], database).is_err());
         manifest[offset] ^= random.random_range(1..=255);
-        assert!(parse_file(&manifest, database).is_err());
+        assert!(fuzz_file_parsers(&manifest, database).is_err());
     }
 }

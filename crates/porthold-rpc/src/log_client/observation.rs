@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::{DatabaseId, FileFormat, LogBatch, Lsn, RECORD_HEADER_BYTES};
+use porthold_core::{DatabaseId, FileFormat, LogBatch, Lsn};
 
 use crate::wire::{LogObservation, LogRecordIdentity};
 
@@ -43,15 +43,8 @@ impl Observation {
 
     /// Remembers the last record of `batch`, which is committed.
     pub fn observe_batch(&self, batch: &LogBatch) {
-        let mut offset = 0;
-        while let Some(header) = batch.bytes.get(offset..).and_then(<[u8]>::first_chunk) {
-            let header = u64::from_le_bytes(*header);
-            let length = (header as u32 as usize).max(RECORD_HEADER_BYTES);
-            if offset + length == batch.bytes.len() {
-                let start_lsn = batch.start_lsn.0 + offset as u64;
-                self.observe_record(LogRecordIdentity { start_lsn, header });
-            }
-            offset += length;
+        if let Some((Lsn(start_lsn), header)) = batch.list_headers().last() {
+            self.observe_record(LogRecordIdentity { start_lsn, header });
         }
     }
 

@@ -1,5 +1,7 @@
 //! The task that drives the Raft library. It does no I/O and never touches a payload's bytes.
 
+mod ready;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,13 +15,14 @@ use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+use self::ready::PendingWrite;
 use super::messages::{MAX_MESSAGE_BYTES, decode_message, is_bulk};
 use super::peer_link::PeerLink;
 use super::raft_storage::RaftStorage;
 use super::sequencer::Sequencer;
 use super::{ConsensusHandle, Event, Leadership, View};
 use crate::shared::Shared;
-use crate::storage::{DiskWriter, Storage, WriteRequest};
+use crate::storage::{DiskWriter, Storage};
 
 const TICK: Duration = Duration::from_millis(20);
 const HEARTBEAT_TICKS: usize = 2;
@@ -33,15 +36,6 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(15);
 const DISK_REPORT_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_QUEUED_CONTROL_EVENTS: usize = 1024;
 const MAX_QUEUED_BULK_EVENTS: usize = 16;
-
-/// What follows once write `write_number` is durable.
-struct PendingWrite {
-    write_number: u64,
-    ready_number: u64,
-    messages: Vec<Message>,
-    payload_bytes: u64,
-    submitted_at: Instant,
-}
 
 struct Peer {
     link: PeerLink,
@@ -292,91 +286,6 @@ impl Driver<'_> {
             std::mem::swap(&mut leader.readers, &mut leader.next_readers);
             self.read_round += 1;
             self.raft.read_index(self.read_round.to_le_bytes().into());
-        }
-    }
-
-    fn handle_ready(&mut self) {
-        let mut ready = self.raft.ready();
-        let mut request = WriteRequest::default();
-        let (term, vote) = (self.raft.raft.term, self.raft.raft.vote);
-        self.shared.term.store(term, Ordering::SeqCst);
-        if self.saved_vote != (term, vote) {
-            self.saved_vote = (term, vote);
-            request.vote = Some(self.saved_vote);
-        }
-        {
-            let mut table = self.storage.table.write();
-            if !ready.snapshot().is_empty() {
-                let (snapshot, entries) = self.snapshot.take().expect("the snapshot was kept");
-                let start =
-                    table.install_checkpoint(snapshot.checkpoint.clone().unwrap_or_default());
-                request.snapshot = Some((snapshot, entries, start));
-            }
-            let segment_bytes = self.shared.options.segment_bytes;
-            let entries = ready.take_entries().into_iter();
-            request.frames = entries.map(|entry| table.append(entry, segment_bytes)).collect();
-            // A committed entry is durable on a majority, so it need not wait for this disk.
-            table.commit_through(self.raft.raft.raft_log.committed);
-        }
-        // A heartbeat response promises nothing about the disk, and must not wait for a long write.
-        let (heartbeats, messages) = (ready.take_persisted_messages().into_iter())
-            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
-        self.send_messages(ready.take_messages());
-        self.send_messages(heartbeats);
-        let (ready_number, read_states) = (ready.number(), ready.take_read_states());
-        let applied_index = ready.committed_entries().last().map(|entry| entry.index);
-        self.raft.advance_append_async(ready);
-        applied_index.into_iter().for_each(|index| self.raft.advance_apply_to(index));
-        self.submit_write(request, ready_number, messages);
-        self.publish_view();
-        if let Some(leader) = &mut self.leader
-            && read_states.iter().any(|state| state.request_ctx == self.read_round.to_le_bytes())
-        {
-            let view = self.view.borrow();
-            leader.readers.drain(..).for_each(|reader| drop(reader.send(view.clone())));
-        }
-    }
-
-    /// Sends `messages` once `request` and every earlier one is durable.
-    fn submit_write(&mut self, request: WriteRequest, ready_number: u64, messages: Vec<Message>) {
-        if request.vote.is_some() || request.snapshot.is_some() || !request.frames.is_empty() {
-            let payload_bytes =
-                request.frames.iter().map(|frame| frame.entry.data.len() as u64).sum();
-            self.unwritten_bytes += payload_bytes;
-            let (write_number, submitted_at) = (self.disk.submit(request), Instant::now());
-            let write =
-                PendingWrite { write_number, ready_number, messages, payload_bytes, submitted_at };
-            self.pending_writes.push_back(write);
-        } else if let Some(write) = self.pending_writes.back_mut() {
-            write.ready_number = ready_number;
-            write.messages.extend(messages);
-        } else {
-            self.raft.on_persist_ready(ready_number);
-            self.send_messages(messages);
-        }
-    }
-
-    fn finish_writes(&mut self, durable_number: u64) {
-        while let Some(write) =
-            self.pending_writes.pop_front_if(|write| write.write_number <= durable_number)
-        {
-            self.unwritten_bytes -= write.payload_bytes;
-            self.raft.on_persist_ready(write.ready_number);
-            self.send_messages(write.messages);
-        }
-    }
-
-    fn send_messages(&mut self, messages: Vec<Message>) {
-        for message in messages {
-            if message.msg_type == MessageType::MsgRequestPreVote && !self.can_lead() {
-                continue;
-            }
-            let payload_bytes = self.storage.table.read().measure_payloads(&message.entries);
-            let peer = self.peers.get_mut(&message.to).expect("messages go to configured nodes");
-            if message.msg_type == MessageType::MsgSnapshot {
-                peer.snapshot_sent_at = Instant::now();
-            }
-            peer.link.send(message, payload_bytes, self.raft.raft.raft_log.committed);
         }
     }
 
