@@ -75,3 +75,31 @@ is set.
 On `b36b0ea` and a 32-core VM, `porthold bench chaos --seed 3 --set duration=440s` finished in 488 s: 438 fault
 actions, 10.5 million acknowledged commits, none unsettled, and no violation. So the stall above did not recur,
 though its cause was never established. With this run, 18.2 minutes are checked and clean.
+
+## The stall in settling
+
+The hypothesis was right about the mechanism. With one remembered id, two concurrent commits and lost replies,
+the first commit's resend gets `UNKNOWN since=... is too old`, and the harness resent it until its own timeout.
+`a_commit_whose_since_has_become_too_old_is_not_resent_for_ever` hung for its full 60 s before the fix. The fault
+is the harness's: the reply is as specified. The interrupted run left no history, so that this is what happened
+in it remains an inference. No other path was found that keeps a load thread alive without progress.
+
+- That reply now ends the commit. Its outcome is reported as unknown, and its pages are no longer checked.
+- So it should not happen. A thread resent 128 open commits at a time, in the order of their last failure, which
+  is about 320 a second when a saturated writer takes 400 ms. The oldest now go first, and one that has been open
+  for 10 s gets a limit of 2,048.
+
+## Corrupt caches
+
+A fifth of the faults on a single compute now kill it, corrupt or truncate its shared memory file, usually its
+saved hot list too, and start it warm. Damage at uniform offsets would nearly always fall in the part of a page
+that no query reads, so it picks one extent of the sparse file and half the time aligns to the start of a page.
+A compute first saves its list after a minute, so a missing one is fetched from a peer before it is damaged.
+
+With the frames' checksum ignored, `answers_correctly_after_restarts_from_corrupt_caches_and_hot_lists` fails. In
+a scaled-down run of 420 s, the computes rejected 421 frames and 12 lists.
+
+## Disk
+
+These runs showed that restarts kept the log from ever being truncated: see
+[retention-across-restarts.md](retention-across-restarts.md).
