@@ -170,6 +170,8 @@ fn open_store(
     }
     cluster.timeout = options.connection.timeout;
     cluster.config.remembered_commit_ids = REMEMBERED_COMMIT_IDS;
+    // Each transaction reads ahead at its own LSN (`scan_buffer`).
+    cluster.config.cache.readahead = false;
     if let Some(cache_size) = options.cache_size {
         cluster.config.cache.capacity_bytes = cache_size.as_u64();
     }

@@ -8,10 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use porthold_cluster::{Cluster, Fault, FaultAction, Filler, RunningCluster, StartOptions};
-use porthold_config::{ClusterSpec, DelayRange};
+use porthold_config::{ClusterConfig, ClusterSpec, DelayRange, Role};
 use rusqlite::Connection;
 
 use crate::workload::create_accounts;
+
+/// A worker for each compute's connection. With the default of 2, the primary's fetches queue behind
+/// a replica's scan.
+const PAGE_THREAD_COUNT: usize = 4;
 
 /// Three log nodes and two page nodes that add 1 to 5 ms to each fetch.
 pub struct BenchmarkCluster {
@@ -30,7 +34,12 @@ impl BenchmarkCluster {
         let mut spec = ClusterSpec { has_primary: false, replica_count: 0, ..Default::default() };
         spec.injection.fetch_delay = DelayRange(Duration::from_millis(1), Duration::from_millis(5));
         let directory = tempfile::tempdir()?;
-        let cluster = Cluster::create_local(directory.path().join("cluster"), &spec)?;
+        let mut cluster = Cluster::create_local(directory.path().join("cluster"), &spec)?;
+        let mut config = ClusterConfig::clone(&cluster.config());
+        for node in config.nodes.iter_mut().filter(|node| node.role == Role::Page) {
+            node.process.thread_count = Some(PAGE_THREAD_COUNT);
+        }
+        cluster.replace_config(config)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let running =

@@ -10,6 +10,7 @@ mod fetcher;
 mod job;
 mod writer;
 
+use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -26,6 +27,9 @@ use crate::{Database, Result};
 
 /// The most transactions between submission and reply. Further callers wait.
 const MAX_JOB_COUNT: usize = 16_384;
+/// SQLite's own cache only repeats the shared one, and is faster if it fits the CPU's L2 cache
+/// (journal/sqlite-writer-queue.md).
+const CACHE_SIZE_PRAGMA: &CStr = c"PRAGMA main.cache_size=48";
 
 /// The result of a durable transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,11 +73,13 @@ pub struct WriterQueue {
 }
 
 impl WriterQueue {
-    /// Starts a queue on `connection`, which keeps its pragmas, functions and `timeout_ms`.
+    /// Starts a queue on `connection`, which keeps its functions, its `timeout_ms`, and its pragmas
+    /// other than `cache_size`.
     ///
     /// # Errors
     ///
-    /// If the connection is read-only, in a transaction, or not to a Porthold database.
+    /// If the connection is read-only, in a transaction, or not to a Porthold database, or if the
+    /// schema cannot be read.
     pub fn start(connection: Connection) -> Result<Self> {
         Self::start_thread(QueueConnection::new(connection))
     }
@@ -85,6 +91,7 @@ impl WriterQueue {
             let text = "a writer queue needs a writable connection with no open transaction";
             return Err(Error::Invalid(text.into()).into());
         }
+        connection.execute_script(CACHE_SIZE_PRAGMA, &[])?;
         let (messages, receiver) = mpsc::channel();
         let counters = Arc::<Counters>::default();
         let arguments = (database.store().clone(), messages.clone(), counters.clone());
