@@ -177,6 +177,12 @@ impl<'a> Snapshot<'a> {
             return Ok(());
         }
 
+        if misses.len() > 1 {
+            // Otherwise each miss would wait for memory in turn, while it holds the lock.
+            let state = shared.state.lock();
+            let pages = misses.iter().take(PIPELINE_WIDTH).map(|(slice, ..)| slice.page);
+            pages.for_each(|page| state.history.prefetch_page(page));
+        }
         // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
         shared
             .admission

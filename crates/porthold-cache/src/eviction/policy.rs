@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use porthold_core::PageId;
 
-use crate::frames::FrameId;
+use crate::frames::{FrameId, prefetch_line};
 use crate::hash::{hash_page, hash_to_index};
 
 /// Ticks for each capacity's worth of insertions.
@@ -88,6 +88,10 @@ impl EvictionPolicy {
     /// Returns the tick that reads record.
     pub(crate) fn get_tick(&self) -> u16 {
         self.tick as u16
+    }
+
+    pub(crate) fn prefetch_ghost(&self, page: PageId) {
+        prefetch_line(&self.ghosts[hash_to_index(page, self.ghosts.len())]);
     }
 
     fn get_ghost(&mut self, page: PageId) -> (&mut u32, u32) {

@@ -18,6 +18,11 @@ pub(super) fn hash_blocks(image: &[u8], range: Range<usize>) -> u64 {
         .fold(0, u64::wrapping_add)
 }
 
+/// Sums the hashes of all blocks.
+pub(crate) fn hash_image(image: &[u8]) -> u64 {
+    hash_blocks(image, 0..image.len())
+}
+
 /// Hashes the frame's page, LSN and generation. `seed` identifies the database.
 pub(super) fn hash_identity(header: &FrameHeader, seed: u64) -> u64 {
     let fields =

@@ -74,7 +74,7 @@ fn run_scenario(capacity_bytes: u64, last_lsn: u64, disturb: fn(&mut FramePool, 
             let (page_lsn, bytes) =
                 (Lsn(lsn - 1), vec![compute_byte(page, lsn - 1); PAGE_SIZE].into());
             let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };
-            pool.install(&image, [], &FillRedo, Placement::Ordinary).unwrap();
+            pool.install(&image, None, [], &FillRedo, Placement::Ordinary).unwrap();
             pool.apply(PageId(page), Lsn(lsn), &[compute_byte(page, lsn)], &FillRedo).unwrap();
         }
         visible_lsn.store(lsn, Release);

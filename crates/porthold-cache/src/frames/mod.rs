@@ -6,7 +6,8 @@
 //! | `table` | Frame headers, the hash table and the read side of the sequence lock |
 //! | `writer` | The write side: the only code that changes a frame |
 //! | `undo` | Previous contents of changed bytes |
-//! | `pool` | Allocation, eviction and applying records |
+//! | `pool` | Allocation and eviction |
+//! | `versions` | Installing images and applying records |
 //! | `stamp`, `survivors` | Generations, and frames that survive a skip or a restart |
 //! | `shared_file`, `checksum` | The shared memory that outlives the process |
 //! | `prefault` | Commits memory ahead of use |
@@ -22,8 +23,10 @@ mod stamp;
 mod survivors;
 mod table;
 mod undo;
+mod versions;
 mod writer;
 
+pub(crate) use checksum::hash_image;
 pub(crate) use pool::FramePool;
 pub(crate) use region::prefetch_line;
 pub use table::PageGuard;

@@ -1,21 +1,21 @@
-//! Frame allocation, eviction, and changes to resident pages. Runs under the cache's lock.
+//! Frame allocation and eviction. Runs under the cache's lock.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use porthold_core::{Error, Lsn, PageId, PageImage, PageRange, Redo, Result};
+use porthold_core::{Error, Lsn, PageId, PageRange, Result};
 
 use super::prefault::Prefaulter;
 use super::shared_file::{Marker, SharedFile};
-use super::stamp::{CHANGED, GENERATION_STEP, UNLINKED, UNREAD, UNVERIFIED, get_generation};
+use super::stamp::{GENERATION_STEP, UNLINKED};
 use super::survivors::Survivors;
-use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable, PageGuard};
-use super::undo::{MAX_UNDO_BYTES, Version};
+use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable};
+use super::undo::MAX_UNDO_BYTES;
 use super::writer::{FrameEditor, FrameWriter};
 use crate::CacheConfig;
 use crate::config::get_physical_memory_bytes;
-use crate::eviction::{EvictionPolicy, FrameUsage, Placement, Usage};
+use crate::eviction::{EvictionPolicy, FrameUsage, Usage};
 
 /// The undo log takes at most this fraction of the capacity.
 const UNDO_DIVISOR: u64 = 16;
@@ -27,16 +27,16 @@ const FILE_CHUNK_FRAMES: u32 = 256;
 /// policy), `free`, `retired`, or, at or above `frame_limit`, none.
 pub(crate) struct FramePool {
     pub(super) writer: FrameWriter,
-    policy: EvictionPolicy,
+    pub(super) policy: EvictionPolicy,
     free: Vec<FrameId>,
     /// Unlinked frames that a guard may still pin.
-    retired: VecDeque<FrameId>,
+    pub(super) retired: VecDeque<FrameId>,
     allocated_count: u32,
     frame_limit: u32,
-    resident_count: u64,
+    pub(super) resident_count: u64,
     eviction_count: u64,
     prefaulter: Prefaulter,
-    corrupt_count: u64,
+    pub(super) corrupt_count: u64,
     file: Option<SharedFile>,
     /// The frames below this have space in `file`.
     backed_count: u32,
@@ -116,6 +116,11 @@ impl FramePool {
 
     pub(crate) fn count_uncommitted_bytes(&self) -> usize {
         self.prefaulter.count_pending_bytes()
+    }
+
+    /// Starts loading what installing `page` reads.
+    pub(crate) fn prefetch_install(&self, page: PageId) {
+        self.policy.prefetch_ghost(page);
     }
 
     pub(crate) fn has_free_frame(&self) -> bool {
@@ -226,7 +231,7 @@ impl FramePool {
         }
     }
 
-    fn remove(&mut self, frame: FrameId) {
+    pub(super) fn remove(&mut self, frame: FrameId) {
         self.policy.remove(frame);
         self.unlink(frame);
     }
@@ -304,7 +309,7 @@ impl FramePool {
     }
 
     /// Allocates a frame and runs `initialize` on it.
-    fn allocate_with<T>(
+    pub(super) fn allocate_with<T>(
         &mut self,
         initialize: impl FnOnce(&mut FrameEditor<'_>) -> T,
     ) -> Option<(FrameId, T)> {
@@ -316,152 +321,5 @@ impl FramePool {
             }
             self.retired.push_back(frame);
         }
-    }
-
-    /// Makes `image`, brought up to date by `records`, the newest version of a page that has no
-    /// frame. Returns its frame, if one is available.
-    fn insert_version<'a>(
-        &mut self,
-        page: PageId,
-        version: Version,
-        image: &[u8],
-        records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
-        redo: &dyn Redo,
-    ) -> Result<Option<FrameId>> {
-        let stamp = self.table().stamp.get();
-        let allocation = self.allocate_with(|editor| {
-            editor.fill(page, version, image);
-            let result = records
-                .into_iter()
-                .try_for_each(|(lsn, record)| editor.apply(lsn, |page| redo.apply(record, page)));
-            editor.set_stamp(if result.is_ok() { stamp } else { UNLINKED });
-            result
-        });
-        let Some((frame, result)) = allocation else { return Ok(None) };
-        result.inspect_err(|_| self.recycle(frame))?;
-        self.writer.link(frame);
-        self.resident_count += 1;
-        Ok(Some(frame))
-    }
-
-    /// Returns whether a linked frame is intact, and removes it if not.
-    pub(super) fn verify_frame(&mut self, frame: FrameId) -> bool {
-        if self.table().get_header(frame).stamp.get() & UNVERIFIED == 0 {
-            return true;
-        }
-        let is_intact = self.writer.is_checksum_valid(frame);
-        if is_intact {
-            self.writer.update_stamp(frame, |stamp| stamp & !UNVERIFIED);
-        } else {
-            self.corrupt_count += 1;
-            self.remove(frame);
-        }
-        is_intact
-    }
-
-    /// Returns whether a linked frame is current and intact. It may be removed if not.
-    fn check_current(&mut self, frame: FrameId) -> bool {
-        get_generation(self.table().get_header(frame).stamp.get()) == self.table().stamp.get()
-            && self.verify_frame(frame)
-    }
-
-    pub(crate) fn find_current_frame(&mut self, page: PageId) -> Option<FrameId> {
-        self.writer.find_frame(page).filter(|&frame| self.check_current(frame))
-    }
-
-    /// Makes the current frame of `page` visible to the hit path. Returns whether there is one.
-    pub(crate) fn prepare_read(&mut self, page: PageId) -> bool {
-        let Some(frame) = self.find_current_frame(page) else { return false };
-        let header = self.writer.table().get_header(frame);
-        if header.stamp.get() & UNREAD != 0 {
-            // Moving to the present tick keeps this first read from raising the frequency.
-            header.store_usage(Usage { tick: self.policy.get_tick(), ..header.load_usage() });
-            self.writer.update_stamp(frame, |stamp| stamp & !UNREAD);
-        }
-        true
-    }
-
-    /// Caches a page, unless it is resident. `records` are all its changes after `image`, through
-    /// replay's position (invariant 5).
-    pub(crate) fn install<'a>(
-        &mut self,
-        image: &PageImage,
-        records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
-        redo: &dyn Redo,
-        mut placement: Placement,
-    ) -> Result<()> {
-        let page = image.page;
-        if self.find_current_frame(page).is_some() {
-            return Ok(());
-        }
-
-        if let Some(stale_frame) = self.writer.find_frame(page) {
-            placement = Placement::Hot;
-            self.remove(stale_frame);
-        }
-        let version = Version { page_lsn: image.page_lsn, ..Version::default() };
-        if let Some(frame) = self.insert_version(page, version, &image.bytes, records, redo)? {
-            let usage = self.policy.insert(frame, page, placement);
-            self.table().get_header(frame).store_usage(usage);
-            // Storing an unchanged tick would still invalidate a cache line that every hit reads.
-            if self.table().tick.get() != usage.tick {
-                self.table().tick.set(usage.tick);
-            }
-            if placement == Placement::Scan {
-                self.writer.update_stamp(frame, |stamp| stamp | UNREAD);
-            }
-        }
-        Ok(())
-    }
-
-    /// Applies the change at `lsn` to `page`, if it is resident. After an error it is not.
-    pub(crate) fn apply(
-        &mut self,
-        page: PageId,
-        lsn: Lsn,
-        record: &[u8],
-        redo: &dyn Redo,
-    ) -> Result<()> {
-        let Some(frame) = self.writer.find_frame(page) else { return Ok(()) };
-        if self.is_survivor(frame) {
-            self.writer.update_stamp(frame, |stamp| stamp | CHANGED);
-        }
-        if !self.check_current(frame) {
-            return Ok(());
-        }
-        let edit = self
-            .writer
-            .edit(frame)
-            .map(|mut editor| editor.apply(lsn, |page| redo.apply(record, page)));
-        if let Some(result) = edit {
-            return result.inspect_err(|_| self.remove(frame));
-        }
-        // A guard pins the frame: continue in a copy.
-        let header = self.table().get_header(frame);
-        let (version, usage, depth) =
-            (header.load_version(), header.load_usage(), header.undo_depth.get());
-        let image = self.writer.get_image(frame).to_vec();
-        self.remove(frame);
-        if let Some(copy) = self.insert_version(page, version, &image, [(lsn, record)], redo)? {
-            let header = self.table().get_header(copy);
-            header.store_usage(usage);
-            header.undo_depth.set(depth.saturating_add(header.undo_depth.get()));
-            self.policy.track(copy, usage);
-        }
-        Ok(())
-    }
-
-    /// Copies `image` into a frame that only the returned guard can reach.
-    pub(crate) fn pin_copy<'a>(
-        &mut self,
-        table: &'a FrameTable,
-        page: PageId,
-        page_lsn: Lsn,
-        image: &[u8],
-    ) -> Option<PageGuard<'a>> {
-        let (frame, ()) =
-            self.allocate_with(|editor| editor.fill(page, Version::default(), image))?;
-        self.retired.push_back(frame);
-        Some(self.writer.pin_unlinked(table, frame, page_lsn))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::fence;
 
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
-use super::checksum::{hash_blocks, hash_identity};
+use super::checksum::{hash_blocks, hash_identity, hash_image};
 use super::region::copy_bypassing_cache;
 use super::shared_file::SharedFile;
 use super::stamp::{POISONED, UNLINKED};
@@ -96,8 +96,7 @@ impl FrameWriter {
     pub(super) fn is_checksum_valid(&self, frame: FrameId) -> bool {
         let (header, image) = (self.table.get_header(frame), self.get_image(frame));
         self.checksum_seed.is_some_and(|seed| {
-            header.checksum.get()
-                == hash_blocks(image, 0..image.len()).wrapping_add(hash_identity(header, seed))
+            header.checksum.get() == hash_image(image).wrapping_add(hash_identity(header, seed))
         })
     }
 
@@ -250,10 +249,17 @@ impl Drop for FrameEditor<'_> {
 
 impl FrameEditor<'_> {
     /// Replaces the frame's contents, leaving it unreadable until [`Self::set_stamp`].
-    pub(super) fn fill(&mut self, page: PageId, version: Version, image: &[u8]) {
+    pub(super) fn fill(
+        &mut self,
+        page: PageId,
+        version: Version,
+        image: &[u8],
+        block_sum: Option<u64>,
+    ) {
         copy_bypassing_cache(image, self.image);
         if let Some(checksum) = &mut self.checksum {
-            (checksum.block_sum, checksum.open_range) = (hash_blocks(image, 0..image.len()), 0..0);
+            checksum.block_sum = block_sum.unwrap_or_else(|| hash_image(image));
+            checksum.open_range = 0..0;
         }
         self.version = version;
         self.section.0.page.set(page.0);

@@ -69,6 +69,11 @@ impl History {
         }
     }
 
+    /// Starts loading what the first lookup of `page` reads.
+    pub(crate) fn prefetch_page(&self, page: PageId) {
+        self.tail.prefetch_head(page);
+    }
+
     /// Records replayed `changes`. `durable_lsn` is what the page service has durably applied.
     pub(crate) fn record_changes(&mut self, changes: &[Change<'_>], durable_lsn: Option<Lsn>) {
         changes.iter().filter_map(Change::page).for_each(|page| self.tail.prefetch_head(page));

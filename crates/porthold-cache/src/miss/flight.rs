@@ -12,7 +12,7 @@ use super::load::LoadPlan;
 use crate::cache::State;
 
 use crate::eviction::Placement;
-use crate::frames::prefetch_line;
+use crate::frames::hash_image;
 use crate::metrics::Counter;
 use crate::{Cache, ReadOptions, ReadSource, Snapshot};
 
@@ -63,9 +63,8 @@ impl Registration {
     /// Ends the flight, and caches `image` if it can be brought up to replay's position.
     fn install(mut self, mut image: PageImage, placement: Placement) -> Result<PageImage> {
         let shared = &self.cache.0;
-        // Another core received the image. Loading it first shortens the copy under the lock.
-        image.bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
         shared.frames.prefetch_bucket(self.page);
+        let block_sum = shared.config.shared_memory.is_some().then(|| hash_image(&image.bytes));
         let state = &mut *shared.state.lock();
         state.flights.remove(self.page, self.id.take().expect("a flight ends once"));
         let Some(records) = state.history.list_records_after(self.page, image.through_lsn) else {
@@ -77,7 +76,7 @@ impl Registration {
         image.through_lsn = unchanged_lsn.min(self.cache.visible_lsn());
         // A later record that cannot be applied does not invalidate the image itself.
         let redo = &*shared.services.redo;
-        if let Err(error) = state.pool.install(&image, records, redo, placement) {
+        if let Err(error) = state.pool.install(&image, block_sum, records, redo, placement) {
             tracing::warn!(page = %self.page, %error, "redo failed; the page is not cached");
         }
         Ok(image)
@@ -99,6 +98,7 @@ impl Snapshot<'_> {
         plan: LoadPlan,
         placement: Placement,
     ) -> Shared<LoadFuture> {
+        state.pool.prefetch_install(plan.page);
         let id = state.flights.next_id;
         state.flights.next_id += 1;
         let (page, required_lsn, is_waiting) = (plan.page, plan.required_lsn, plan.is_waiting());

@@ -1,0 +1,166 @@
+//! Installs and changes the newest version of a page. Runs under the cache's lock.
+
+use porthold_core::{Lsn, PageId, PageImage, Redo, Result};
+
+use super::pool::FramePool;
+use super::stamp::{CHANGED, UNLINKED, UNREAD, UNVERIFIED, get_generation};
+use super::table::{FrameId, FrameTable, PageGuard};
+use super::undo::Version;
+use crate::eviction::{Placement, Usage};
+
+impl FramePool {
+    /// Makes `image`, brought up to date by `records`, the newest version of a page that has no
+    /// frame. Returns its frame, if one is available.
+    fn insert_version<'a>(
+        &mut self,
+        page: PageId,
+        version: Version,
+        (image, block_sum): (&[u8], Option<u64>),
+        records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
+        redo: &dyn Redo,
+    ) -> Result<Option<FrameId>> {
+        let stamp = self.table().stamp.get();
+        let allocation = self.allocate_with(|editor| {
+            editor.fill(page, version, image, block_sum);
+            let result = records
+                .into_iter()
+                .try_for_each(|(lsn, record)| editor.apply(lsn, |page| redo.apply(record, page)));
+            editor.set_stamp(if result.is_ok() { stamp } else { UNLINKED });
+            result
+        });
+        let Some((frame, result)) = allocation else { return Ok(None) };
+        result.inspect_err(|_| self.recycle(frame))?;
+        self.writer.link(frame);
+        self.resident_count += 1;
+        Ok(Some(frame))
+    }
+
+    /// Returns whether a linked frame is intact, and removes it if not.
+    pub(super) fn verify_frame(&mut self, frame: FrameId) -> bool {
+        if self.table().get_header(frame).stamp.get() & UNVERIFIED == 0 {
+            return true;
+        }
+        let is_intact = self.writer.is_checksum_valid(frame);
+        if is_intact {
+            self.writer.update_stamp(frame, |stamp| stamp & !UNVERIFIED);
+        } else {
+            self.corrupt_count += 1;
+            self.remove(frame);
+        }
+        is_intact
+    }
+
+    /// Returns whether a linked frame is current and intact. It may be removed if not.
+    fn check_current(&mut self, frame: FrameId) -> bool {
+        get_generation(self.table().get_header(frame).stamp.get()) == self.table().stamp.get()
+            && self.verify_frame(frame)
+    }
+
+    pub(crate) fn find_current_frame(&mut self, page: PageId) -> Option<FrameId> {
+        self.writer.find_frame(page).filter(|&frame| self.check_current(frame))
+    }
+
+    /// Makes the current frame of `page` visible to the hit path. Returns whether there is one.
+    pub(crate) fn prepare_read(&mut self, page: PageId) -> bool {
+        let Some(frame) = self.find_current_frame(page) else { return false };
+        let header = self.writer.table().get_header(frame);
+        if header.stamp.get() & UNREAD != 0 {
+            // Moving to the present tick keeps this first read from raising the frequency.
+            header.store_usage(Usage { tick: self.policy.get_tick(), ..header.load_usage() });
+            self.writer.update_stamp(frame, |stamp| stamp & !UNREAD);
+        }
+        true
+    }
+
+    /// Caches a page, unless it is resident. `records` are all its changes after `image`, through
+    /// replay's position (invariant 5). `block_sum` is its [`hash_image`], if the caller computed that
+    /// before taking the lock.
+    ///
+    /// [`hash_image`]: super::hash_image
+    pub(crate) fn install<'a>(
+        &mut self,
+        image: &PageImage,
+        block_sum: Option<u64>,
+        records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
+        redo: &dyn Redo,
+        mut placement: Placement,
+    ) -> Result<()> {
+        let page = image.page;
+        if self.find_current_frame(page).is_some() {
+            return Ok(());
+        }
+
+        if let Some(stale_frame) = self.writer.find_frame(page) {
+            placement = Placement::Hot;
+            self.remove(stale_frame);
+        }
+        let version = Version { page_lsn: image.page_lsn, ..Version::default() };
+        if let Some(frame) =
+            self.insert_version(page, version, (&image.bytes, block_sum), records, redo)?
+        {
+            let usage = self.policy.insert(frame, page, placement);
+            self.table().get_header(frame).store_usage(usage);
+            // Storing an unchanged tick would still invalidate a cache line that every hit reads.
+            if self.table().tick.get() != usage.tick {
+                self.table().tick.set(usage.tick);
+            }
+            if placement == Placement::Scan {
+                self.writer.update_stamp(frame, |stamp| stamp | UNREAD);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the change at `lsn` to `page`, if it is resident. After an error it is not.
+    pub(crate) fn apply(
+        &mut self,
+        page: PageId,
+        lsn: Lsn,
+        record: &[u8],
+        redo: &dyn Redo,
+    ) -> Result<()> {
+        let Some(frame) = self.writer.find_frame(page) else { return Ok(()) };
+        if self.is_survivor(frame) {
+            self.writer.update_stamp(frame, |stamp| stamp | CHANGED);
+        }
+        if !self.check_current(frame) {
+            return Ok(());
+        }
+        let edit = self
+            .writer
+            .edit(frame)
+            .map(|mut editor| editor.apply(lsn, |page| redo.apply(record, page)));
+        if let Some(result) = edit {
+            return result.inspect_err(|_| self.remove(frame));
+        }
+        // A guard pins the frame: continue in a copy.
+        let header = self.table().get_header(frame);
+        let (version, usage, depth) =
+            (header.load_version(), header.load_usage(), header.undo_depth.get());
+        let image = self.writer.get_image(frame).to_vec();
+        self.remove(frame);
+        if let Some(copy) =
+            self.insert_version(page, version, (&image, None), [(lsn, record)], redo)?
+        {
+            let header = self.table().get_header(copy);
+            header.store_usage(usage);
+            header.undo_depth.set(depth.saturating_add(header.undo_depth.get()));
+            self.policy.track(copy, usage);
+        }
+        Ok(())
+    }
+
+    /// Copies `image` into a frame that only the returned guard can reach.
+    pub(crate) fn pin_copy<'a>(
+        &mut self,
+        table: &'a FrameTable,
+        page: PageId,
+        page_lsn: Lsn,
+        image: &[u8],
+    ) -> Option<PageGuard<'a>> {
+        let (frame, ()) =
+            self.allocate_with(|editor| editor.fill(page, Version::default(), image, None))?;
+        self.retired.push_back(frame);
+        Some(self.writer.pin_unlinked(table, frame, page_lsn))
+    }
+}
