@@ -1,5 +1,6 @@
 //! The `porthold` command.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod node;
@@ -13,10 +14,6 @@ use clap::Parser;
 use crate::arguments::{Directory, Target};
 use crate::commands::{backup, credentials, explain, fault, init, manage, status, top, up};
 use crate::process::run_async;
-
-// See `journal/allocator.md`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An LSN-tagged page cache for database compute nodes with remote storage.
 #[derive(Parser)]
@@ -82,6 +79,7 @@ enum Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     process::configure_process();
+    allocator::start_purge_thread();
     let result = match command {
         Command::Up(arguments) => run_async(up::run_up(arguments)),
         Command::Down(directory) => run_async(manage::run_down(directory)),
