@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use porthold_core::{
-    CommitIdEntry, Deadline, Epoch, Error, LogWriter, Lsn, MAX_RECORD_BYTES, PageId,
-    RECORD_HEADER_BYTES, Result, Retention, encode_commit, encode_retention,
+    CommitIdEntry, Deadline, Epoch, Error, LogWriter, Lsn, MAX_RECORD_BYTES, PageId, Result,
+    Retention, encode_commit, encode_retention, measure_commit,
 };
 use smallvec::SmallVec;
 
@@ -260,14 +260,7 @@ impl Sequencer {
         let &CheckedTransaction { id, digest, .. } = transaction;
         let discards = self.working_set.resolve_discards();
         let patches: SmallVec<[_; 8]> = self.working_set.list_patches().collect();
-        let page_header_bytes = size_of::<PageId>() + size_of::<u16>();
-        let record_bytes = RECORD_HEADER_BYTES
-            + size_of_val(&id)
-            + size_of_val(&digest)
-            + size_of::<u32>()
-            + size_of_val(&discards[..])
-            + patches.iter().map(|(_, patch)| patch.as_bytes().len()).sum::<usize>()
-            + patches.len() * page_header_bytes;
+        let record_bytes = measure_commit(&discards, patches.iter().map(|&(_, patch)| patch));
         if record_bytes > MAX_RECORD_BYTES {
             return Err(Error::Invalid(format!(
                 "the commit's record has {record_bytes} bytes, over the limit of {MAX_RECORD_BYTES}"

@@ -27,7 +27,7 @@ pub use page_service::{PageImage, PageRequest, PageService, Priority};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,
-    encode_commit, encode_epoch, encode_retention,
+    encode_commit, encode_epoch, encode_retention, measure_commit,
 };
 pub use redo::{Change, PageMut, Redo};
 

@@ -160,6 +160,17 @@ fn encode_record(output: &mut Vec<u8>, kind: u8, encode_body: impl FnOnce(&mut V
     length
 }
 
+/// Returns the length of the record that [`encode_commit`] would append.
+pub fn measure_commit<'a>(
+    discards: &[PageRange],
+    patches: impl IntoIterator<Item = PatchView<'a>>,
+) -> usize {
+    let fixed_bytes = size_of::<CommitId>() + size_of::<u64>() + size_of::<u32>();
+    let page_header_bytes = size_of::<PageId>() + size_of::<u16>();
+    let page_lengths = patches.into_iter().map(|patch| page_header_bytes + patch.as_bytes().len());
+    RECORD_HEADER_BYTES + fixed_bytes + size_of_val(discards) + page_lengths.sum::<usize>()
+}
+
 /// Appends a commit record to `output` and returns its length. The caller must refuse a commit
 /// whose length exceeds [`MAX_RECORD_BYTES`].
 pub fn encode_commit<'a>(
