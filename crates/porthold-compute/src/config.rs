@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use porthold_cache::{CacheConfig, LastWrittenKind};
 use porthold_config::{ClusterConfig, LastWritten, NodeConfig, Role, Settings};
 use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WriterIdentity};
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::commit_ids::CommitIdTable;
 
@@ -106,7 +106,7 @@ impl ComputeConfig {
                     }
                 },
                 // Computes that restart together must not retry in lockstep.
-                seed: XxHash3_64::oneshot(name.as_bytes()),
+                seed: xxh3_64(name.as_bytes()),
                 ..CacheConfig::default()
             },
             start_role: StartRole::Replica,

@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 use porthold_core::{CommitId, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// One atomic, serializable commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,12 +109,11 @@ impl Operation {
     /// Returns a hash of the operation that is chained to `seed`. Digests are stored in the log,
     /// so this encoding must not change.
     fn compute_digest(&self, seed: u64) -> u64 {
-        let hash_bytes = XxHash3_64::oneshot;
         let (kind, page, first, second) = match *self {
-            Self::Write { page, offset, ref bytes } => (1, page, offset as u64, hash_bytes(bytes)),
+            Self::Write { page, offset, ref bytes } => (1, page, offset as u64, xxh3_64(bytes)),
             Self::Add { page, offset, delta } => (2, page, offset as u64, delta as u64),
             Self::Discard { range } => (3, range.first, range.count, 0),
-            Self::Check { page, offset, ref bytes } => (4, page, offset as u64, hash_bytes(bytes)),
+            Self::Check { page, offset, ref bytes } => (4, page, offset as u64, xxh3_64(bytes)),
             Self::CheckMin { page, offset, minimum } => (5, page, offset as u64, minimum as u64),
             Self::CheckLsn { page, lsn } => (6, page, lsn.0, 0),
         };
@@ -123,7 +122,7 @@ impl Operation {
         for word in [seed, kind, page.0, first, second] {
             output.put_u64_le(word);
         }
-        hash_bytes(&encoding)
+        xxh3_64(&encoding)
     }
 }
 
@@ -164,5 +163,21 @@ impl CheckedTransaction {
             digest = operation.compute_digest(digest);
         }
         Ok(Self { id: hash_commit_id(&id), digest, since, operations })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lengths cover each of XXH3's code paths.
+    #[test]
+    fn computes_the_digests_that_existing_logs_hold() {
+        let operations = [1, 4, 9, 17, 129, 241, 8192].map(|length| {
+            let bytes = (0..length).map(|index| index as u8).collect();
+            Operation::Write { page: PageId(7), offset: 0, bytes }
+        });
+        let transaction = CheckedTransaction::new(Transaction::new("id", operations.into()), 8);
+        assert_eq!(transaction.unwrap().digest, 0x51FC37D60CF3702B);
     }
 }

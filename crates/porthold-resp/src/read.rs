@@ -154,11 +154,10 @@ impl ReadRequest {
                     output.put_bulk(itoa::Buffer::new().format(value).as_bytes());
                 }
                 Format::Hex => {
-                    let digits = b"0123456789abcdef";
-                    let encode_byte =
-                        |byte| [byte >> 4, byte & 15].map(|half: u8| digits[usize::from(half)]);
                     output.put_header(b'$', 2 * bytes.len() as u64);
-                    output.extend(bytes.iter().flat_map(encode_byte));
+                    let start = output.len();
+                    output.resize(start + 2 * bytes.len(), 0);
+                    hex::encode_to_slice(bytes, &mut output[start..]).expect("the lengths match");
                     output.extend_from_slice(b"\r\n");
                 }
             }
