@@ -119,8 +119,7 @@ async fn run_node(
     manifest: LogManifest,
     page_reads: &ReadServer,
 ) -> Result<()> {
-    let storage = tokio::task::spawn_blocking(|| load_storage(directory, manifest)).await;
-    let storage = storage.map_err(|error| Error::Unavailable(error.to_string()))??;
+    let storage = porthold_rpc::run_blocking(|| load_storage(directory, manifest)).await?;
     shared.storage.get_or_init(|| storage);
     let disk = consensus::recover(shared).await?;
     let interval = shared.options.maintenance_interval;

@@ -137,8 +137,8 @@ impl Shared {
         operation: impl FnOnce(&Self, &Storage) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = self.clone();
-        let task = tokio::task::spawn_blocking(move || operation(&shared, shared.get_storage()?));
-        self.check_integrity(task.await.map_err(|error| Error::Unavailable(error.to_string()))?)
+        let task = porthold_rpc::run_blocking(move || operation(&shared, shared.get_storage()?));
+        self.check_integrity(task.await)
     }
 
     fn refuse(&self) -> Error {

@@ -72,7 +72,8 @@ impl<'a> Arguments<'a> {
         })
     }
 
-    /// Accepts leading zeros, which `redis-benchmark` puts in its random numbers.
+    /// Accepts leading zeros, which `redis-benchmark` puts in its random numbers. Unlike `atoi`,
+    /// it rejects a sign and trailing bytes, and unlike `str::parse` it needs no UTF-8 check.
     #[inline]
     pub(crate) fn take_u64(&mut self, parameter: &str) -> Result<u64> {
         let argument = self.take_bytes(parameter)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use porthold_compute::Compute;
-use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_core::{Deadline, Lsn, Result};
 
 use crate::arguments::DEFAULT_TIMEOUT;
 use crate::parser::Arguments;
@@ -70,14 +70,14 @@ impl ControlCommand {
             Self::ClearCache | Self::ResizeCache { .. } => {
                 // Both can block for seconds, which would stall every connection of the event loop.
                 let cache = compute.cache().clone();
-                let task = tokio::task::spawn_blocking(move || {
+                let task = porthold_rpc::run_blocking(move || {
                     if let Self::ResizeCache { size } = self {
                         return cache.resize(size.as_u64());
                     }
                     cache.clear();
                     Ok(())
                 });
-                task.await.map_err(|error| Error::Unavailable(error.to_string()))??;
+                task.await?;
             }
         }
         if reply.is_empty() {

@@ -16,6 +16,7 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// # Panics
 ///
 /// If the chunking changes the result, or a parser panics. Either is a bug.
+#[doc(hidden)]
 pub fn fuzz_request_parser(input: &[u8]) {
     let expected = split_requests(input, usize::MAX);
     for chunk_length in [1, 2 + input.len() % 61] {

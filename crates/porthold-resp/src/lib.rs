@@ -6,10 +6,13 @@
 //! |---|---|
 //! | `port` | Accepts a connection and assigns it to an event loop |
 //! | `event_loop` | Gives each ready connection a turn |
+//! | `balance` | Moves connections from a busy event loop to another |
 //! | `connection`, `socket` | Buffering, backpressure and TLS |
 //! | `parser` | Splits the input into requests |
 //! | `session` | Orders pipelined commands and their replies |
 //! | `read`, `commit`, `control`, `handshake` | The commands |
+//!
+//! `node` assembles the compute node, and `prewarm` keeps its cache warm.
 
 mod arguments;
 mod balance;

@@ -24,4 +24,4 @@ pub use page_client::PageClient;
 pub use stream::{Stream, configure_socket};
 pub use timer::Timer;
 pub use transport::{Channel, Transport, accept_connection, require_write_access};
-pub use workers::Workers;
+pub use workers::{Workers, run_blocking};

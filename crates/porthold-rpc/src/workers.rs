@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 
-use porthold_core::{set_thread_cpus, unpin_thread};
+use porthold_core::{Error, Result, set_thread_cpus, unpin_thread};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -26,6 +26,18 @@ struct Threads {
     runtimes: Vec<Handle>,
     are_pinned: bool,
     _stop: DropGuard,
+}
+
+/// Runs `work` off the threads that do I/O. It continues if the future is dropped.
+///
+/// # Errors
+///
+/// The error of `work`, or [`Error::Unavailable`] if it panics or the runtime shuts down.
+pub async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let result = tokio::task::spawn_blocking(work).await;
+    result.map_err(|error| Error::Unavailable(error.to_string()))?
 }
 
 impl Workers {

@@ -8,7 +8,6 @@ use std::io;
 /// Replaces the calling thread's descriptor table with a private copy.
 ///
 /// From then on, the thread must not exchange descriptors with other threads.
-#[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 pub fn unshare_file_table() -> io::Result<()> {
     // Container runtimes commonly refuse `unshare`, and kernels before 5.9 lack `close_range`.
@@ -20,9 +19,4 @@ pub fn unshare_file_table() -> io::Result<()> {
             || libc::unshare(libc::CLONE_FILES) == 0
     };
     if is_unshared { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn unshare_file_table() -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }

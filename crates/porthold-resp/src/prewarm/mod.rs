@@ -17,7 +17,7 @@ use std::time::Duration;
 use porthold_compute::{CacheStatus, Compute, HotSet};
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Error, PageId, Result};
-use porthold_rpc::{HOT_LIST_FILE_NAME, HotListRequest, NodeContext, Transport};
+use porthold_rpc::{HOT_LIST_FILE_NAME, HotListRequest, NodeContext, Transport, run_blocking};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -64,15 +64,6 @@ pub(crate) struct Prewarmer {
     /// Held while the file is written.
     file_lock: Arc<Mutex<()>>,
     counters: Counters,
-}
-
-/// Runs `work` off the threads that do I/O.
-async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    tokio::task::spawn_blocking(work)
-        .await
-        .map_err(|error| Error::Unavailable(error.to_string()))?
 }
 
 impl Prewarmer {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use porthold_cluster::admin::fetch_hot_list;
 use porthold_config::NodeConfig;
 use porthold_core::PageId;
-use porthold_rpc::HotListRequest;
+use porthold_rpc::{HotListRequest, run_blocking};
 use rand::seq::IteratorRandom;
 
+use super::Prewarmer;
 use super::list::decode_list;
-use super::{Prewarmer, run_blocking};
 
 /// Bounds the requests of a fleet that restarts together.
 const MAX_ASKED_REPLICAS: usize = 3;

@@ -90,12 +90,12 @@ pub(super) async fn read_changed_pages(
     count_bytes(&nodes.page_set_bytes, &payload);
     // A full set takes milliseconds to decode.
     let decode = move || decode_page_set(&payload, header.page_count as usize);
-    let pages = tokio::task::spawn_blocking(decode).await;
+    let pages = crate::run_blocking(decode).await?;
     let discards = header.discards.iter();
     let changed_pages = ChangedPages {
         after_lsn: Lsn(header.after_lsn),
         through_lsn: Lsn(header.through_lsn),
-        pages: pages.map_err(|error| Error::Unavailable(error.to_string()))??,
+        pages,
         discards: discards
             .map(|range| PageRange { first: PageId(range.first), count: range.count })
             .collect(),
