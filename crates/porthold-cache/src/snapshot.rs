@@ -125,6 +125,9 @@ impl<'a> Snapshot<'a> {
         slices
             .iter()
             .for_each(|slice| frames.prefetch_frame(slice.page, slice.offset, slice.length));
+        for slice in slices {
+            frames.prefetch_collision(slice.page, slice.offset, slice.length);
+        }
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, fetching the page if needed.

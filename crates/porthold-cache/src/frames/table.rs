@@ -19,7 +19,7 @@ use crate::eviction::{FrameUsage, Usage};
 use crate::hash::hash_to_index;
 use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 
-pub(super) const BUCKETS_PER_FRAME: usize = 4;
+pub(super) const BUCKETS_PER_FRAME: usize = 8;
 /// Bounds a reader's walk of a chain that is being relinked.
 const MAX_CHAIN_STEPS: usize = 64;
 /// Bounds a reader's retries against a descheduled writer. It then takes the lock instead.
@@ -206,7 +206,22 @@ impl FrameTable {
     /// The second stage: starts loading the likely frame's header and the ends of a slice of it.
     #[inline(always)]
     pub(crate) fn prefetch_frame(&self, page: PageId, offset: usize, length: usize) {
-        if let Some(frame) = FrameId::from_link(self.get_bucket(page).get()) {
+        self.prefetch_link(self.get_bucket(page), offset, length);
+    }
+
+    /// The third stage: does the same for the chain's second frame, if the first holds another page.
+    #[inline(always)]
+    pub(crate) fn prefetch_collision(&self, page: PageId, offset: usize, length: usize) {
+        let first = FrameId::from_link(self.get_bucket(page).get());
+        let header = first.map(|frame| self.get_header(frame));
+        if let Some(header) = header.filter(|header| header.page.get() != page.0) {
+            self.prefetch_link(&header.next_link, offset, length);
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_link(&self, link: &AtomicU32, offset: usize, length: usize) {
+        if let Some(frame) = FrameId::from_link(link.get()) {
             prefetch_line(self.get_header(frame));
             let start = self.get_image_offset(frame).wrapping_add(offset);
             self.images.prefetch(start);
