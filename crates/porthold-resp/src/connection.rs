@@ -179,8 +179,9 @@ impl<'a> Connection<'a> {
         self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
         let can_execute = self.phase == Phase::Open && self.unsent.is_empty();
         let has_executed = can_execute && self.execute_requests(scratch);
-        self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
-        let has_replied = !scratch.output.is_empty();
+        let mut context = Context::from_waker(&self.waker);
+        let has_finished = self.session.poll_replies(&mut context, &mut scratch.output);
+        let has_replied = has_finished || !scratch.output.is_empty();
         self.send_output(scratch)?;
 
         let is_drained =
@@ -240,6 +241,7 @@ impl<'a> Connection<'a> {
                 self.input.bytes.extend_from_slice(&buffer[..length]);
                 self.progress_bytes += length;
                 self.may_have_request = true;
+                self.session.handle_new_input();
                 self.update_reservation();
             }
             _ => {}
@@ -259,7 +261,9 @@ impl<'a> Connection<'a> {
                     break;
                 }
                 Ok(Some((arguments, length))) => {
-                    let admission = self.session.offer_request(arguments, length, scratch);
+                    let is_pipelined = length < input.len();
+                    let admission =
+                        self.session.offer_request(arguments, length, is_pipelined, scratch);
                     if admission == Admission::Deferred {
                         break;
                     }

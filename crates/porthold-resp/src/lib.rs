@@ -9,7 +9,7 @@
 //! | `balance` | Moves connections from a busy event loop to another |
 //! | `connection`, `socket` | Buffering, backpressure and TLS |
 //! | `parser` | Splits the input into requests |
-//! | `session` | Orders pipelined commands and their replies |
+//! | `session`, `confirmation` | Orders pipelined commands and their replies |
 //! | `read`, `commit`, `control`, `handshake` | The commands |
 //!
 //! `node` assembles the compute node, and `prewarm` keeps its cache warm.
@@ -17,6 +17,7 @@
 mod arguments;
 mod balance;
 mod commit;
+mod confirmation;
 mod connection;
 mod control;
 mod event_loop;

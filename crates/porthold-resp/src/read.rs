@@ -26,7 +26,7 @@ enum Format {
 #[derive(Clone, Debug)]
 pub(crate) struct ReadRequest {
     pub(crate) position: Position,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     format: Format,
     slices: Vec<Slice>,
     total_length: usize,
@@ -121,9 +121,13 @@ impl ReadRequest {
         Ok(snapshot.try_read_batch(&self.slices, bytes, page_lsns))
     }
 
-    /// Executes the read within its timeout. Cancel safe.
-    pub(crate) async fn execute(&self, compute: &Compute) -> Result<ReadData> {
-        let deadline = Deadline::now() + self.timeout;
+    /// Executes the read within its timeout from `started_at`. Cancel safe.
+    pub(crate) async fn execute(
+        &self,
+        compute: &Compute,
+        started_at: Deadline,
+    ) -> Result<ReadData> {
+        let deadline = started_at + self.timeout;
         let snapshot = compute.snapshot(self.position, deadline).await?;
         let mut data = ReadData { lsn: snapshot.lsn(), ..ReadData::default() };
         let (bytes, page_lsns) = self.prepare_buffers(&mut data);

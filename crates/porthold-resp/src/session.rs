@@ -7,8 +7,11 @@
 //! 2. Commits take their positions in the log in request order.
 //! 3. A `LATEST` or `MIN` read never returns a lower LSN than an earlier reply (promise P3). One
 //!    that overtook an earlier read is repeated at that read's LSN before its reply is sent.
+//! 4. `LATEST` reads that were received together share one confirmation of the log's end, after
+//!    which they run as `MIN` reads.
 
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -19,6 +22,7 @@ use porthold_rpc::Access;
 
 use crate::arguments::{Keyword, check_limit};
 use crate::commit::parse_commit;
+use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
 use crate::handshake::Handshake;
 use crate::limits::{MAX_OPERATIONS, MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS, Reservation};
@@ -67,6 +71,8 @@ enum Outcome {
     Read(ReadRequest, ReadData),
     Commit(Lsn),
     Encoded(Vec<u8>),
+    /// It has no reply.
+    LogEnd(Result<Lsn>),
 }
 
 /// The result of a running command, and its part of `Session::running_bytes`.
@@ -99,6 +105,7 @@ pub(crate) struct Session<'a> {
     state: SessionState,
     running: FuturesOrdered<BoxFuture<'a, Completion>>,
     running_class: Class,
+    confirmation: Option<Confirmation>,
     running_bytes: usize,
     /// What the connection holds in its own input and output buffers.
     buffered_bytes: usize,
@@ -113,6 +120,7 @@ impl<'a> Session<'a> {
             state,
             running: FuturesOrdered::new(),
             running_class: Class::Other,
+            confirmation: None,
             running_bytes: 0,
             buffered_bytes: 0,
             reservation: Reservation::new(&port.budget),
@@ -149,11 +157,18 @@ impl<'a> Session<'a> {
         self.reservation.shrink_to(buffered_bytes + self.running_bytes);
     }
 
-    /// Answers the request, starts it or defers it. `request_bytes` is its encoded length.
+    /// Records that more input has arrived, which no earlier confirmation covers (invariant 9).
+    pub(crate) fn handle_new_input(&mut self) {
+        self.confirmation = None;
+    }
+
+    /// Answers the request, starts it or defers it. `request_bytes` is its encoded length, and
+    /// `is_pipelined` says whether more input follows it.
     pub(crate) fn offer_request(
         &mut self,
         mut arguments: Arguments<'_>,
         request_bytes: usize,
+        is_pipelined: bool,
         scratch: &mut Scratch,
     ) -> Admission {
         let Some(name) = arguments.next() else {
@@ -174,7 +189,7 @@ impl<'a> Session<'a> {
         }
         self.running_class = class;
         let result = match class {
-            Class::Read => self.start_read(arguments, scratch),
+            Class::Read => self.start_read(arguments, is_pipelined, scratch),
             Class::Commit => self.start_commit(arguments, request_bytes, scratch),
             Class::Other => self.start_other(name, arguments, request_bytes, scratch),
         };
@@ -197,9 +212,11 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Polls the running commands, and appends the replies that are next in order.
+    /// Polls the running commands, and appends the replies that are next in order. Returns whether
+    /// any command finished.
     #[inline]
-    pub(crate) fn poll_replies(&mut self, context: &mut Context<'_>, output: &mut Vec<u8>) {
+    pub(crate) fn poll_replies(&mut self, context: &mut Context<'_>, output: &mut Vec<u8>) -> bool {
+        let mut has_finished = false;
         while !self.is_idle()
             && let Poll::Ready(Some((result, bytes))) = self.running.poll_next_unpin(context)
         {
@@ -211,7 +228,7 @@ impl<'a> Session<'a> {
                     // Rule 3. A newer LSN than this one would invalidate every later read too.
                     request.position = Position::At(self.state.session_lsn);
                     self.counters.increment(Counter::RepeatedReads);
-                    let read = execute_read(request, self.port);
+                    let read = execute_read(request, self.port, Deadline::now());
                     self.running.push_front(read.map(move |result| (result, bytes)).boxed());
                     continue;
                 }
@@ -221,19 +238,40 @@ impl<'a> Session<'a> {
                     output.put_integer(lsn.0);
                 }
                 Ok(Outcome::Encoded(reply)) => output.extend_from_slice(&reply),
+                Ok(Outcome::LogEnd(result)) => {
+                    if let Some(confirmation) = &mut self.confirmation {
+                        confirmation.set_result(result);
+                    }
+                }
                 Err(error) => self.put_error(&error, output),
             }
             self.running_bytes -= bytes;
+            has_finished = true;
         }
+        has_finished
     }
 
-    fn start_read(&mut self, arguments: Arguments<'_>, scratch: &mut Scratch) -> Result<Admission> {
+    fn start_read(
+        &mut self,
+        arguments: Arguments<'_>,
+        is_pipelined: bool,
+        scratch: &mut Scratch,
+    ) -> Result<Admission> {
         self.state.handshake.require_access(Access::ReadOnly)?;
         let Scratch { output, read_request: request, read_data } = scratch;
         request.parse(arguments, self.port.compute.config().page_count)?;
         let reply_bytes = request.estimate_reply_bytes();
         if !self.reserve_for_command(reply_bytes, output)? {
             return Ok(Admission::Deferred);
+        }
+        let mut started_at = None;
+        if request.position == Position::Latest {
+            if let Some(confirmation) = &mut self.confirmation {
+                (request.position, started_at) = confirmation.resolve_read()?;
+            } else if is_pipelined && self.is_idle() {
+                self.start_confirmation(request.timeout);
+                return Ok(Admission::Deferred);
+            }
         }
         if let Position::Min(lsn) = &mut request.position {
             *lsn = self.state.session_lsn.max(*lsn);
@@ -243,9 +281,21 @@ impl<'a> Session<'a> {
             self.put_read(request, read_data, output);
         } else {
             self.counters.increment(Counter::DeferredReads);
-            self.push_command(reply_bytes, execute_read(request.clone(), self.port));
+            let started_at = started_at.unwrap_or_else(Deadline::now);
+            self.push_command(reply_bytes, execute_read(request.clone(), self.port, started_at));
         }
         Ok(Admission::Accepted)
+    }
+
+    /// Rule 4. No other command starts until the confirmation has ended.
+    fn start_confirmation(&mut self, timeout: Duration) {
+        let (compute, started_at) = (&self.port.compute, Deadline::now());
+        self.confirmation = Some(Confirmation::new(started_at));
+        self.running_class = Class::Other;
+        self.push_command(0, async move {
+            let snapshot = compute.snapshot(Position::Latest, started_at + timeout).await;
+            Ok(Outcome::LogEnd(snapshot.map(|snapshot| snapshot.lsn())))
+        });
     }
 
     fn start_commit(
@@ -361,7 +411,11 @@ impl<'a> Session<'a> {
     }
 }
 
-async fn execute_read(request: ReadRequest, port: &PortState) -> Result<Outcome> {
-    let data = request.execute(&port.compute).await?;
+async fn execute_read(
+    request: ReadRequest,
+    port: &PortState,
+    started_at: Deadline,
+) -> Result<Outcome> {
+    let data = request.execute(&port.compute, started_at).await?;
     Ok(Outcome::Read(request, data))
 }

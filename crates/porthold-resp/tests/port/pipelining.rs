@@ -115,3 +115,29 @@ async fn answers_running_commands_before_shutting_down() {
         client.expect_end().await;
     });
 }
+
+#[tokio::test]
+async fn shares_a_confirmation_only_among_reads_received_before_it() {
+    let server = Server::start_replica().await;
+    let mut client = server.connect().await;
+    let format_reads =
+        |timeout_ms| format!("PAGE.READ LATEST TIMEOUT {timeout_ms} 1 0 3\n").repeat(8);
+    let old_lsn = server.log.commit_writes(&[(1, 0, b"old")]);
+    client.send(&format_reads(60_000)).await;
+    for reply in client.receive_many(8).await {
+        assert_eq!(reply.into_read().1, [(old_lsn.0, "old".into())]);
+    }
+
+    server.compute.set_replay_paused(true);
+    let new_lsn = server.log.commit_writes(&[(1, 0, b"new")]);
+    client.send(&format_reads(200)).await;
+    client.receive_many(8).await.into_iter().for_each(|reply| reply.expect_error("TIMEOUT"));
+
+    server.compute.set_replay_paused(false);
+    let hit_count = server.get_metric("port_immediate_reads_total");
+    client.send(&format_reads(60_000)).await;
+    for reply in client.receive_many(8).await {
+        assert_eq!(reply.into_read().1, [(new_lsn.0, "new".into())]);
+    }
+    assert_eq!(server.get_metric("port_immediate_reads_total"), hit_count + 8);
+}
