@@ -27,3 +27,11 @@ log's CPU did not change beyond the noise. The read path was not measured.
 
 The run-time option `MIMALLOC_ALLOW_THP=0` is not a substitute: its source calls `prctl(PR_SET_THP_DISABLE)`, which
 would also take huge pages from the cache's frames. The `no_thp` feature only omits mimalloc's own `madvise`.
+
+## Purging on a thread of its own
+
+mimalloc returns freed memory a second after it is freed, all at once, on whichever thread next takes the slow
+path of an allocation. On a log node, whose index merges free large vectors, that was 14 to 19 ms of `madvise` on
+the one worker, about every 3 s. The purge delay is now an hour, and a thread forces a purge every 2 s. With bursts
+of 100,000 commits/s and the data in memory, commit p99 went from 13.8 to 7.4 ms and p99.9 from 22.4 to 11.8 (one run
+each). On `payments` p99.9 was 15.9 and 23.4 ms, against 19.8 to 24.4 before.

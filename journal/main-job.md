@@ -60,4 +60,4 @@ our own is 1.6%. CPU follows the number of messages and threads, not the work:
 A replica spends about 150 us of CPU on a query with 1.4 fetches, against a floor near 60. The gap is
 wake-ups between Tokio workers and cache lines that move between cores: a fetch crosses the port's loop,
 the HTTP/2 task, the stream task and three locks. The next design to try is a thread for each core that
-owns its connections and its own fetch streams, with plain framing in place of HTTP/2. It was not built.
+owns its connections and its own fetch streams, with plain framing in place of HTTP/2. [thread-per-core.md](thread-per-core.md) has the result.
