@@ -93,7 +93,7 @@ impl Report {
             write_row(
                 formatter,
                 "",
-                format!("longest outage {} ms, at {:.1} s", outage.duration_ms, outage.at_s),
+                format!("longest gap between acknowledgements {} ms, at {:.1} s", outage.duration_ms, outage.at_s),
             )?;
         }
         let text = format!(
@@ -190,7 +190,7 @@ impl Report {
         let generator = &self.generator;
         let lateness_ms = generator.lateness.compute_quantile_ms(0.99);
         let text = format!(
-            "{} threads, {:.2} cores, lateness p99 {lateness_ms:.2} ms{}",
+            "threads {}, cores {:.2}, lateness p99 {lateness_ms:.2} ms{}",
             generator.thread_count,
             compute_ratio(generator.cpu_seconds, self.warmup_s + self.measured_s),
             if lateness_ms > SATURATED_LATENESS_MS {
@@ -207,7 +207,7 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "{}: replicas {}, seed {}, {:.0} s measured after {:.0} s of warm-up",
+            "{}: replicas {}, seed {}, {:.1} s measured after {:.0} s of warm-up",
             self.name, self.replica_count, self.scenario.seed, self.measured_s, self.warmup_s
         )?;
         self.write_load(formatter)?;

@@ -291,7 +291,7 @@ impl Scenario {
             candidate_count: section.candidates.unwrap_or(0).into(),
             shard_count: section.shards.map_or(spec.shard_count, Into::into),
             copy_count: section.copies.map_or(spec.copy_count, Into::into),
-            page_count: section.page_count.unwrap_or(390_000_000),
+            page_count: section.page_count.unwrap_or(spec.page_count),
             // The cluster file stores signed 64-bit integers.
             fill_seed: Some(mix_bits(!self.seed) >> 1),
             settings: Settings {
