@@ -27,7 +27,7 @@ const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// How long a refusal by the page service counts as overload.
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 /// The longest expected queueing that a read is admitted to, under overload and otherwise.
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(10);
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(3);
 const BURST_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// Retries earned by each successful fetch, and the most that can be saved.
 const RETRY_RATIO: f64 = 0.1;

@@ -12,9 +12,11 @@ use porthold_core::{Deadline, Error, Priority, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// The queue holds this much work. It bounds the latency that overload adds to admitted requests.
-const QUEUE_DURATION: Duration = Duration::from_millis(10);
-/// A request that others keep overtaking is refused after this long.
+/// The queue holds this much work. It bounds the latency that overload adds to admitted requests. See
+/// `journal/overload.md`.
+const QUEUE_DURATION: Duration = Duration::from_millis(4);
+/// A request that others keep overtaking is refused after this long. Commits alone may queue this
+/// much work, since a primary sends a burst after any stall.
 const MAX_WAIT: Duration = Duration::from_millis(30);
 /// Unused capacity is kept for this long. It covers late wakeups of the task that drains the queue.
 const BURST_DURATION: Duration = Duration::from_millis(20);
@@ -50,6 +52,7 @@ impl CapacityLimiter {
                 tokens: max_tokens,
                 refilled_at: Instant::now(),
                 max_queued: ((rate * QUEUE_DURATION.as_secs_f64()) as usize).max(4),
+                max_queued_commits: ((rate * MAX_WAIT.as_secs_f64()) as usize).max(4),
                 queued_count: 0,
                 queues: Default::default(),
                 is_draining: false,
@@ -139,6 +142,7 @@ struct Bucket {
     tokens: f64,
     refilled_at: Instant,
     max_queued: usize,
+    max_queued_commits: usize,
     queued_count: usize,
     /// Indexed by `Priority`.
     queues: [FairQueue; 3],
@@ -170,7 +174,9 @@ impl Bucket {
 
     fn enqueue(&mut self, client: u64, priority: Priority, waiter: Waiter) {
         self.queues[priority as usize].clients.entry(client).or_default().push_back(waiter);
-        if self.queued_count < self.max_queued {
+        let has_only_commits = self.queues[1..].iter().all(|queue| queue.clients.is_empty());
+        let max_queued = if has_only_commits { self.max_queued_commits } else { self.max_queued };
+        if self.queued_count < max_queued {
             self.queued_count += 1;
         } else {
             self.queues.iter_mut().rev().find_map(FairQueue::pop_excess);
@@ -227,6 +233,18 @@ mod tests {
         assert!(counts[0] < 50, "{counts:?}");
         assert!(counts[1..3].iter().all(|count| (2900..3300).contains(count)), "{counts:?}");
         assert_eq!(counts[3..], [1000, 3000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queues_a_longer_burst_of_commits_than_of_reads() {
+        for (priority, expected_count) in [(Priority::Commit, 450), (Priority::Demand, 240)] {
+            let limiter = CapacityLimiter::new(Some(10_000.0));
+            let submit = |_| limiter.submit(0, priority, Instant::now() + MAX_WAIT);
+            let admissions = (0..450).map(submit).map(futures::future::OptionFuture::from);
+            let outcomes = futures::future::join_all(Vec::from_iter(admissions)).await;
+            let admitted = outcomes.iter().filter(|&outcome| *outcome != Some(Err(OVERLOADED)));
+            assert_eq!(admitted.count(), expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]
