@@ -35,14 +35,26 @@ pub fn reserve_cores(
 
 /// Gives each replica `replica_cores` of `cpus`. If enough remain, every other worker and load
 /// thread gets one too, since a thread that waits for a core would be measured as latency.
+/// Replicas that do not fit share what the others leave, so that they cannot starve the commit path.
 fn plan_cores(
     spec: &mut ClusterSpec,
     mut cpus: Vec<usize>,
     replica_cores: usize,
     load_thread_count: usize,
 ) -> CorePlan {
+    let page_names = (0..spec.shard_count * spec.copy_count).map(|index| format!("page-{index}"));
+    let log_names = (0..LOG_NODE_COUNT).map(|index| format!("log-{index}"));
+    let service_names: Vec<_> = page_names.chain(log_names).collect();
+    let other_count = load_thread_count + service_names.len() + MIN_SHARED_CORES;
     let required_count = spec.replica_count as usize * replica_cores;
-    let reserved_count = required_count.min(cpus.len() - cpus.len().div_ceil(4));
+    let quarter_count = cpus.len().div_ceil(4);
+    let max_count = cpus.len() - quarter_count;
+    let spare_count = cpus.len().saturating_sub(other_count + PRIMARY_CORES.0);
+    let reserved_count = if required_count > max_count && spare_count >= quarter_count {
+        spare_count.min(max_count)
+    } else {
+        required_count.min(max_count)
+    };
     let note = (reserved_count < required_count).then(|| {
         format!(
             "replica_cores needs {required_count} cores, but only {reserved_count} of {} can be \
@@ -53,16 +65,13 @@ fn plan_cores(
     if reserved_count == 0 {
         return CorePlan { note, ..CorePlan::default() };
     }
-    let mut take_cpus = |count| cpus.split_off(cpus.len() - count);
-    let mut next_cpus = take_cpus(reserved_count).into_iter().cycle();
-    for index in 0..spec.replica_count {
-        let replica_cpus = next_cpus.by_ref().take(replica_cores.min(reserved_count)).collect();
-        spec.cpu_sets.push((format!("replica-{index}"), replica_cpus));
+    let reserved_cpus = cpus.split_off(cpus.len() - reserved_count);
+    if reserved_count < required_count {
+        spec.cpu_sets.push(("replica-*".into(), reserved_cpus));
+    } else {
+        let sets = reserved_cpus.chunks(replica_cores).enumerate();
+        spec.cpu_sets.extend(sets.map(|(index, set)| (format!("replica-{index}"), set.to_vec())));
     }
-    let page_names = (0..spec.shard_count * spec.copy_count).map(|index| format!("page-{index}"));
-    let log_names = (0..LOG_NODE_COUNT).map(|index| format!("log-{index}"));
-    let service_names: Vec<_> = page_names.chain(log_names).collect();
-    let other_count = load_thread_count + service_names.len() + MIN_SHARED_CORES;
     let primary_count = cpus.len().saturating_sub(other_count).min(PRIMARY_CORES.1);
     let mut load_cpus = Vec::new();
     if primary_count >= PRIMARY_CORES.0 {
@@ -78,6 +87,14 @@ fn plan_cores(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replicas_that_do_not_fit_share_the_cores_that_the_others_leave() {
+        let mut spec = ClusterSpec { replica_count: 40, shard_count: 2, ..Default::default() };
+        let plan = plan_cores(&mut spec, (0..32).collect(), 1, 4);
+        assert_eq!(spec.cpu_sets[0], ("replica-*".into(), Vec::from_iter(18..32)));
+        assert_eq!((spec.worker_cpu_sets.len(), plan.load_cpus.len()), (8, 4));
+    }
 
     #[test]
     fn gives_every_worker_a_core_only_if_all_of_them_fit() {

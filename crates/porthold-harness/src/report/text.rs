@@ -93,7 +93,10 @@ impl Report {
             write_row(
                 formatter,
                 "",
-                format!("longest gap between acknowledgements {} ms, at {:.1} s", outage.duration_ms, outage.at_s),
+                format!(
+                    "longest gap between acknowledgements {} ms, at {:.1} s",
+                    outage.duration_ms, outage.at_s
+                ),
             )?;
         }
         let text = format!(
