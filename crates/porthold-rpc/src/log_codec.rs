@@ -136,9 +136,36 @@ pub fn decode_page_set(mut bytes: &[u8], page_count: usize) -> Result<Vec<PageId
     let mut pages = Vec::with_capacity(page_count.min(bytes.len()));
     let mut page = 0u64;
     while !bytes.is_empty() {
-        let difference = decode_varint(&mut bytes).map_err(|_| corrupt())?;
+        let difference = match *bytes {
+            // A dense set mixes lengths 1 and 2 at random, so a branch on the length mispredicts.
+            [first, second, ..] if first & second < 0x80 => {
+                let is_long = u64::from(first >> 7);
+                bytes = &bytes[1 + is_long as usize..];
+                u64::from(first & 0x7F) | (is_long * (u64::from(second) << 7))
+            }
+            _ => decode_varint(&mut bytes).map_err(|_| corrupt())?,
+        };
         page = page.checked_add(difference).ok_or_else(corrupt)?;
         pages.push(PageId(page));
     }
     if pages.len() == page_count { Ok(pages) } else { Err(corrupt()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_page_differences_of_every_length_and_refuses_a_truncated_one() {
+        let differences = [0, 127, 128, 1, 16_383, 16_384, 5, 1 << 40, 300];
+        let (mut bytes, mut expected, mut page) = (Vec::new(), Vec::new(), 0);
+        for difference in differences {
+            prost::encoding::encode_varint(difference, &mut bytes);
+            page += difference;
+            expected.push(PageId(page));
+            assert_eq!(decode_page_set(&bytes, expected.len()), Ok(expected.clone()));
+        }
+        bytes.pop();
+        assert!(matches!(decode_page_set(&bytes, expected.len()), Err(Error::Corrupt(_))));
+    }
 }
