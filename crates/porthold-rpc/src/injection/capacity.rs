@@ -20,6 +20,9 @@ const QUEUE_DURATION: Duration = Duration::from_millis(4);
 const MAX_WAIT: Duration = Duration::from_millis(30);
 /// Unused capacity is kept for this long. It covers late wakeups of the task that drains the queue.
 const BURST_DURATION: Duration = Duration::from_millis(20);
+/// Prefetches are served only while all requests together use less than this share of the capacity.
+/// A node near its limit answers every request more slowly. See `journal/prewarm.md`.
+const PREFETCH_UTILIZATION: f64 = 0.8;
 const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 
 /// A token bucket with a short queue.
@@ -50,6 +53,7 @@ impl CapacityLimiter {
                 rate,
                 max_tokens,
                 tokens: max_tokens,
+                prefetch_tokens: max_tokens / 2.0,
                 refilled_at: Instant::now(),
                 max_queued: ((rate * QUEUE_DURATION.as_secs_f64()) as usize).max(4),
                 max_queued_commits: ((rate * MAX_WAIT.as_secs_f64()) as usize).max(4),
@@ -140,6 +144,8 @@ struct Bucket {
     rate: f64,
     max_tokens: f64,
     tokens: f64,
+    /// Refilled at `PREFETCH_UTILIZATION` of the rate, and spent by requests of every priority.
+    prefetch_tokens: f64,
     refilled_at: Instant,
     max_queued: usize,
     max_queued_commits: usize,
@@ -152,15 +158,25 @@ struct Bucket {
 impl Bucket {
     fn take_token(&mut self, priority: Priority) -> bool {
         // Prefetch leaves half of the burst, so that it never makes a demand read queue.
-        let reserve = if priority == Priority::Prefetch { self.max_tokens / 2.0 } else { 0.0 };
-        let is_available = self.tokens >= reserve + 1.0;
-        self.tokens -= f64::from(u8::from(is_available));
+        let is_available = match priority {
+            Priority::Prefetch => {
+                self.tokens >= self.max_tokens / 2.0 + 1.0 && self.prefetch_tokens >= 1.0
+            }
+            _ => self.tokens >= 1.0,
+        };
+        if is_available {
+            self.tokens -= 1.0;
+            self.prefetch_tokens = (self.prefetch_tokens - 1.0).max(-self.max_tokens);
+        }
         is_available
     }
 
     fn admit_queued(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
-        self.tokens = (self.tokens + elapsed.as_secs_f64() * self.rate).min(self.max_tokens);
+        let refill = elapsed.as_secs_f64() * self.rate;
+        self.tokens = (self.tokens + refill).min(self.max_tokens);
+        self.prefetch_tokens =
+            (self.prefetch_tokens + refill * PREFETCH_UTILIZATION).min(self.max_tokens / 2.0);
         for priority in [Priority::Commit, Priority::Demand, Priority::Prefetch] {
             while !self.queues[priority as usize].clients.is_empty() && self.take_token(priority) {
                 let waiter = self.queues[priority as usize].pop_next().expect("checked above");
@@ -248,9 +264,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn gives_spare_capacity_to_prefetch() {
+    async fn gives_prefetch_the_spare_capacity_below_its_utilization_limit() {
         let counts = count_admitted(&[(Priority::Prefetch, 30), (Priority::Demand, 4)]).await;
-        assert!((5900..6400).contains(&counts[0]), "{counts:?}");
+        assert!((3900..4400).contains(&counts[0]), "{counts:?}");
         assert_eq!(counts[1], 4000);
     }
 }
