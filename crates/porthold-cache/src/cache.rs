@@ -207,7 +207,7 @@ impl Cache {
     }
 
     /// Calls `visit` on the allocated frames from `start`, releasing the lock between chunks.
-    pub(crate) fn sweep_frames(
+    fn sweep_frames(
         &self,
         mut start: u32,
         mut visit: impl FnMut(&mut FramePool, std::ops::Range<u32>),

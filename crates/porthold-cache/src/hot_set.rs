@@ -5,7 +5,7 @@ use std::time::Duration;
 use porthold_core::PageId;
 
 use crate::Cache;
-use crate::eviction::Placement;
+use crate::eviction::{FREQUENCY_COUNT, Placement};
 
 /// The resident pages of a cache.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,17 +32,17 @@ pub struct CacheStatus {
 }
 
 impl Cache {
-    /// Lists the resident pages. Blocks for a scan of the frames.
+    /// Lists the resident pages. Blocks for a scan of the frames, which holds no lock.
     pub fn list_hot_pages(&self) -> HotSet {
-        let mut pages = Vec::with_capacity(self.get_status().resident_pages);
-        self.sweep_frames(0, |pool, frames| pages.extend(pool.list_pages(frames)));
-        // The sort is stable: in a cache that filled from cold, hotter pages have lower frames.
-        pages.sort_by_key(|&(frequency, _)| std::cmp::Reverse(frequency));
-        HotSet {
-            reused_count: pages
-                .partition_point(|&(frequency, _)| frequency >= Placement::Hot as u8),
-            pages: pages.into_iter().map(|(_, page)| page).collect(),
+        let frame_count = self.0.state.lock().pool.allocated_count();
+        // Each group keeps frame order: in a cache that filled from cold, hotter pages come first.
+        let mut groups: [Vec<PageId>; FREQUENCY_COUNT] = Default::default();
+        for (frequency, page) in self.0.frames.list_pages(frame_count) {
+            groups[usize::from(frequency).min(FREQUENCY_COUNT - 1)].push(page);
         }
+        let reused_count = groups[Placement::Hot as usize..].iter().map(Vec::len).sum();
+        groups.reverse();
+        HotSet { reused_count, pages: groups.concat() }
     }
 
     /// Returns the current status.

@@ -140,7 +140,7 @@ impl Node for ComputeNode {
             self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
             if let Some((prewarmer, task)) = &self.prewarm {
                 task.abort();
-                prewarmer.save_list().await;
+                prewarmer.save_list(0).await;
             }
         })
     }

@@ -16,7 +16,7 @@ const TICKS_PER_TURNOVER: usize = 64;
 /// A page is not evicted in its first ticks while there is an older one.
 const MIN_AGE_TICKS: i64 = 4;
 /// Frequency 0 is a page of a scan, 1 a page read once, and each later tick with a read adds one.
-const FREQUENCY_COUNT: usize = 5;
+pub(crate) const FREQUENCY_COUNT: usize = 5;
 /// The bonus in ticks, by weight and frequency. Weight 0 is LRU, except that scans go first.
 const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
     [[i64::MIN, 0, 0, 0, 0], [i64::MIN, 0, 48, 64, 96], [i64::MIN, 0, 192, 384, 768]];

@@ -192,14 +192,6 @@ impl FramePool {
         }
     }
 
-    /// Returns the frequency and page of each linked frame in `frames`.
-    pub(crate) fn list_pages(&self, frames: Range<u32>) -> impl Iterator<Item = (u8, PageId)> {
-        let headers = frames.map(|index| self.table().get_header(FrameId(index)));
-        headers
-            .filter(|header| header.stamp.get() != UNLINKED)
-            .map(|header| (header.load_usage().frequency, PageId(header.page.get())))
-    }
-
     /// Empties `frames`, which are at or above the limit, and frees their memory.
     pub(crate) fn release_frames(&mut self, frames: Range<u32>) {
         assert!(frames.start >= self.frame_limit);

@@ -13,7 +13,7 @@ use porthold_core::{Lsn, PageId};
 
 use super::region::{Atomics, Region, prefetch_line};
 use super::shared_file::SharedFile;
-use super::stamp::GENERATION_STEP;
+use super::stamp::{GENERATION_STEP, UNLINKED};
 use super::undo::{UndoLog, Version};
 use crate::eviction::{FrameUsage, Usage};
 use crate::hash::hash_to_index;
@@ -181,6 +181,15 @@ impl FrameTable {
     fn find_frame(&self, page: PageId) -> Option<FrameId> {
         let mut chain = self.walk_chain(page).take(MAX_CHAIN_STEPS);
         chain.find(|&frame| self.get_header(frame).page.get() == page.0)
+    }
+
+    /// Returns the frequency and page of each linked frame below `frame_count`. A frame that changes
+    /// meanwhile may be left out, or give its previous page.
+    pub(crate) fn list_pages(&self, frame_count: u32) -> impl Iterator<Item = (u8, PageId)> {
+        let headers = (0..frame_count).map(|index| self.get_header(FrameId(index)));
+        headers
+            .filter(|header| header.stamp.get() != UNLINKED)
+            .map(|header| (header.load_usage().frequency, PageId(header.page.get())))
     }
 
     /// Returns whether a read of the newest version of `page` would probably hit.

@@ -26,6 +26,8 @@ use self::pacer::{Pacer, Round};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Saving a large list takes a core for a second, which must not be a busy worker's.
+const PERIODIC_SAVE_NICENESS: i32 = 19;
 /// How often a failover candidate asks the primary for its list.
 const CANDIDATE_INTERVAL: Duration = Duration::from_secs(10);
 /// A start is delayed by up to this for each other replica, which may be starting too.
@@ -95,7 +97,7 @@ impl Prewarmer {
         let save_periodically = async {
             loop {
                 sleep(add_jitter(SAVE_INTERVAL)).await;
-                self.save_list().await;
+                self.save_list(PERIODIC_SAVE_NICENESS).await;
             }
         };
         tokio::join!(save_periodically, self.follow_primary());
@@ -157,18 +159,22 @@ impl Prewarmer {
     }
 
     /// Writes the hot list to the data directory, unless that would replace a better one.
-    pub(crate) async fn save_list(&self) {
+    /// `niceness` lowers the priority of the thread that does it.
+    pub(crate) async fn save_list(&self, niceness: i32) {
         let cache = self.compute.cache().clone();
         if !self.is_loaded.load(Relaxed) || cache.get_status().resident_pages == 0 {
             return;
         }
         let (path, database) = (self.path.clone(), self.cluster.database);
         let file_guard = self.file_lock.clone().lock_owned().await;
-        let result = run_blocking(move || {
+        let save = move || {
             let _file_guard = file_guard;
+            // On Linux it applies to this thread alone, and cannot be undone.
+            let _ = rustix::process::nice(niceness);
             write_list(&path, &encode_list(database, &cache.list_hot_pages().pages))
                 .map_err(|error| Error::Unavailable(format!("{}: {error}", path.display())))
-        });
+        };
+        let result = run_blocking(|| std::thread::spawn(save).join().expect("saving panicked"));
         match result.await {
             Ok(()) => _ = self.counters.saved_lists.fetch_add(1, Relaxed),
             Err(error) => tracing::warn!(%error, "cannot save the hot list"),
