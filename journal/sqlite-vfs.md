@@ -106,7 +106,8 @@ while an export took 1.2 s. It took three diagnoses, on a shared machine:
 | A prefetch loads the newest version. With uniform payers every block changes within a second, so the scan's older snapshot fetched each again, one at a time. Read up to 512 blocks in one batch at the snapshot's LSN, into a buffer of the transaction | Idle: 0.8 to 1.0 s in either direction, and the stall is gone (1.8 s). Beside 33,000 payments/s, two replicas completed 14 sums of 726 MB in 25 s, where they had completed none |
 
 The buffer replaced the backward prefetch. It is synchronous, so idle backward scans are slower than
-with prefetch, and the cache's own readahead still fetches newest versions that a busy scan cannot use.
+with prefetch. The cache's own readahead fetched newest versions that a busy scan cannot use, so the VFS
+turns it off. A cold `integrity_check` of 157 MB took 1.5 to 1.9 s without it and 1.7 to 1.9 s with it.
 
 ## What the differential test found
 

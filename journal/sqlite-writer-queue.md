@@ -2,8 +2,8 @@
 
 SQLite has one write lock. A commit takes about 2.4 ms to become durable on three log nodes, and a
 payment on a database of 10 times the cache misses 1.3 times, at 1 to 5 ms each. 30,000 payments a second
-leave 33 us under the lock, so neither wait can happen there. All figures are from a shared 32-core VM,
-by `examples/benchmark`.
+leave 33 us under the lock, so neither wait can happen there. Figures are by `examples/benchmark`, on a
+shared 32-core VM unless they say otherwise.
 
 ## Plain connections hold the lock until the commit is durable
 
@@ -63,8 +63,33 @@ The profiles say more. At first glibc's allocator took 28% of the writer's threa
 allocates 1 KiB at a time, 17 times a payment, and each written block took 8 KiB. With reused buffers it
 took about 13%, and with mimalloc and no task allocation about 2%.
 
-Now that thread is 97% busy at 30 us a payment, and 40% of it is `memmove`: each of four 4 KiB pages is
+That thread was then 97% busy at 30 us a payment, and 40% of it was `memmove`: each of four 4 KiB pages is
 copied into the journal and the write set, and the cold ones into SQLite's cache. B-tree search takes
 11%. A payment runs 2.3 times, counting restarts. What is left to try: savepoints for jobs that cannot
 affect each other, which would copy hot pages once for each group, and a read-only first run on another
 thread, which would remove most restarts.
+
+## Under faults
+
+The first figure with faults was 22,900 payments a second, at a load average of 31 to 44. The faults were
+not the cause: on an idle VM the same queue made 33,101, although it fell to about 22,000 for the last
+10 s, after the takeover. `top` showed two limits: the writer's thread, and one of each page node's two
+workers, both about 90% busy. The page nodes served the primary's misses and the replicas' scans.
+
+| Change | Its own effect |
+|---|---|
+| SQLite's cache from 500 pages to 48. Its pages are copies that are seldom reused, and 2 MB of them overflow a 1 MB L2 cache: `sqlite3BtreeTableMoveto` and `pcache1Fetch` took 14 to 22% of the thread | The thread's CPU for a payment, in three alternating runs: 23.1, 23.7 and 23.8 us, against 21.6, 18.7 and 19.1. One pair on the idle VM: 30,657 and 39,398 a second, but the first was profiled and its host was busy |
+| 2,000 pages instead | 25.2 us against 22.5, in one run |
+| The cache's readahead off, and 4 workers for each page node | Not measured apart |
+
+Together, three runs with faults made 37,572, 41,112 and 41,135, and no second after the takeover was
+below 29,000. The page nodes' code changed in between too, so the cause of the earlier drop is not proved.
+
+## From Python
+
+`porthold_execute` makes 33,000 to 36,000 payments a second from 512 Rust threads, but only 3,700 to 4,100
+from 32 or 256 Python threads (780 to 850 with `BEGIN` and `COMMIT`). On 8 shared cores it made 5,600 to
+7,700. There the writer's thread was 18% busy, and 70% of the Python threads' samples were in pthread
+mutexes and condition variables, as the interpreter lock uses. Python's `sqlite3` releases that lock
+several times for each statement: a `SELECT` of five parameters on `:memory:` fell from 573,000 a second
+on one thread to 19,000 on 32. Not tried: several payments in one script, or a free-threaded Python.
