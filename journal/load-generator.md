@@ -20,7 +20,7 @@ Tokio's timer has 1 ms ticks, so the schedule uses the `timerfd` that delay inje
 A command costs 24 to 28 microseconds of generator CPU (1.89 cores for 70,000 commands/s, and 2.54 for
 90,000). In a profile, 73% of that was the kernel, since a loopback `send` also runs the receiver's TCP
 stack and wakes it, and 24% was the binary. The first guess of 40,000 commands/s for each thread left
-the threads 95% busy; it became 24,000, and 32,000 once threads had cores of their own. This is not far below a server's cost for a hit, so the main job
+the threads 95% busy; it became 24,000, or 32,000 for a thread with a core of its own. This is not far below a server's cost for a hit, so the main job
 takes about six cores of generator. Not tried: busy polling, which would also spare the server its
 wake-up calls, and `io_uring`.
 

@@ -118,8 +118,11 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
         .transpose()?;
     scenario.validate_for_config(&config, trace.as_deref())?;
     let share = arguments.share.unwrap_or(Share::WHOLE);
-    let load_thread_count =
+    let shared_thread_count =
         LoadPlan::new(&scenario, trace.as_ref(), &config, share, 0, &[])?.threads.len();
+    // A thread with a core to itself sends a third more.
+    let load_thread_count =
+        scenario.workload.load_threads.map_or((3 * shared_thread_count).div_ceil(4), usize::from);
     let mut load_cpus = Vec::new();
     if let (Target::Local(spec), Some(replica_cores)) =
         (&mut target, scenario.cluster.replica_cores)

@@ -4,8 +4,10 @@ use anyhow::Result;
 use porthold_config::{ClusterSpec, LOG_NODE_COUNT};
 use porthold_core::{list_process_cpus, set_thread_cpus};
 
-/// The least and the most cores that the primary gets to itself. A page or log node gets one.
+/// The least and the most cores that the primary gets to itself. A log node gets one.
 const PRIMARY_CORES: (usize, usize) = (4, 6);
+/// The same for the page nodes together, each of which gets at least one.
+const PAGE_CORES: (usize, usize) = (4, 8);
 /// The cores that stay shared, for merges, disk writers and the checker.
 const MIN_SHARED_CORES: usize = 3;
 
@@ -42,14 +44,17 @@ fn plan_cores(
     replica_cores: usize,
     load_thread_count: usize,
 ) -> CorePlan {
-    let page_names = (0..spec.shard_count * spec.copy_count).map(|index| format!("page-{index}"));
-    let log_names = (0..LOG_NODE_COUNT).map(|index| format!("log-{index}"));
-    let service_names: Vec<_> = page_names.chain(log_names).collect();
-    let other_count = load_thread_count + service_names.len() + MIN_SHARED_CORES;
+    let page_node_count = (spec.shard_count * spec.copy_count).max(1) as usize;
+    let min_page_cores = PAGE_CORES.0.div_ceil(page_node_count);
+    let other_count = load_thread_count
+        + page_node_count * min_page_cores
+        + LOG_NODE_COUNT as usize
+        + PRIMARY_CORES.0
+        + MIN_SHARED_CORES;
     let required_count = spec.replica_count as usize * replica_cores;
     let quarter_count = cpus.len().div_ceil(4);
     let max_count = cpus.len() - quarter_count;
-    let spare_count = cpus.len().saturating_sub(other_count + PRIMARY_CORES.0);
+    let spare_count = cpus.len().saturating_sub(other_count);
     let reserved_count = if required_count > max_count && spare_count >= quarter_count {
         spare_count.min(max_count)
     } else {
@@ -72,12 +77,17 @@ fn plan_cores(
         let sets = reserved_cpus.chunks(replica_cores).enumerate();
         spec.cpu_sets.extend(sets.map(|(index, set)| (format!("replica-{index}"), set.to_vec())));
     }
-    let primary_count = cpus.len().saturating_sub(other_count).min(PRIMARY_CORES.1);
     let mut load_cpus = Vec::new();
-    if primary_count >= PRIMARY_CORES.0 {
+    if let Some(extra_count) = cpus.len().checked_sub(other_count) {
+        let page_cores = (min_page_cores + extra_count / page_node_count)
+            .min(PAGE_CORES.1.div_ceil(page_node_count));
+        let extra_count = extra_count - (page_cores - min_page_cores) * page_node_count;
+        let primary = ("primary".into(), (PRIMARY_CORES.0 + extra_count).min(PRIMARY_CORES.1));
+        let pages = (0..page_node_count).map(|index| (format!("page-{index}"), page_cores));
+        let logs = (0..LOG_NODE_COUNT).map(|index| (format!("log-{index}"), 1));
         let mut take_cpus = |count| cpus.split_off(cpus.len() - count);
-        spec.worker_cpu_sets.push(("primary".into(), take_cpus(primary_count)));
-        spec.worker_cpu_sets.extend(service_names.into_iter().map(|name| (name, take_cpus(1))));
+        let nodes = [primary].into_iter().chain(pages).chain(logs);
+        spec.worker_cpu_sets.extend(nodes.map(|(name, count)| (name, take_cpus(count))));
         load_cpus = take_cpus(load_thread_count);
     }
     spec.cpu_sets.push(("*".into(), cpus.clone()));
@@ -94,6 +104,14 @@ mod tests {
         let plan = plan_cores(&mut spec, (0..32).collect(), 1, 4);
         assert_eq!(spec.cpu_sets[0], ("replica-*".into(), Vec::from_iter(18..32)));
         assert_eq!((spec.worker_cpu_sets.len(), plan.load_cpus.len()), (8, 4));
+    }
+
+    #[test]
+    fn gives_the_nodes_of_a_single_shard_several_cores() {
+        let mut spec = ClusterSpec { replica_count: 1, shard_count: 1, ..Default::default() };
+        plan_cores(&mut spec, (0..32).collect(), 4, 8);
+        let counts = spec.worker_cpu_sets.iter().map(|(_, cpus)| cpus.len());
+        assert_eq!(Vec::from_iter(counts), [6, 4, 4, 1, 1, 1]);
     }
 
     #[test]

@@ -13,9 +13,9 @@ use crate::request::{RequestSource, Target};
 use crate::scenario::Scenario;
 use crate::trace::Trace;
 
-/// Commands a second for each thread, which keep it about three quarters busy on loopback. See
+/// Commands a second for each thread, which keep it about two thirds busy on loopback. See
 /// `journal/load-generator.md`.
-const COMMANDS_PER_THREAD: u64 = 32_000;
+const COMMANDS_PER_THREAD: u64 = 24_000;
 /// Descriptors for files, status requests and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 256;
 const DEFAULT_SESSION_COUNT: u32 = 100_000;

@@ -23,8 +23,10 @@ pub fn list_names() -> String {
 
 /// Returns a short `payments` scenario that leaves headroom on `core_count` cores.
 pub fn generate_default(core_count: usize) -> String {
-    let commit_rate = (250 * core_count.saturating_sub(2)).clamp(200, 7_500);
-    let query_rate = (200 * core_count.saturating_sub(2)).clamp(200, 6_000);
+    let commit_rate = (400 * core_count.saturating_sub(2)).clamp(400, 12_000);
+    let query_rate = (500 * core_count.saturating_sub(2)).clamp(500, 15_000);
+    // The warm-up must load the index's leaves, as the full scenario's does.
+    let page_count = 2_000_000 + 4_000 * query_rate;
     let cache_mib = (32 * core_count).clamp(128, 1024);
     let connection_count = (32 * core_count).min(512);
     format!(
@@ -33,7 +35,7 @@ pub fn generate_default(core_count: usize) -> String {
 
         [cluster]
         replicas = 1
-        page_count = 390_000_000
+        page_count = {page_count}
         cache_size = "{cache_mib}MiB"
         fetch_delay = ["1ms", "5ms"]
 

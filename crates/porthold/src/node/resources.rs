@@ -63,7 +63,8 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
         // The runtime cannot grow at a takeover. See `journal/chaos.md`.
         Role::Replica if node.candidate => 8,
         Role::Replica => 4,
-        Role::Log | Role::Page => 2,
+        Role::Page => (8 / peer_count).max(2),
+        Role::Log => 2,
     };
     cpu_count.div_ceil(peer_count).min(limit)
 }
