@@ -6,6 +6,8 @@ use rustc_hash::FxHashMap;
 
 /// Bounds the memory kept for reuse after a large commit.
 const MAX_SPARE_ENTRIES: usize = 4096;
+/// The capacity that [`ChangeSet::clear`] keeps: that of a hash table with 32 buckets.
+const CLEARED_CAPACITY: usize = 28;
 
 /// Every change to one page since its entry was created.
 pub(crate) struct PageEntry {
@@ -136,7 +138,7 @@ impl ChangeSet {
             recycle_patch(&mut self.spare_patches, entry.patch);
         }
         // Iteration visits every bucket, so one large commit must not slow down the later ones.
-        self.entries.shrink_to(28);
+        self.entries.shrink_to(CLEARED_CAPACITY);
         self.discards.clear();
     }
 

@@ -14,7 +14,7 @@ use crate::{Compute, StartRole};
 
 /// Bounds each step of a promotion. A step that loads commit ids keeps its progress.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds a candidate's periodic requests, which delay its next look at the writer.
+/// Bounds a candidate's periodic requests, which delay its next check of the writer.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the log may take to report a writer inactive after its process has died.
 const WRITER_EXPIRY: Duration = Duration::from_millis(1500);

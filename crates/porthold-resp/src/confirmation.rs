@@ -3,7 +3,8 @@
 use porthold_compute::Position;
 use porthold_core::{Deadline, Lsn, Result};
 
-/// It started after all the connection's buffered input was received (invariant 9).
+/// A request for the log's end, started after all the connection's buffered input was received
+/// (invariant 9).
 pub(crate) struct Confirmation {
     started_at: Deadline,
     /// `None` while it runs, and once its error has been reported.

@@ -168,7 +168,7 @@ async fn accept_clients(
         };
         let (state, sender) = (port.loops.iter().zip(&senders))
             .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
-            .expect("a runtime has a worker");
+            .expect("a port has a loop");
         state.connection_count.fetch_add(1, Ordering::Relaxed);
         let id = port.accepted_count.fetch_add(1, Ordering::Relaxed) + 1;
         // It fails only after that loop has panicked.

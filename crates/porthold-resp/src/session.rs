@@ -71,7 +71,7 @@ enum Outcome {
     Read(ReadRequest, ReadData),
     Commit(Lsn),
     Encoded(Vec<u8>),
-    /// It has no reply.
+    /// The result of a [`Confirmation`], which has no reply of its own.
     LogEnd(Result<Lsn>),
 }
 

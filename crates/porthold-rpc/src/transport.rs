@@ -30,7 +30,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// It is closed if the reply takes this long, which allows for a starved peer on a busy machine.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A server that resumes from a pause reads calls together with their cancellations. Past this many,
-/// 20 by default, it closes the connection.
+/// it closes the connection, so the `h2` crate's default of 20 is too low.
 const MAX_UNACCEPTED_RESETS: usize = 1024;
 /// Accepted sockets that wait for one worker. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;

@@ -47,7 +47,6 @@ pub(crate) struct Checker {
     log: MemoryLog,
     max_staleness: Duration,
     retention_period: Duration,
-
     model: Model,
     /// The model includes the log through this LSN.
     end_lsn: Lsn,
@@ -71,7 +70,6 @@ impl Checker {
             log,
             max_staleness: parameters.max_staleness,
             retention_period: parameters.retention,
-
             model: Model::new(&parameters.pages, parameters.fill_seed),
             end_lsn: Lsn(0),
             record_times: Vec::new(),
@@ -323,7 +321,6 @@ impl Checker {
         let is_allowed = match error {
             Error::Timeout { .. } | Error::Overloaded { .. } | Error::Unavailable(_) => true,
             Error::TooOld { .. } => lsn.is_some_and(|lsn| lsn < horizon),
-
             _ => false,
         };
         require!(self.context, is_allowed, "read at {lsn:?} with horizon={horizon} gave: {error}");

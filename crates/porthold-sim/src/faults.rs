@@ -39,7 +39,7 @@ define_faults! {
     /// Cuts one or both directions of one or both of a node's links.
     Partition => "fault.partition",
     Promote => "fault.promote",
-Resign => "fault.resign",
+    Resign => "fault.resign",
     /// The log reports a live writer as silent, so that candidates take over from it.
     MissedHeartbeats => "fault.missed_heartbeats",
     ReplayPause => "fault.replay_pause",
@@ -49,8 +49,8 @@ Resign => "fault.resign",
     CacheWipe => "fault.cache_wipe",
     CacheResize => "fault.cache_resize",
     Prefetch => "fault.prefetch",
-/// Loads the hot pages of another node.
-Prewarm => "fault.prewarm",
+    /// Loads the hot pages of another node.
+    Prewarm => "fault.prewarm",
 }
 
 /// The end of a fault.

@@ -30,7 +30,7 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// Starts a process with no local state and publishes its endpoint.
+    /// Starts a process and publishes its endpoint. Only shared memory survives from the last one.
     pub fn start(
         world: &World,
         node_index: usize,

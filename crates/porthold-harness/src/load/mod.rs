@@ -31,6 +31,8 @@ use crate::protocol::classify_error;
 use crate::scenario::Workload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+const FILE_LIMIT_ERROR: &str =
+    "the connections exceed the open-file limit; raise `ulimit -n` or lower `connections`";
 
 /// Returns the computes in the order that compute indexes refer to.
 pub fn list_computes(config: &ClusterConfig) -> Vec<NodeConfig> {
@@ -175,10 +177,7 @@ impl Load {
             let thread =
                 std::thread::Builder::new().name(format!("load-{index}")).spawn(move || {
                     if plan.needs_file_tables {
-                        file_table::unshare_file_table().context(
-                        "the connections exceed the open-file limit; raise `ulimit -n` or lower \
-                         `connections`",
-                    )?;
+                        file_table::unshare_file_table().context(FILE_LIMIT_ERROR)?;
                     }
                     worker::run_worker(state, thread_plan, recorders)
                 });

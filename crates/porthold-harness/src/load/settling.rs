@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-/// Commits that one thread resends at once. Resending all of them tripled the load on an
+/// Commits that one thread resends at once. Without a limit, resends triple the load on an
 /// overloaded primary.
 const MAX_ACTIVE_COUNT: usize = 128;
 /// A commit can be settled only while the primary remembers the ids since its first attempt, which

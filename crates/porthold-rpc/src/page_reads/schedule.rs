@@ -6,8 +6,8 @@ use tokio::time::Instant;
 
 const TICK_MICROS: u64 = 250;
 
-/// Request ids grouped by tick. A binary heap cost so much with 30,000 requests waiting that an
-/// overloaded client never recovered (`journal/page-fetch-path.md`).
+/// Request ids grouped by tick. With 30,000 requests waiting, a binary heap costs so much that an
+/// overloaded client cannot recover (`journal/page-fetch-path.md`).
 #[derive(Debug)]
 pub(super) struct Schedule {
     origin: Instant,
