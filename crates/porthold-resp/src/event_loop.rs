@@ -239,13 +239,12 @@ impl EventLoop<'_> {
     }
 
     fn close_stalled_connections(&mut self, elapsed: Duration) {
-        self.connections.retain(|_, connection| {
-            let is_stalled = connection.check_stall(elapsed);
-            if is_stalled {
-                self.state.counters.increment(Counter::StalledConnections);
-                self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
-            }
-            !is_stalled
-        });
+        let open_count = self.connections.len();
+        self.connections.retain(|_, connection| !connection.check_stall(elapsed));
+        // The metrics change only after the connections have released their buffers.
+        for _ in self.connections.len()..open_count {
+            self.state.counters.increment(Counter::StalledConnections);
+            self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+        }
     }
 }
