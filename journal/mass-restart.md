@@ -39,6 +39,14 @@ The decoder now has no branch on those two lengths.
 | None | Over 15 s | 1.3% | 203 ms | 13% | 20% |
 | Arrays | 5 s | 0.29% | 91 ms | 0.38% | 29% |
 | A thread for each core, inline log reads, divided cores | 5 s | 0.04% | 46 ms | 0 | 0 |
+| The faster decoder, on a host short of cores | 5 s | 1.4% | 298 ms | 0 | 0.08% |
+
+The VM waited 110 s for the host's cores in the last run, 106 s in the first and 34 s in the third, so the last row says
+little about the decoder, which was not timed alone. **The target of 25 ms is missed.** Before any restart those two runs
+already had a p99 of 27 and 34 ms: replay and queries take 11 of the replicas' 15 cores, and fetches 88% of the service's
+capacity. Any stall then ends in refusals, and the shorter queues of `overload.md` probably make that likelier. One run
+with 2 unpinned workers for each log node and 6 load threads had 0.05% refused and 24 ms. The next thing to cut is replay:
+0.25 core for each replica, with about 1,400 wake-ups a second by the log's pacing.
 
 Inline log reads (`RWF_NOWAIT`, as in the page service) were not measured alone. With them and a thread for each core,
 the log used 3.5 cores at 16,000 reads a second, against 5.0 before.

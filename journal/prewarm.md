@@ -53,6 +53,27 @@ The wrong guess was that the pages that the primary reuses are the replicas' hot
 such loads raised the total by about 3,400, so only about a fifth replaced a demand fetch. The refusals differ by
 no more than between runs.
 
+## Forty at full size
+
+`porthold bench examples/scenarios/mass-prewarm.toml` on a 32-vCPU VM: 30,000 commits/s, a capacity of 100,000 fetches/s, and
+every replica loading its own saved list. Single runs, from 4 s after the restart. The two pairs ran on different hosts.
+
+| Rule for prefetches at the service | Prewarm | p99 of a one-page miss | Fetches a second | Replicas at 95% of their hit ratio |
+|---|---|---|---|---|
+| Any spare token | On | 14.2 ms | 99,000 | 40 within 16 s |
+| | Off | 8.2 ms | 82,000 | 20 within 20 s |
+| Only below 80% of the capacity (chosen) | On | 7.7 ms | 84,000 | 9 within 15 s |
+| | Off | 7.5 ms | 83,000 | 10 within 15 s |
+
+The wrong guess was that a reserve of tokens protects demand fetches. None was refused, but each page node's one worker was
+then nearly always busy, and the pacer backs off only at twice the lowest latency. A tighter threshold there was rejected on
+paper: the median moved by a quarter, and a replica learns its lowest latency during the same congestion.
+
+The price is plain: with demand above 80%, prewarm gains nothing. The rule needs `fetch_rate_limit`, since a service without
+it does not know its capacity. There only the pacer protects demand fetches, and that was not measured with forty replicas.
+
+One cold replica beside 30,000 commits/s regained its hit ratio in 1.7 s, against 17 s without prewarm.
+
 ## Known limits
 
 - After a downtime longer than `log_retention`, the frames in shared memory are useless but still count as a

@@ -41,3 +41,22 @@ the blocks that it touches.
 
 A frame's stamp holds a generation and flags, and the hit path compares the whole word. So stale,
 unverified and read-ahead frames all leave the hit path through the one comparison that it already had.
+
+## The first second
+
+The hit ratio seemed to take 3 to 4 s to return. Part of that was the measurement: one sample a second, from which only a
+whole warm second counted. Samples are now 100 ms apart after a restart. The first version of that counted a sample of the
+old process, and reported 0 ms. The second accepted one lucky sample, so the ratio must now also hold for 1.5 s.
+
+On an idle node, linking a million frames takes 0.2 to 0.6 s. Under load no page set was read in the first second, which
+points to the 1,000 yields in that work: each waits for a round of a busy runtime. Steps are now 8 times as long. A profile
+also showed the threads that commit memory collapsing pages that were huge already, and each such call drains the LRU lists
+of every core. They now only map what the earlier process left. The two changes were not measured apart.
+
+| `warm-restart` with a 35 s warm-up, 25,000 queries/s, one run each | First answer | 95% of the hit ratio | Fetches until then | At the earlier rate |
+|---|---|---|---|---|
+| Caught up | 245 ms | 1,104 ms | 31,430 | 27,066 |
+| 2 GiB behind | 300 ms | 1,203 ms | 26,256 | 23,705 |
+
+The cache holds 1,015,808 pages. The queries that queued during the restart still take up to 1.1 s, and 42 of 275,010 timed
+out in the second run.
