@@ -9,6 +9,8 @@ mod hash;
 mod frames {
     #[derive(Clone, Copy)]
     pub struct FrameId(pub u32);
+
+    pub fn prefetch_line<T>(_: *const T) {}
 }
 
 mod policies;
