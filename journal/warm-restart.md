@@ -60,3 +60,11 @@ of every core. They now only map what the earlier process left. The two changes 
 
 The cache holds 1,015,808 pages. The queries that queued during the restart still take up to 1.1 s, and 42 of 275,010 timed
 out in the second run.
+
+## The lock outlived the process
+
+A test that damages a killed compute's cache sometimes found the file still locked, although the process had been
+reaped. The `flock` was on the description that is also mapped, and the kernel can tear a mapping down later, if
+another task holds the address space. An immediate restart would have lost its warm cache the same way. The lock is
+now on a second, unmapped description. In 72 runs of 8 kills each on 8 loaded cores, 28 kills left the lock held
+before, and none in two such series after.

@@ -11,6 +11,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use porthold_core::{FileFormat, Lsn};
@@ -39,6 +40,9 @@ pub(super) struct Marker {
 /// An open file, locked for this process.
 pub(super) struct SharedFile {
     file: File,
+    /// A second, unmapped description of the file. A lock on `file` would last as long as its
+    /// mappings, which the kernel may tear down after a killed process has been reaped.
+    _lock: File,
     markers: Region,
     page_size: usize,
     max_frame_count: usize,
@@ -67,7 +71,8 @@ impl SharedFile {
         if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o077 != 0 {
             return Err(io::Error::other("the file is not private to this user"));
         }
-        file.try_lock()?;
+        let lock = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        lock.try_lock()?;
         let space = rustix::fs::fstatvfs(&file)?;
         if space.f_bavail * space.f_frsize + metadata.blocks() * 512 < capacity_bytes {
             file.set_len(0)?;
@@ -81,7 +86,7 @@ impl SharedFile {
         let expected_header =
             [&FORMAT.encode_header(config.database)[..], &seed.to_le_bytes()].concat();
         let markers = Region::map_file(&file, MARKER_OFFSET, MARKER_BYTES)?;
-        let shared = Self { file, markers, page_size, max_frame_count, seed };
+        let shared = Self { file, _lock: lock, markers, page_size, max_frame_count, seed };
         let length = shared.get_images_offset() + (max_frame_count * page_size) as u64;
 
         let mut header = vec![0; expected_header.len()];
@@ -164,5 +169,23 @@ impl SharedFile {
                 target.store(word, std::sync::atomic::Ordering::Release);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_ends_with_its_descriptor_although_a_mapping_remains() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = porthold_core::DatabaseId(1);
+        let config = SharedMemoryConfig { path: directory.path().join("cache"), database };
+        let open_file = || SharedFile::open(&config, 8192, 16, 0).map(|(file, _)| file);
+        let first = open_file().unwrap();
+        let _mapping = Region::map_file(&first.file, MARKER_OFFSET, MARKER_BYTES).unwrap();
+        assert!(open_file().is_err());
+        drop(first);
+        open_file().unwrap();
     }
 }
