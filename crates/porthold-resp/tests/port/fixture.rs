@@ -65,7 +65,8 @@ impl ServerOptions {
             Compute::start(config, Arc::new(log.clone()), Arc::new(pages.clone())).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let workers = Workers::start("port", 2, &[]).unwrap();
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers().max(2);
+        let workers = Workers::start("port", worker_count, &[]).unwrap();
         let transport = Transport::new(credentials.clone()).with_workers(workers.clone());
         let port = ClientPort::start(listener, compute.clone(), &transport, limits).unwrap();
         Server { log, pages, compute, port, address, workers, credentials }
