@@ -38,9 +38,13 @@ installed by the thread that owns the connection. That quarters the batch sizes.
 unsent batch, up to 16, so the five pages of an account share one write. The 400 us send timer went: a
 busy loop batches by itself.
 
-**Polling is a change to the measurement, not to the product.** On loopback the server's `send` wakes the
-client's halted vCPU, which was 9% of the replica's time, and 27% with only hits. A client on another
-machine would not cost that. `busy_poll = false` restores it, and `docs/performance.md` gives both.
+**Polling load threads were tried and removed.** On loopback the server's `send` wakes the client's halted
+vCPU, which was 9% of the replica's time, and 27% with only hits. So I let load threads poll (`busy_poll` in
+commit `6f69f57`), and took step 3 for its gain. But the run before it was spoiled, so that was never a clean
+comparison. Later, on a quiet host, sleeping threads held 60,000 queries/s at a p99 of 6.6 ms. On a host that was
+short of cores, polling was worse: 52 and 105 ms at 50,000 and 60,000 queries/s, against 43 and 50 ms, with twice
+the stolen time. It changed the measurement and not the product, so it went. Steps 3 to 5 and the later figures in
+this entry were taken with it.
 
 **Balancing.** The first worker also runs replay or the sequencer. On the primary it was 91% busy beside
 66 to 69% for the others, and with balancing 68% beside 70 to 71%. A connection moves only between
@@ -89,6 +93,16 @@ records put the log leader's worker in `madvise`: see [allocator.md](allocator.m
 | Merge threads under `SCHED_IDLE` | 16.4 ms. In memory 9.5 against 10.8 to 11.4 | No: a saturated node would never merge |
 | The log's writer thread on its worker's core | 146 ms, probably the disk's other users | No |
 | `MIMALLOC_PURGE_DELAY=60000` | 32.8 ms, probably a busy host | No |
+
+## A host that is short of cores
+
+For a while the host took 6 to 14 of the VM's cores (`steal` in `/proc/stat`), and the same binary then failed a
+third of its queries at 50,000/s, with no wrong answer. A pinned worker cannot avoid a vCPU that is not running.
+The headline figure holds only where the four cores are really available.
+
+The first second after a cold start is slow too: commit p99 is 700 ms or more, and about 3,000 commits can be
+refused. A quarter of the first worker's time is TLB shootdowns, as the zeroed tables of the log tail and of the
+commit ids are first read and then written. I left that.
 
 ## Batched hits
 

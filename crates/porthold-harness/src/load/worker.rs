@@ -77,7 +77,6 @@ pub(super) fn run_worker(
     (query_recorder, commit_recorder): (Recorder<QueryRecord>, Recorder<CommitRecord>),
 ) -> Result<()> {
     plan.cpu.map_or(Ok(()), |cpu| porthold_core::set_thread_cpus(&[cpu]))?;
-    let is_busy_polling = plan.cpu.is_some() && state.workload.busy_poll;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let worker = Rc::new(RefCell::new(Worker {
         state: state.clone(),
@@ -105,11 +104,8 @@ pub(super) fn run_worker(
         let mut timer = Timer::new()?;
         loop {
             let Some(wake_us) = worker.borrow_mut().start_due_work() else { break };
-            // The limit lets the thread sleep while the clock is stopped.
-            let poll_limit_us = if is_busy_polling { MAX_SLEEP_US / 2 } else { 0 };
-            if wake_us <= state.clock.get_real_us() + poll_limit_us {
+            if wake_us <= state.clock.get_real_us() {
                 tokio::task::yield_now().await;
-                continue;
             }
             poll_fn(|context| timer.poll_until(context, state.clock.to_instant(wake_us))).await;
         }

@@ -32,9 +32,6 @@ pub struct Workload {
     pub lost_reply_share: f64,
     /// Defaults to a number derived from the peak request rate.
     pub load_threads: Option<u16>,
-    /// Whether load threads with cores of their own poll instead of sleeping. On loopback the
-    /// server pays for waking its client, which it would not over a network.
-    pub busy_poll: bool,
     /// The generator's number of sessions.
     pub sessions: Option<u32>,
     pub commits_per_second: Option<u64>,
@@ -60,7 +57,6 @@ impl Default for Workload {
             position: ReadPosition::Min,
             lost_reply_share: 0.0,
             load_threads: None,
-            busy_poll: true,
             sessions: None,
             commits_per_second: None,
             queries_per_second: None,
