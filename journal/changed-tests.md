@@ -66,3 +66,27 @@ original's first write could no longer succeed, and a new test asserts that refu
 under the lock, which is the one remaining way into the same state, and keeps every assertion. It fails if a
 commit keeps the write lock, and if a write without the lock is accepted. Neither version checked that the
 exclusive connection's own reads are current, and they were not: `ATTACH` is now refused by default for that.
+
+## Review of every test edit from `802c067` to `471e003`
+
+The reviewer wrote none of them, and read the difference of every existing test file, inline test module, fixture and
+scenario. No test was deleted or ignored, and no seed was changed. One edit was weaker. The edits that are not listed are
+renames, moved helpers, changed signatures and added cases.
+
+| Edit | Verdict |
+|---|---|
+| The client port's fixture starts 2 workers, where the port used to take the test's runtime | **Weaker for two tests.** `commits_deep_pipelines_from_many_connections_exactly_once` had 4 event loops and `pipelines_match_serial_execution` 3. `383cdcf` restored those numbers. The single-threaded tests keep their second loop |
+| `gives_spare_capacity_to_prefetch` expects 3,900 to 4,400 prefetches, not 5,900 to 6,400 | As strict. Prefetch is now limited to 80% of the capacity on purpose. The range has the same width, and demand still gets all 4,000 |
+| The log's fixture sets `observation_timeout` to zero | As strict. The wait is new, so the old tests keep their timing. Only `lost_records` and the tests on real processes cover the wait |
+| SQLite's `ATTACH` tests pass `allow_attach=1` | As strict. Without it they would pass on the new default refusal and never reach the checks that they name. New tests cover the default, and that a refused `ATTACH` fences nobody |
+| `read_fails_while_the_page_service_is_down` runs twice | Stricter, as [above](#the-read-with-the-page-service-down) |
+| SQLite's fork test uses two accounts and the shared `DEPOSIT` | As strict. It still commits exactly one increment |
+| Python's concurrent increments use a thread pool | Stricter. An exception in a thread now fails the test |
+| The load tests have a timeout, and the recovery test's counts are 1,000 times larger | As strict. The ratios and the expected time are unchanged |
+| The chaos test expects two more actions | Stricter |
+| `mass-restart` and `overload` pin their replicas, and `overload` sets `load_threads` | The rates, faults and limits are unchanged, and so is the check of the answers. But their latencies are not comparable with earlier runs: see [mass-restart.md](mass-restart.md) |
+
+The independent check changed one of its own assertions after it failed. It accepted only `SQLITE_IOERR_READ` and
+`SQLITE_IOERR_LOCK` from a reader, as `docs/sqlite.md` said, and a timed-out `porthold_wait` gave `SQLITE_ERROR`. That code was kept,
+because SQLite rolls back an open transaction on an I/O error. The page now lists it, and the check
+accepts it only with the message `porthold: TIMEOUT`.

@@ -5,7 +5,7 @@ can cut a machine's power. This check was made by a model that wrote none of the
 client and checker, on separate machines.
 
 **Result: no acknowledged commit was lost and no answer was wrong.** One run was inconclusive through
-the checker's own fault, and was repeated.
+the checker's own fault, and was repeated. The [final runs](#final-runs) were on commit `6f69f57`, after the last fix.
 
 ## Promises, and how each is checked
 
@@ -27,8 +27,38 @@ It never resends silently. `check.py` replays the acknowledged commits in LSN or
 | A deposed primary acknowledges nothing | Every compute gets new commits all the time, and clients can reach it while it is cut off |
 | Past the failure budget, nodes refuse service | No acknowledgement until a disk is put back, and the history is unchanged afterwards |
 
-Not checked here: pins, `TOOOLD`, `SINCE`, `DISCARD`, whole-page slices, whether a `CONFLICT` was justified,
-`roll_forward = false` and SQLite. The tests in `docs/promises.md` cover them.
+Runs 1 to 5 checked only those. The final runs added these workloads, which run beside the transfers:
+
+| Promise | Check | File |
+|---|---|---|
+| With `SINCE`, a forgotten id does not run again | Every batch repeats one of the run's first ids, until over 4 million commits have followed it. It must get its first LSN or an error | `transfers.py` |
+| `LATEST` reads that share a confirmation are linearizable | Pairs of reads are written while earlier ones wait, and each is checked against its own send time | `transfers.py` |
+| `DISCARD`, and whole pages | A chain of random `WRITE` and `DISCARD` commits over 2,048 pages, whose checksums and `page_lsn` must equal the model, also at old and pinned LSNs | `chain.py` |
+| A pipeline behaves as if serial | Each commit of the chain depends on the one before. Reads between them see the earlier ones and no later one, and a true `CHECK` never conflicts | `chain.py` |
+| Pins are durable, and keep their LSN readable on every node | A renewed pin stays listed, and gives no `TOOOLD`, for five times the retention period. It is then removed or left to expire | `retention.py` |
+| `TOOOLD` comes only after `retention`, and does not depend on the cache | Each refusal is compared with the time of the last commit at or below its LSN. Once any node has refused an LSN, a compute that has since answered `LATEST` must too | `retention.py` |
+| A connection that moves between threads keeps its state | Bursts of 40,000 `ECHO`s make the port move it. Its id, RESP 3, its read-only access, an open `MULTI` and the order of replies must survive | `sessions.py` |
+| SQLite: durable, atomic, and a snapshot is a prefix | Writers take over from each other every 4 s and are killed. Three reader processes use `session`, `latest` and `porthold_wait`. The final ledger is the model | `sqlite_payments.py` |
+
+Not checked here: whether a `CHECKMIN` conflict was justified, `CHECKLSN`, that an expired pin is removed, and that an error
+arrives by its deadline, which is only reported.
+
+### Each check can fail
+
+`mutate.py` falsifies a passing history once for each of the 36 checks, and each reported its violation. The new checks were
+also run for 18 s against a build with one deliberate break at a time, which was never committed:
+
+| Break | Violations, of the cases checked |
+|---|---|
+| The horizon ignores pins | 852 of 909 |
+| The horizon ignores `retention` | 1,407 of 8,523 |
+| A cached page is read below the horizon | 473 of 4,105 |
+| Replay leaves discarded pages in the cache | 1,204 of 11,002 |
+| `SINCE` is ignored, with 10,000 ids remembered | 7,928 of 21,302 repeats. None with that limit alone |
+| A running confirmation also covers later input | 78 of 34,155 |
+| A moved connection forgets `MULTI`, or its handshake | 3 of 956, and 984 of 1,007 |
+| SQLite ignores `consistency=latest`, or the token | 1,858 of 2,529, and 1,805 of 2,899 |
+| A confirmed read no longer passes the confirmed LSN | None, rightly: the confirmation has already waited for that LSN |
 
 ## Setup
 
@@ -119,6 +149,41 @@ included. 2,053,696 commits, 97,479 reads, no violation and no panic.
 | The log leader's disk wiped, then a page disk | 0.45 s, under 0.3 s |
 | The log leader's disk full for 4 s | `OVERLOADED` for 4.03 s |
 
+## Final runs
+
+Commit `6f69f57`. **No violation, no panic and no line of level `ERROR` in any run.** The machines were as above, with 4 cores for the
+page nodes and a tenth machine for the SQLite processes. Their database had its own log and page nodes on the same machines, so it met
+the same faults. The settings were `cache_size=256MiB`, `retention=5s`, `max_staleness=2s` and `log_retention=20s`, and 30,000
+commits/s were offered. The runs on one machine are `tests/independent/run`, on 8 cores.
+
+| Machines | `roll_forward` | Seconds | Commits | Reads | `TOOOLD`s | Moved connections | SQLite commits | SQLite snapshots |
+|---|---|---|---|---|---|---|---|---|
+| Ten | On | 270 | 5,811,219 | 518,997 | 45,170 | 2,532 | 16,593 | 72,805 |
+| Ten | Off | 140 | 2,777,635 | 224,592 | 17,180 | 885 | 7,159 | 35,377 |
+| One | On | 33 | 34,167 | Over 163,211 | Over 10,626 | 180 | 7,068 | 8,900 |
+| One | Off | 33 | 24,255 | Over 105,279 | Over 7,562 | 263 | | |
+
+The first run also checked 29,975 repeats of forgotten ids, 19,503 pinned reads past retention and 93,433 discarded pages.
+
+| Fault | Commit outage | With `roll_forward` off |
+|---|---|---|
+| Power loss of each log node, which was the leader each time in the first run | 0.50, 0.52, 0.55 s | 0.50, 0.47, 0.51 s |
+| Power loss of all three, restarted after 2 s | 3.16 s | 3.25 s |
+| The primary: power loss, pause | 1.05, 1.31 s | 1.16, 1.37 s |
+| The primary cut off: both ways, inbound, outbound | 1.43, 1.41, 1.32 s | 1.63 s, inbound |
+| A log node cut off: both ways, outbound, inbound | 0.48, under 0.3, 0.65 s | |
+| A log node, a page node and a compute cut off together | 1.45 s | 1.90 s |
+| The log leader paused | 0.50 s | |
+| A log disk wiped, and later a page disk | Under 0.3 s | |
+| Power loss of both page nodes, restarted after 2 s | 2.35 s | |
+| Both page nodes cut off from the log for 10 s, with a `SIGKILL` restart of a replica | Under 0.3 s | Commits and reads that missed on a changed page failed until it healed |
+| Power loss of all eight nodes, restarted after 2 s | 6.39 s | 5.29 s |
+| A replica cut off from the log for 8 s; a page node paused | Under 0.3 s | |
+| `SIGKILL` of all three computes, restarted after 1 s | 3.70 s | |
+
+The first schedule had also passed on `ee1de22` and `7f1efe1`, with 6,064,289 and 5,637,005 commits, apart from the error code in the
+last finding below.
+
 ## Findings
 
 | Finding | Action |
@@ -129,6 +194,7 @@ included. 2,053,696 commits, 97,479 reads, no violation and no panic.
 | One full log disk stopped all commits in run 5, although two nodes had space | Open. `docs/log-service.md` states this rule |
 | A replica that is cut off from the log, but not from the page service, took 0.5 s for many reads. That is the half of its timeout that a miss gives to the log. Why those misses asked the log was not established | Open. It costs time only |
 | With every compute restarted, commits resumed 2.7 s after the plain replica served again. Loading the 4 million commit ids is the likely cause | Open. A running candidate already holds them |
+| A timed-out `porthold_wait` or `porthold_execute` gives `SQLITE_ERROR`, which `docs/sqlite.md` did not list | The page now lists it. See [changed-tests.md](changed-tests.md) |
 
 ## Review of five changed fault tests in `porthold-log`
 

@@ -4,7 +4,102 @@ The aim was 30,000 commits/s, and 10,000 queries/s on each of 40 replicas, with 
 **It was missed, and no run here is valid.** The machines' network could not carry it. No run had a wrong
 read, a lost or duplicate commit, or a session regression. Each figure is from one run.
 
-## Hardware and commands
+- Both rates held up to 20 replicas, on a database scaled down so that the primary's cache holds most of its working set.
+- Forty replicas served 400,000 queries/s on the full database, caught up and 2 GiB behind, beside 10,000 commits/s.
+- After a mass cold restart under that lag, queries were still failing 30 s later.
+
+## Second attempt
+
+### Setup
+
+The machines are those of the [first attempt](#first-attempt), with two changes. Each replica's load runs on its
+machine, so only commits, fetches and the log cross the network. And there are 32 page nodes at 40 replicas.
+
+| Role | Machines |
+|---|---|
+| Primary, log | 1 and 3, with 8 cores |
+| Page | 16 with 4 cores (8 shards), and 32 at 40 replicas (16 shards) |
+| Replica and its load | 5 to 40 with 8 cores. `taskset` gives 4 to the replica and 4 to `bench` |
+
+| Database | Pages | A replica's cache | The primary's cache | Warm-up, then measured |
+|---|---|---|---|---|
+| Full | 390 million | 4 GiB | 4 GiB | 20 to 35 s, then 10 to 15 s |
+| Scaled | 12 million | 1.5 GiB, the same 1.6% as 48 GB of the full one | **16 GiB, which is not to scale** | 50 s, then 12 to 15 s |
+
+The commands are those of the first attempt, with `--share I/REPLICAS`, 512 connections and 10,000 queries/s on each replica.
+The commit was `f14341f` up to 20 replicas, and `73921a8` at 40, where each log node's link was capped at 10 Gbit/s.
+The runs checked 115 million queries in all.
+
+### Results
+
+No query failed in any row. A failed commit counts as 1,000 ms or more.
+
+| Replicas | Database | Commits/s offered | done | p50 ms | p99 ms | Queries/s in all | p50 ms | p99 ms | Fetches a query |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 | Scaled | 30,000 | 29,950 | 53 | 112 | 49,990 | 1.2 | 14 | 0.67 |
+| 10 | Scaled | 30,000 | 30,117 | 69 | 164 | 99,937 | 1.2 | 14 | 0.67 |
+| 20 | Scaled | 30,000 | 30,032 | 108 | 293 | 200,112 | 1.2 | 17 | 0.67 |
+| 40 | Scaled | 30,000 | 22,128 | 677 | 1,876 | 399,638 | 2.3 | 99 | 0.69 |
+| 5 | Full | 30,000 | 12,836 | 1,000 | 1,496 | 50,034 | 3.1 | 45 | 1.01 |
+| 5 | Full | 10,000 | 10,035 | 61 | 157 | 49,987 | 1.7 | 21 | 0.92 |
+| 20 | Full | 10,000 | 9,966 | 79 | 194 | 200,058 | 1.2 | 19 | 1.00 |
+| 40 | Full | 10,000 | 9,988 | 150 | 358 | 399,952 | 1.6 | 25 | 1.06 |
+
+### Bottlenecks
+
+A machine's tunnel is **one thread**. It saturates at about 0.9 core: at 300 MB/s of large packets, or 60,000 to 95,000 small ones a second.
+
+| Size | Bottleneck | Evidence |
+|---|---|---|
+| 5, full | The primary's tunnel, in bytes and packets | It received 211 MB/s. No worker of the primary was the limit: with 32 connections it did 22,008 commits/s at 307 MB/s, and its busiest thread used 0.6 core |
+| 5, 10, 20, scaled | The primary's tunnel, in packets | 74,000 to 80,000 a second, with the tunnel at 0.9 core and the primary's busiest thread at 0.3 to 0.4. A log node sent at most 98, 110 and 152 MB/s, and a page node 30, 50 and 115 |
+| 40, scaled | The log nodes' links as well | 73 subscribers take 11 MB/s each, so each log node sent 250 to 285 MB/s, with 0.6 core of its own work. The primary completed only 5 to 46 appends in a sample of about a second, with at most 4 in flight |
+| 40, full | The primary's tunnel | At 0.9 core. A page node sent 112 MB/s at the median and 144 at most, and a log node 88 |
+
+A replica used 1.6 to 1.7 of its 4 cores at every size. A query that misses waits for the slowest of up to five fetches, each with 1 to 5 ms
+injected and 2 ms or more of network, so little of the 10 ms is left for steal time, which was 0.3 core.
+
+Tried at 5 replicas on the full database, with 30,000 commits/s offered:
+
+| Workers of the primary | 512 connections | 32 connections |
+|---|---|---|
+| 8 | 12,836 | 22,008 |
+| 3 | 18,078 | 21,548 |
+
+Fewer connections and fewer fetch streams both put more into each packet. Three further runs on the scaled database, with 32 or 40
+connections, did 27,760 to 29,727 commits/s. They are not comparable: the read-back of the run before had cleared the primary's cache.
+
+### Lag and mass restart
+
+Forty replicas on the full database, 10,000 commits/s and 400,000 queries/s. The filler for 2 GiB took 61 s, at second 42.
+At second 53 every replica got `SIGKILL` and was started with `--cold` at once. 31,492,262 queries and 6,885,368 commits were checked.
+
+| Seconds | State | Failed queries, of 400,000 a second | p50 ms | p99 ms | Commit p99 ms |
+|---|---|---|---|---|---|
+| 30 to 42 | Caught up | 0 | 1.6 | 25 | 358 |
+| 42 to 53 | 2 GiB behind | 0 | 1.6 to 1.8 | 21 to 27 | 120 to 270 |
+| 53 to 56 | Restarting | 1,390 to 39,375 | 2 to 442 | 791 to 1,319 | 725 to 1,044 |
+| 56 to 61 | Cold | 8,162 to 23,492 | 6 to 121 | 1,057 to 1,507 | 492 to 717 |
+| 61 to 65 | | 0 to 203 | 3 to 4 | 248 to 469 | 408 to 815 |
+| 65 to 85 | | 4,581 to 36,340 | 3 to 71 | 1,004 to 1,769 | 438 to 1,004 |
+
+The lag alone did not change the latency. After the restart, 4.6% of the queries and 1.7% of the commits failed, and **the fleet had not recovered
+when the run ended**. The link cap never bound. The bottleneck is the log nodes' tunnels, at 1.0 core and 75,000 to 177,000 packets
+a second, under about 450,000 per-page reads a second. Before the restart there were 24,000.
+
+That state sustains itself. A replica asks the log on every miss until it has the page sets. It loads them one at a time, and pauses
+as long as each took. That came to 0.9 MB/s for each replica, about one set a second. The likely cause is the round trip to the log, which
+the rate of appends puts at 150 to 300 ms: the reads that the sets would end slow their loading. Several requests in flight, or no pause, were not tried.
+
+The same run on the scaled database, with the restart 17 s after the filler and with 30,000 commits/s offered, **lost commit service**. The links were already full before
+the lag. From 3 s after the filler until the load ended 45 s later, no commit was acknowledged in time, and the writer kept reconnecting
+because "the log leader is silent". Every open commit was settled afterwards, and all 41,755,480 queries were right. Appends share a
+link with subscriptions and per-page reads, and have no priority over them. Two changes would lower the traffic, and neither is built:
+sending a page node only its shard's records, which would save 40% here, and relaying the log through replicas.
+
+## First attempt
+
+### Hardware and commands
 
 Virtual machines on shared hosts (AMD EPYC, 4 GiB a core; processors differ by up to a factor of 2, and steal time was
 9% when sampled). Traffic passes through user-space tunnels that use each machine's own cores. An idle round trip is about
@@ -31,7 +126,7 @@ porthold bench payments.toml --cluster cluster.toml --share I/20 --coordinator L
 The caches were therefore not warm: 1.1 to 1.8 fetches a query. The commits were `c1c7fe0` (first row), `c9f5870`
 (up to 20 replicas) and `5cdd811` (40). At 40 replicas each log node's link was capped at 10 Gbit/s.
 
-## Results
+### Results
 
 Rates are per second, and query rates are for each replica. A failure counts as 1,000 ms or more.
 
@@ -54,7 +149,7 @@ Rates are per second, and query rates are for each replica. A failure counts as 
 
 From 10 replicas on, **the commit rate was lowered to 10,000/s** because of the first bottleneck below.
 
-## Bottlenecks
+### Bottlenecks
 
 | Size | Bottleneck | Evidence |
 |---|---|---|
@@ -71,7 +166,7 @@ did. Four times the shards doubled its rate, and the socket queues showed that t
 Two properties of the design show here, and would on a real network too. A miss moves 8 KiB for a read of 120 bytes, and
 every page node receives the whole log, not only its shard's part.
 
-## Lag and mass restart
+### Lag and mass restart
 
 Commit `f317c8c`, 40 replicas, 8 shards, 512 connections, log links capped at 10 Gbit/s. **The rates were lowered** to 10,000
 commits/s and 2,000 queries/s on each replica. The scenario had `lag` with `bytes = "2GiB"` at 15 s, whose filler took 83 s.
