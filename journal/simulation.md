@@ -72,7 +72,7 @@ single-threaded processes (`--threads 1 --seeds 1000 --first-seed N`) at low pri
 32-core machine with a load average of 70 to 100. Together they had 15.2 million checked reads, 3.3
 million acknowledged commits, 236,000 crashes, 252,000 promotions and 7,100 corrupt surviving frames.
 The same seeds on commit c1c7fe0, as 8 processes at a load average of about 35, gave no violation in
-3 min 1 s.
+3 min 1 s. On 459b6b2, as one process of 8 threads on 8 shared cores, they gave none in 12 min 42 s.
 
 A quarter to a third of the CPU time is in the kernel. Each cache maps and unmaps its memory, and with several
 threads in one process the resulting TLB shootdowns were the top two entries of the profile (11%).
