@@ -89,4 +89,5 @@ renames, moved helpers, changed signatures and added cases.
 The independent check changed one of its own assertions after it failed. It accepted only `SQLITE_IOERR_READ` and
 `SQLITE_IOERR_LOCK` from a reader, as `docs/sqlite.md` said, and a timed-out `porthold_wait` gave `SQLITE_ERROR`. That code was kept,
 because SQLite rolls back an open transaction on an I/O error. The page now lists it, and the check
-accepts it only with the message `porthold: TIMEOUT`.
+accepts it only with the message `porthold: TIMEOUT`. A second reviewer, who did not write that edit, found it sound: it admits one
+more way to fail with a timeout, and no check of a returned value changed.
