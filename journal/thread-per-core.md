@@ -1,4 +1,4 @@
-# From 15,000 to 50,000 queries/s: a thread for each core
+# A thread for each core
 
 The replica held a p99 of 10 ms only up to 15,000 queries/s, although it served 50,000
 ([main-job.md](main-job.md)). Its profile was flat, and against Valkey it kept 2 of its 4 cores busy.
@@ -93,6 +93,12 @@ records put the log leader's worker in `madvise`: see [allocator.md](allocator.m
 | Merge threads under `SCHED_IDLE` | 16.4 ms. In memory 9.5 against 10.8 to 11.4 | No: a saturated node would never merge |
 | The log's writer thread on its worker's core | 146 ms, probably the disk's other users | No |
 | `MIMALLOC_PURGE_DELAY=60000` | 32.8 ms, probably a busy host | No |
+
+## The target did not carry over to another machine
+
+Every good figure above is from one VM while its host was quiet, with 24 cores: 4 primary workers, 1 for each page
+node and 6 load threads. On another 32-vCPU VM, with the default of 6, 2 and 8 and no polling, three runs had a p99 of
+29 to 37 ms at 50,000 queries/s, with the replica saturated. The first of them lost little time to its host.
 
 ## A host that is short of cores
 
