@@ -100,11 +100,24 @@ Every good figure above is from one VM while its host was quiet, with 24 cores: 
 node and 6 load threads. On another 32-vCPU VM, with the default of 6, 2 and 8 and no polling, three runs had a p99 of
 29 to 37 ms at 50,000 queries/s, with the replica saturated. The first of them lost little time to its host.
 
+I guessed that the layout or the polling explained it. Neither does. On a third VM, which waited under 5 s for its host in
+each run, commit `6f69f57` gave these, in two runs each:
+
+| Layout | p99 at 50,000/s | At 30,000/s |
+|---|---|---|
+| 24 cores, polling | 33.0, 19.8 ms | 6.8, 6.3 ms |
+| 24 cores, sleeping | 25.9, 25.6 | 7.8, 7.5 |
+| 32 cores, polling | 22.6, 21.5 | 6.2, 6.8 |
+
+So a quiet host is not enough either. These machines saturate just below 50,000/s, and the first just above 60,000.
+I did not find out why: hyperthreads shared with other vCPUs, and the distance between the cores, are both invisible
+from inside. The target needs perhaps a fifth less CPU for each query, and only a third of it is our own code.
+
 ## A host that is short of cores
 
 For a while the host took 6 to 14 of the VM's cores (`steal` in `/proc/stat`), and the same binary then failed a
 third of its queries at 50,000/s, with no wrong answer. A pinned worker cannot avoid a vCPU that is not running.
-The headline figure holds only where the four cores are really available.
+
 
 The first second after a cold start is slow too: commit p99 is 700 ms or more, and about 3,000 commits can be
 refused. A quarter of the first worker's time is TLB shootdowns, as the zeroed tables of the log tail and of the
