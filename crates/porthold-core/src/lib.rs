@@ -6,6 +6,7 @@ mod error;
 mod file_format;
 mod ids;
 mod initial_page;
+mod lineage;
 mod lock;
 mod log_service;
 mod page_service;
@@ -18,6 +19,7 @@ pub use error::{Error, Result};
 pub use file_format::FileFormat;
 pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};
 pub use initial_page::fill_initial_page;
+pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
 pub use lock::lock_spinning;
 pub use log_service::{
     ChangedPages, CommitIdBatch, CommitIdEntry, LogIndex, LogService, LogStatus, LogWriter,
