@@ -8,6 +8,7 @@ pub mod log_codec;
 mod node;
 mod page_client;
 pub mod page_reads;
+mod server;
 mod stream;
 mod timer;
 mod transport;
@@ -21,7 +22,8 @@ pub use node::{
     NodeStatus, ReadExplanation,
 };
 pub use page_client::PageClient;
+pub use server::{accept_connection, require_write_access};
 pub use stream::{Stream, configure_socket};
 pub use timer::Timer;
-pub use transport::{Channel, Transport, accept_connection, require_write_access};
+pub use transport::{Channel, Transport};
 pub use workers::{Workers, run_blocking};
