@@ -9,3 +9,4 @@ mod fixture;
 mod lifecycle;
 mod prewarm;
 mod unavailable_pages;
+mod upgrade;

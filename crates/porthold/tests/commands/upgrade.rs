@@ -1,0 +1,174 @@
+//! Opens the files that the first release wrote. `tests/fixtures/generate.py` made them.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use porthold_cluster::Cluster;
+use porthold_core::PAGE_SIZE;
+use porthold_rpc::Credentials;
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
+
+const PAGES_PER_READ: u64 = 128;
+
+/// Each changed page's LSN, and the offset and hexadecimal text of its nonzero part.
+type Pages = HashMap<u64, (u64, usize, String)>;
+
+#[derive(Deserialize)]
+struct Expected {
+    page_count: u64,
+    pages: Pages,
+    commits: Vec<Commit>,
+    pin: Pin,
+    backup_pages: Option<Pages>,
+}
+
+#[derive(Deserialize)]
+struct Commit {
+    command: String,
+    lsn: u64,
+}
+
+#[derive(Deserialize)]
+struct Pin {
+    id: u64,
+    lsn: u64,
+    pages: Pages,
+}
+
+fn locate_fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1").join(name)
+}
+
+/// Copies a cluster file with a random loopback host, so that its fixed ports do not collide.
+fn copy_cluster_file(source: &Path, destination: &Path) {
+    let host = format!("127.{}.{}.1:", rand::random_range(1..255), rand::random::<u8>());
+    let text = fs::read_to_string(source).unwrap();
+    fs::write(destination, text.replace("127.0.0.1:", &host)).unwrap();
+}
+
+fn extract_archive(name: &str) -> (Workspace, Expected) {
+    let workspace = Workspace::new();
+    let mut tar = Command::new("tar");
+    tar.arg("-xf").arg(locate_fixture(name)).current_dir(workspace.locate(""));
+    assert!(tar.status().unwrap().success(), "{tar:?}");
+    let cluster_file = workspace.locate("porthold-data/cluster.toml");
+    copy_cluster_file(&cluster_file, &cluster_file);
+    let expected = fs::read(workspace.locate("expected.json")).unwrap();
+    (workspace, serde_json::from_slice(&expected).unwrap())
+}
+
+/// Compares every page at `position` with `pages`, and returns the pages' LSNs.
+fn assert_images(address: &str, position: &str, page_count: u64, pages: &Pages) -> Vec<u64> {
+    let mut page_lsns = Vec::new();
+    for first_page in (0..page_count).step_by(PAGES_PER_READ as usize) {
+        let range = first_page..page_count.min(first_page + PAGES_PER_READ);
+        let slices: Vec<_> = range.clone().map(|page| format!("{page} 0 {PAGE_SIZE}")).collect();
+        let command = format!("PAGE.READ {position} TIMEOUT 10000 FORMAT HEX {}", slices.join(" "));
+        let reply = retry_until_ok(|| call(address, &Credentials::default(), &command));
+        for page in range {
+            let mut expected = "00".repeat(PAGE_SIZE);
+            if let Some((_, offset, text)) = pages.get(&page) {
+                expected.replace_range(2 * offset..2 * offset + text.len(), text);
+            }
+            let slice = &reply[(1 + page - first_page) as usize];
+            assert!(slice[1] == expected, "page {page} differs at {position} on {address}");
+            page_lsns.push(slice[0].as_u64().unwrap());
+        }
+    }
+    page_lsns
+}
+
+/// Checks every page on both computes, the pin, and the outcome of every recorded commit id.
+fn assert_database(workspace: &Workspace, writer: &str, expected: &Expected) {
+    for Commit { command, lsn } in &expected.commits {
+        assert_eq!(retry_until_ok(|| workspace.call(writer, command)), *lsn, "{command}");
+    }
+    let Pin { id, lsn, pages: pinned_pages } = &expected.pin;
+    let pins = retry_until_ok(|| workspace.call(writer, "SNAPSHOT.LIST"));
+    assert_eq!([&pins[0][0], &pins[0][1]], [&json!(id), &json!(lsn)]);
+    for name in ["primary", "replica-0"] {
+        let address = workspace.get_address(name, "address");
+        for (position, pages) in [("LATEST", &expected.pages), (&format!("AT {lsn}"), pinned_pages)]
+        {
+            let page_lsns = assert_images(&address, position, expected.page_count, pages);
+            for (page, page_lsn) in (0..).zip(page_lsns) {
+                let expected_lsn = pages.get(&page).map_or(0, |(lsn, ..)| *lsn);
+                assert_eq!(page_lsn, expected_lsn, "page {page} at {position} on {name}");
+            }
+        }
+    }
+}
+
+fn assert_opens_database(archive: &str) {
+    let (workspace, mut expected) = extract_archive(archive);
+    workspace.run("up --detach");
+    assert_database(&workspace, "primary", &expected);
+
+    let command = "TXN.COMMIT after-upgrade ADD 3 0 42".to_string();
+    let lsn = retry_until_ok(|| workspace.call("primary", &command)).as_u64().unwrap();
+    assert!(expected.commits.iter().all(|commit| commit.lsn < lsn));
+    expected.commits.push(Commit { command, lsn });
+    expected.pages.insert(3, (lsn, 0, "2a".into()));
+
+    // The second start reads old and new files together, and a log node is rebuilt from them.
+    workspace.run("fault kill log-1");
+    workspace.run("fault wipe-disk log-1");
+    workspace.run("down");
+    workspace.run("up --detach");
+    workspace.run("promote replica-0");
+    assert_database(&workspace, "replica-0", &expected);
+}
+
+#[test]
+fn opens_a_database_whose_nodes_were_killed() {
+    assert_opens_database("crashed.tar.xz");
+}
+
+#[test]
+fn opens_a_database_whose_log_was_truncated() {
+    assert_opens_database("truncated.tar.xz");
+}
+
+#[test]
+fn restores_a_backup() {
+    let (workspace, expected) = extract_archive("crashed.tar.xz");
+    fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
+    workspace.run("restore backup");
+    workspace.run(&format!("up --detach --replicas 1 {SMALL_CACHE}"));
+    let address = workspace.get_address("replica-0", "address");
+    assert_images(&address, "LATEST", expected.page_count, &expected.backup_pages.unwrap());
+    workspace.commit_addition("primary", 3, 42);
+    assert_eq!(workspace.read_number("replica-0", 3), 42);
+}
+
+#[test]
+fn runs_the_cluster_files_that_init_wrote() {
+    for (name, has_tls) in [("init-tls.toml", true), ("init-no-tls.toml", false)] {
+        let workspace = Workspace::new();
+        let cluster_file = workspace.locate("cluster.toml");
+        copy_cluster_file(&locate_fixture(name), &cluster_file);
+        workspace.run("credentials");
+        let cluster = Cluster::attach(&cluster_file).unwrap();
+        let config = cluster.config();
+        assert_eq!(config.settings.retention.as_secs(), 300);
+        let spawn_node =
+            |name: &str| workspace.spawn(&format!("node --cluster cluster.toml {name} --create"));
+        let _nodes: Vec<_> = config.nodes.iter().map(|node| spawn_node(&node.name)).collect();
+        workspace.wait_until_running("--cluster cluster.toml");
+        let call_node = |name, credentials, command| {
+            call(&config.find_node(name).unwrap().address, credentials, command)
+        };
+        retry_until_ok(|| call_node("primary", cluster.credentials(), "TXN.COMMIT a ADD 7 0 5"));
+        let read = "PAGE.READ FORMAT I64 7 0 8";
+        let reply = retry_until_ok(|| call_node("replica-0", cluster.credentials(), read));
+        assert_eq!(parse_slice(&reply), 5);
+        // Only a port without TLS answers a plain client in RESP.
+        let error = call_node("replica-0", &Credentials::default(), read).unwrap_err();
+        assert_eq!(error.starts_with("NOAUTH"), !has_tls, "{name}: {error}");
+    }
+}
