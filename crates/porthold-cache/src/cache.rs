@@ -17,7 +17,7 @@ use crate::metrics::Metrics;
 use crate::miss::{Admission, FlightTable, Prefetcher, ScanDetector};
 use crate::sampling::{ReadSample, spawn_tuner};
 use crate::sync::{AtomicU64, Mutex};
-use crate::{CacheConfig, Snapshot};
+use crate::{CacheConfig, CacheWriter, Snapshot};
 
 /// Frames visited for each hold of the lock by an operation on the whole cache.
 const SWEEP_CHUNK_FRAMES: u32 = 1024;
@@ -33,7 +33,7 @@ pub struct CacheServices {
     pub redo: Arc<dyn Redo>,
 }
 
-/// A handle to a page cache. Clones share the cache.
+/// The readers' handle to a page cache. Clones share the cache. No method changes what a read returns.
 #[derive(Clone)]
 pub struct Cache(pub(crate) Arc<Shared>);
 
@@ -76,15 +76,20 @@ pub(crate) struct State {
 }
 
 impl Cache {
-    /// Creates a cache whose visible LSN is the durable `start_lsn`. Replay continues from there.
-    /// If the log's end is not known yet, pass 0 and call [`Self::skip_to`] before anything else.
+    /// Creates a cache whose visible LSN is the durable `start_lsn`, and its only writer. Replay
+    /// continues from there. If the log's end is not known yet, pass 0 and call
+    /// [`CacheWriter::skip_to`] before anything else.
     ///
     /// Must be called inside a Tokio runtime, which supplies the clock and runs background tasks.
     ///
     /// # Errors
     ///
     /// [`Error::Invalid`] if a setting is out of range.
-    pub fn new(config: CacheConfig, start_lsn: Lsn, services: CacheServices) -> Result<Self> {
+    pub fn new(
+        config: CacheConfig,
+        start_lsn: Lsn,
+        services: CacheServices,
+    ) -> Result<(Self, CacheWriter)> {
         config.validate()?;
         let pool = FramePool::new(&config)?;
         let shared = Shared {
@@ -116,8 +121,9 @@ impl Cache {
         };
         let cache = Self(Arc::new(shared));
         spawn_tuner(&cache.0);
-        cache.skip_to(start_lsn);
-        Ok(cache)
+        let mut writer = CacheWriter { cache: cache.clone() };
+        writer.skip_to(start_lsn);
+        Ok((cache, writer))
     }
 
     /// Returns the size of a page.

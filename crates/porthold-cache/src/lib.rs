@@ -1,8 +1,8 @@
 //! An LSN-tagged page cache.
 //!
-//! One replay task feeds the cache durable changes ([`Cache::apply`]) and publishes LSNs
-//! ([`Cache::publish`]). Any thread reads through a [`Snapshot`], and gets each page with exactly
-//! the changes up to the snapshot's LSN.
+//! The owner of the one [`CacheWriter`] applies durable changes and publishes LSNs. Any thread reads
+//! through a [`Snapshot`] of the [`Cache`], and gets each page with exactly the changes up to the
+//! snapshot's LSN.
 //!
 //! # Concurrency
 //!
@@ -33,4 +33,5 @@ pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
 pub use explain::{Explanation, ReadSource};
 pub use frames::PageGuard;
 pub use hot_set::{CacheStatus, HotSet};
+pub use replay::CacheWriter;
 pub use snapshot::{ReadOptions, Slice, Snapshot};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use porthold_cache::{Cache, CacheServices};
+use porthold_cache::{Cache, CacheServices, CacheWriter};
 use porthold_core::{
     Deadline, Error, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
 };
@@ -69,31 +69,12 @@ impl Compute {
         log: Arc<dyn LogService>,
         pages: Arc<dyn PageService>,
     ) -> Result<Self> {
-        config.validate()?;
-        let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
-        let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
-        let shared = Arc::new(Shared {
-            cache: Cache::new(config.cache.clone(), Lsn(0), services)?,
-            config,
-            log,
-            monitor: Default::default(),
-            latest_groups: Default::default(),
-            started_at: Instant::now(),
-            ready: Default::default(),
-            driver_exit: Default::default(),
-            is_stopped: Default::default(),
-            is_primary: Default::default(),
-            is_promoting: Default::default(),
-            is_replay_paused: Default::default(),
-            sequencer: Default::default(),
-            inbox: Default::default(),
-            driver_wakeup: Default::default(),
-            counters: Default::default(),
-        });
+        let (shared, cache_writer) = create_shared(config, log, pages)?;
         let (role_requests, requests) = mpsc::channel(1);
         // The driver goes first, so that it usually joins the monitor's first round.
         let handles = [
-            tokio::spawn(run_driver(StopGuard(shared.clone()), requests)).abort_handle(),
+            tokio::spawn(run_driver(StopGuard(shared.clone()), cache_writer, requests))
+                .abort_handle(),
             tokio::spawn(run_log_monitor(shared.clone())).abort_handle(),
         ];
         Ok(Self {
@@ -134,7 +115,7 @@ impl Compute {
         self.shared.driver_wakeup.notify_one();
     }
 
-    /// Returns the cache, to prefetch, clear or resize it. Only the compute may apply changes.
+    /// Returns the cache, to prefetch, clear or resize it. The compute keeps its writer.
     #[inline]
     pub fn cache(&self) -> &Cache {
         &self.shared.cache
@@ -154,4 +135,35 @@ impl Compute {
             log: self.shared.monitor.get_last_status(),
         }
     }
+}
+
+/// Creates a compute's state, with no task running, and the writer of its cache.
+pub(crate) fn create_shared(
+    config: ComputeConfig,
+    log: Arc<dyn LogService>,
+    pages: Arc<dyn PageService>,
+) -> Result<(Arc<Shared>, CacheWriter)> {
+    config.validate()?;
+    let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
+    let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
+    let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
+    let shared = Arc::new(Shared {
+        cache,
+        config,
+        log,
+        monitor: Default::default(),
+        latest_groups: Default::default(),
+        started_at: Instant::now(),
+        ready: Default::default(),
+        driver_exit: Default::default(),
+        is_stopped: Default::default(),
+        is_primary: Default::default(),
+        is_promoting: Default::default(),
+        is_replay_paused: Default::default(),
+        sequencer: Default::default(),
+        inbox: Default::default(),
+        driver_wakeup: Default::default(),
+        counters: Default::default(),
+    });
+    Ok((shared, cache_writer))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use porthold_cache::CacheWriter;
 use porthold_core::{Error, LogWriter, Result};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
@@ -36,9 +37,13 @@ impl Drop for StopGuard {
     }
 }
 
-pub(crate) async fn run_driver(guard: StopGuard, requests: mpsc::Receiver<RoleRequest>) {
+pub(crate) async fn run_driver(
+    guard: StopGuard,
+    cache_writer: CacheWriter,
+    requests: mpsc::Receiver<RoleRequest>,
+) {
     let shared = guard.0.clone();
-    let mut replayer = Replayer::new(shared.clone());
+    let mut replayer = Replayer::new(shared.clone(), cache_writer);
     let mut elector = Elector::new(shared.clone(), requests);
     replayer.skip_to_end().await;
     loop {

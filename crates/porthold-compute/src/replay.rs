@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
-use porthold_cache::Cache;
+use porthold_cache::CacheWriter;
 use porthold_core::{Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -22,9 +22,10 @@ const CHUNKS_PER_YIELD: usize = 16;
 /// Consecutive failed subscriptions at one LSN after which replay skips the records instead.
 const MAX_FAILURE_COUNT: u32 = 3;
 
-/// The only caller of the cache's `apply`, `publish`, `skip_to` and `set_horizon`.
+/// Owns the cache's writer.
 pub(crate) struct Replayer {
     shared: Arc<Shared>,
+    cache_writer: CacheWriter,
     /// The highest LSN passed to the cache. Above the visible LSN only after an interruption.
     applied_lsn: Lsn,
     /// The last visible commit, or the LSN that replay skipped to.
@@ -35,10 +36,11 @@ pub(crate) struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(shared: Arc<Shared>, cache_writer: CacheWriter) -> Self {
         Self {
             clock: RetentionClock::new(shared.config.retention, shared.config.retention_interval),
             shared,
+            cache_writer,
             applied_lsn: Lsn(0),
             commit_lsn: Lsn(0),
             retention: Retention::default(),
@@ -125,7 +127,7 @@ impl Replayer {
             }
             self.apply_changes(&changes, end_lsn).await?;
             changes.clear();
-            self.publish(retention, |cache| cache.publish(end_lsn));
+            self.publish(retention, |writer| writer.publish(end_lsn));
             self.commit_lsn = commit_lsn;
             self.shared.counters.applied_commits.fetch_add(commit_count, Ordering::Relaxed);
             chunk_count += 1;
@@ -143,7 +145,7 @@ impl Replayer {
             if index > 0 {
                 yield_now().await;
             }
-            self.shared.cache.apply(chunk)?;
+            self.cache_writer.apply(chunk)?;
         }
         Ok(())
     }
@@ -181,13 +183,13 @@ impl Replayer {
             self.skip_to_status(status);
         }
         // The page service may be ahead of this replica, and collects versions below the horizon.
-        self.shared.cache.set_horizon(horizon);
+        self.cache_writer.set_horizon(horizon);
         must_skip
     }
 
     fn skip_to_status(&mut self, LogStatus { end_lsn, retention, .. }: LogStatus) {
         if end_lsn > self.shared.cache.visible_lsn() {
-            self.publish(Some(retention), |cache| cache.skip_to(end_lsn));
+            self.publish(Some(retention), |writer| writer.skip_to(end_lsn));
             (self.applied_lsn, self.commit_lsn) = (end_lsn, end_lsn);
             self.shared.counters.replay_skips.fetch_add(1, Ordering::Relaxed);
         }
@@ -195,14 +197,18 @@ impl Replayer {
 
     /// Raises the horizon around `raise_visible_lsn`: as early as possible (invariant 10), but
     /// never above the visible LSN, which would fail reads of the newest state.
-    fn publish(&mut self, retention: Option<Retention>, raise_visible_lsn: impl FnOnce(&Cache)) {
-        let cache = &self.shared.cache;
+    fn publish(
+        &mut self,
+        retention: Option<Retention>,
+        raise_visible_lsn: impl FnOnce(&mut CacheWriter),
+    ) {
+        let writer = &mut self.cache_writer;
         if let Some(retention) = retention {
             self.retention = retention;
         }
-        cache.set_horizon(self.retention.horizon.min(cache.visible_lsn()));
-        raise_visible_lsn(cache);
-        cache.set_horizon(self.retention.horizon);
+        writer.set_horizon(self.retention.horizon.min(self.shared.cache.visible_lsn()));
+        raise_visible_lsn(writer);
+        writer.set_horizon(self.retention.horizon);
     }
 }
 
@@ -213,19 +219,18 @@ mod tests {
     use porthold_memory::{MemoryLog, MemoryPages};
 
     use super::*;
-    use crate::{Compute, ComputeConfig};
+    use crate::ComputeConfig;
+    use crate::compute::create_shared;
 
     #[tokio::test(start_paused = true)]
     async fn publishes_nothing_from_a_corrupt_or_misplaced_batch() {
         let log = MemoryLog::default();
         let pages = Arc::new(MemoryPages::new(&log, None));
         let config = ComputeConfig::new("replica", 10);
-        let compute = Compute::start(config, Arc::new(log.clone()), pages).unwrap();
+        let (shared, cache_writer) = create_shared(config, Arc::new(log.clone()), pages).unwrap();
         let options = ReadOptions::new(Deadline::now() + Duration::from_secs(60));
-        compute.wait_until_ready(options.deadline).await.unwrap();
-        compute.set_replay_paused(true);
         let read_byte =
-            async || compute.cache().snapshot().read_page(PageId(1), options).await.unwrap()[0];
+            async || shared.cache.snapshot().read_page(PageId(1), options).await.unwrap()[0];
         assert_eq!(read_byte().await, 0);
 
         let first = log.commit_writes(&[(1, 0, &[1])]);
@@ -234,12 +239,12 @@ mod tests {
         let mut bytes = intact.bytes.to_vec();
         *bytes.last_mut().unwrap() = 3;
         let corrupt = LogBatch { start_lsn: Lsn(0), bytes: bytes.into() };
-        let mut replayer = Replayer::new(compute.shared.clone());
+        let mut replayer = Replayer::new(shared.clone(), cache_writer);
         for batch in [corrupt, log.read_records(first, second)] {
             assert!(matches!(replayer.apply_batch(&batch).await, Err(Error::Corrupt(_))));
-            assert_eq!((compute.cache().visible_lsn(), read_byte().await), (Lsn(0), 0));
+            assert_eq!((shared.cache.visible_lsn(), read_byte().await), (Lsn(0), 0));
         }
         replayer.apply_batch(&intact).await.unwrap();
-        assert_eq!((compute.cache().visible_lsn(), read_byte().await), (second, 2));
+        assert_eq!((shared.cache.visible_lsn(), read_byte().await), (second, 2));
     }
 }

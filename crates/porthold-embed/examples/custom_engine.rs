@@ -115,15 +115,15 @@ async fn main() -> Result<()> {
         CacheServices { pages: pages.clone(), log: Some(log.clone()), redo: Arc::new(AppendText) };
     let config =
         CacheConfig { page_size: PAGE_SIZE, capacity_bytes: 1 << 20, ..Default::default() };
-    let cache = Cache::new(config, Lsn(0), services)?;
+    let (cache, mut writer) = Cache::new(config, Lsn(0), services)?;
 
     // The engine's replay step: make the transaction durable, apply it, and only then publish it.
-    let commit = |transaction: &[(PageId, &'static str)]| -> Result<Lsn> {
+    let mut commit = |transaction: &[(PageId, &'static str)]| -> Result<Lsn> {
         let lsn = log.append(transaction);
         for &(page, text) in transaction {
-            cache.apply(&[Change::Page { lsn, page, record: text.as_bytes() }])?;
+            writer.apply(&[Change::Page { lsn, page, record: text.as_bytes() }])?;
         }
-        cache.publish(lsn);
+        writer.publish(lsn);
         pages.applied_lsn.send_replace(lsn);
         Ok(lsn)
     };

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
-use porthold_cache::{Cache, Snapshot};
+use porthold_cache::{Cache, CacheWriter, Snapshot};
 use porthold_compute::{Compute, Position};
 use porthold_core::{Deadline, LogBatch, LogService, Lsn, Record, Result};
 use tokio::runtime::Handle;
@@ -157,28 +157,33 @@ impl Call {
     }
 }
 
-/// Replays the log into `cache` and lets readers run between any two calls.
+/// Replays the log into `writer` and lets readers run between any two calls.
 ///
 /// A compute applies and publishes a batch without yielding, so on one thread its readers would
 /// never observe the intermediate states that they do observe on several.
-pub(crate) async fn replay_slowly(cache: Cache, remote: RemoteLog, skip_probability: f64) {
+pub(crate) async fn replay_slowly(
+    mut writer: CacheWriter,
+    remote: RemoteLog,
+    skip_probability: f64,
+) {
     let context = &remote.link.context;
     loop {
-        let mut batches = remote.subscribe(cache.visible_lsn());
+        let mut batches = remote.subscribe(writer.cache().visible_lsn());
         while let Some(Ok(batch)) = batches.next().await
-            && replay_batch(context, &cache, &batch, skip_probability).await.is_some()
-        {}
+            && replay_batch(context, &mut writer, &batch, skip_probability).await.is_some()
+        {
+        }
         let status = remote.log.get_status();
         trace!(context, "{} skips to lsn={}", remote.link.node_name, status.end_lsn);
-        cache.set_horizon(status.retention.horizon);
-        cache.skip_to(status.end_lsn);
+        writer.set_horizon(status.retention.horizon);
+        writer.skip_to(status.end_lsn);
     }
 }
 
 /// Returns `None` to abandon replay in the middle of `batch`.
 async fn replay_batch(
     context: &Context,
-    cache: &Cache,
+    writer: &mut CacheWriter,
     batch: &LogBatch,
     skip_probability: f64,
 ) -> Option<()> {
@@ -188,7 +193,7 @@ async fn replay_batch(
         match record {
             Record::Commit(commit) => {
                 for change in commit.changes(lsn) {
-                    cache.apply(&[change]).expect("the log validated the patch");
+                    writer.apply(&[change]).expect("the log validated the patch");
                     context.yield_randomly().await;
                     if context.draw_fault("replay.suspended", 0.05) {
                         sleep(context.draw_millis(1..=4)).await;
@@ -198,14 +203,14 @@ async fn replay_batch(
                     }
                 }
             }
-            Record::Retention(retention) => cache.set_horizon(retention.horizon),
+            Record::Retention(retention) => writer.set_horizon(retention.horizon),
             Record::Epoch(_) => {}
         }
         if context.draw_bool(0.5) {
-            cache.publish(lsn);
+            writer.publish(lsn);
         }
         last_lsn = lsn;
     }
-    cache.publish(last_lsn);
+    writer.publish(last_lsn);
     Some(())
 }

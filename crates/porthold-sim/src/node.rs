@@ -79,9 +79,10 @@ impl Node {
                 let pages = Arc::new(CountingPages { pages, log: world.log.clone() });
                 CacheServices { pages, log: index, redo: Arc::new(CountingRedo) }
             };
-            let cache = Cache::new(config, status.end_lsn, services).expect("valid config");
-            cache.set_horizon(status.retention.horizon);
-            tokio::spawn(replay_slowly(cache.clone(), log, world.parameters.skip_probability));
+            let (cache, mut writer) =
+                Cache::new(config, status.end_lsn, services).expect("valid config");
+            writer.set_horizon(status.retention.horizon);
+            tokio::spawn(replay_slowly(writer, log, world.parameters.skip_probability));
             Engine::Cache(cache)
         });
         let endpoint = Endpoint {

@@ -1,9 +1,9 @@
 //! Porthold's cache over a page service that generates its pages.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use futures::future::{self, BoxFuture};
-use porthold_cache::{Cache, CacheConfig, CacheServices, SharedMemoryConfig, Slice};
+use porthold_cache::{Cache, CacheConfig, CacheServices, CacheWriter, SharedMemoryConfig, Slice};
 use porthold_core::{
     Change, DatabaseId, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Patch,
     PatchRedo, Result,
@@ -43,7 +43,14 @@ impl PageService for GeneratedPages {
     }
 }
 
-pub async fn create_cache(page_count: u64, is_shared: bool) -> Cache {
+/// A cache, and its writer for whichever thread replays.
+#[derive(Clone)]
+pub struct CacheHandles {
+    pub cache: Cache,
+    writer: Arc<Mutex<CacheWriter>>,
+}
+
+pub async fn create_cache(page_count: u64, is_shared: bool) -> CacheHandles {
     let path =
         std::path::PathBuf::from(format!("/dev/shm/porthold-hit-path-{}", std::process::id()));
     let config = CacheConfig {
@@ -54,17 +61,18 @@ pub async fn create_cache(page_count: u64, is_shared: bool) -> Cache {
     };
     let services =
         CacheServices { pages: Arc::new(GeneratedPages), log: None, redo: Arc::new(PatchRedo) };
-    let cache = Cache::new(config, Lsn(0), services).expect("the configuration is valid");
+    let (cache, writer) = Cache::new(config, Lsn(0), services).expect("the configuration is valid");
     if is_shared {
         std::fs::remove_file(path).expect("the cache created the file");
     }
     cache.prewarm((0..page_count).map(map_rank_to_page).map(PageId), 1).await;
-    cache
+    CacheHandles { cache, writer: Arc::new(Mutex::new(writer)) }
 }
 
 /// Applies and publishes `commits`. Each writes its LSN to the start of the written slice.
-pub fn apply_commits(cache: &Cache, commits: &[[u64; 4]]) {
-    let start_lsn = cache.visible_lsn().0;
+pub fn apply_commits(handles: &CacheHandles, commits: &[[u64; 4]]) {
+    let mut writer = handles.writer.lock().expect("replay does not panic");
+    let start_lsn = handles.cache.visible_lsn().0;
     let lsns = (1..=commits.len() as u64).map(|index| Lsn(start_lsn + index * COMMIT_BYTES));
     let (mut patch, mut records) = (Patch::default(), Vec::new());
     for lsn in lsns.clone() {
@@ -80,12 +88,12 @@ pub fn apply_commits(cache: &Cache, commits: &[[u64; 4]]) {
             pages.map(|page| Change::Page { lsn, page: PageId(page), record })
         })
         .collect();
-    cache.apply(&changes).expect("the changes ascend");
-    cache.publish(Lsn(start_lsn + commits.len() as u64 * COMMIT_BYTES));
+    writer.apply(&changes).expect("the changes ascend");
+    writer.publish(Lsn(start_lsn + commits.len() as u64 * COMMIT_BYTES));
 }
 
 /// Takes a new snapshot for each read.
-pub struct SingleReads(pub Cache);
+pub struct SingleReads(pub CacheHandles);
 
 impl Subject for SingleReads {
     fn read_keys(&self, keys: &[Key]) {
@@ -94,6 +102,7 @@ impl Subject for SingleReads {
             // A read fails only if replay is descheduled while it changes the page.
             while self
                 .0
+                .cache
                 .snapshot()
                 .try_read(PageId(key.page.into()), key.get_offset(), &mut bytes)
                 .is_none()
@@ -107,7 +116,7 @@ impl Subject for SingleReads {
     }
 }
 
-pub struct BatchedReads(pub Cache);
+pub struct BatchedReads(pub CacheHandles);
 
 impl Subject for BatchedReads {
     fn read_keys(&self, keys: &[Key]) {
@@ -118,7 +127,7 @@ impl Subject for BatchedReads {
                 offset: key.get_offset(),
                 length: SLICE_BYTES,
             });
-            while !self.0.snapshot().try_read_batch(&slices, &mut bytes, &mut page_lsns) {}
+            while !self.0.cache.snapshot().try_read_batch(&slices, &mut bytes, &mut page_lsns) {}
             batch
                 .iter()
                 .zip(bytes.chunks_exact(SLICE_BYTES))

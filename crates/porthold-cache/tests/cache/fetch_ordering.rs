@@ -61,7 +61,7 @@ async fn fetch_completed_after_discard_is_not_cached() {
 async fn fetch_completed_after_skipped_write_is_not_cached() {
     let fixture = Fixture::new(create_config(64));
     race_fetch_with(&fixture, || {
-        fixture.cache.skip_to(fixture.log.commit_writes(&[(7, 0, &[2])]));
+        fixture.writer.lock().skip_to(fixture.log.commit_writes(&[(7, 0, &[2])]));
     })
     .await;
     let lsn = fixture.cache.visible_lsn();
@@ -91,7 +91,7 @@ async fn horizon_is_checked_before_the_cache() {
     fixture.read_value(7, lsn).await.unwrap();
     let snapshot = fixture.cache.snapshot();
     let horizon = fixture.write_value(8, 1);
-    fixture.cache.set_horizon(horizon);
+    fixture.writer.lock().set_horizon(horizon);
     assert_eq!(fixture.read_value(7, lsn).await, Err(Error::TooOld { lsn, horizon }));
     assert_eq!(snapshot.try_read(porthold_core::PageId(7), 0, &mut [0; 8]), None);
 }

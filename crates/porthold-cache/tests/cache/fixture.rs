@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions};
+use parking_lot::Mutex;
+use porthold_cache::{Cache, CacheConfig, CacheServices, CacheWriter, ReadOptions};
 use porthold_core::{Change, Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
 use porthold_memory::{MemoryLog, MemoryPages};
 
@@ -12,6 +13,7 @@ pub struct Fixture {
     pub log: MemoryLog,
     pub pages: MemoryPages,
     pub cache: Cache,
+    pub writer: Mutex<CacheWriter>,
 }
 
 pub fn create_options() -> ReadOptions {
@@ -44,15 +46,15 @@ impl Fixture {
             log: Some(Arc::new(log.clone())),
             redo: Arc::new(PatchRedo),
         };
-        let cache = Cache::new(config, log.end_lsn(), services).unwrap();
-        Self { log: log.clone(), pages: pages.clone(), cache }
+        let (cache, writer) = Cache::new(config, log.end_lsn(), services).unwrap();
+        Self { log: log.clone(), pages: pages.clone(), cache, writer: Mutex::new(writer) }
     }
 
     /// Replays and publishes the rest of the log.
     pub fn replay(&self) -> Lsn {
-        let apply = |changes: &[Change<'_>]| self.cache.apply(changes).unwrap();
+        let apply = |changes: &[Change<'_>]| self.writer.lock().apply(changes).unwrap();
         let end_lsn = self.log.replay_commits(self.cache.visible_lsn(), apply);
-        self.cache.publish(end_lsn);
+        self.writer.lock().publish(end_lsn);
         end_lsn
     }
 

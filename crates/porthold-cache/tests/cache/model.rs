@@ -75,7 +75,7 @@ async fn run_operations(seed: u64) {
             }
             40..42 => _ = fixture.log.commit_discard(draw_page(random), random.random_range(1..9)),
             42..60 => _ = fixture.replay(),
-            60 => fixture.cache.skip_to(fixture.log.end_lsn()),
+            60 => fixture.writer.lock().skip_to(fixture.log.end_lsn()),
             61 => fixture.cache.clear(),
             62 => fixture.cache.resize(draw_config(random).capacity_bytes).unwrap(),
             63 => fixture.cache.prefetch((0..PAGE_COUNT).map(PageId)),

@@ -91,7 +91,7 @@ async fn skip_keeps_unchanged_pages_and_rolls_changed_ones_forward() {
         fixture.read_value(page, old_lsn).await.unwrap();
     }
     let write_lsn = fixture.log.commit_writes(&[(20, 0, &[5])]);
-    fixture.cache.skip_to(write_lsn);
+    fixture.writer.lock().skip_to(write_lsn);
     let lsn = fixture.write_value(30, 6);
     wait_until_idle().await;
     assert_eq!(fixture.read_value(7, lsn).await, Ok((1, old_lsn)));

@@ -66,9 +66,12 @@ async fn rejects_changes_out_of_order_and_drops_a_page_whose_redo_fails() {
     let lsn = fixture.write_value(7, 1);
     fixture.read_value(7, lsn).await.unwrap();
     let create_change = |lsn| [Change::Page { lsn, page: PageId(7), record: &[9] }];
-    assert!(matches!(fixture.cache.apply(&create_change(lsn)), Err(Error::Invalid(_))));
+    assert!(matches!(fixture.writer.lock().apply(&create_change(lsn)), Err(Error::Invalid(_))));
     assert_eq!(fixture.get_metric("cache_resident_pages"), 1);
-    assert!(matches!(fixture.cache.apply(&create_change(Lsn(lsn.0 + 1))), Err(Error::Corrupt(_))));
+    assert!(matches!(
+        fixture.writer.lock().apply(&create_change(Lsn(lsn.0 + 1))),
+        Err(Error::Corrupt(_))
+    ));
     assert_eq!(fixture.get_metric("cache_resident_pages"), 0);
     assert_eq!(fixture.read_value(7, lsn).await, Ok((1, lsn)));
 }

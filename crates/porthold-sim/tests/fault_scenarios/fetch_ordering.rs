@@ -79,7 +79,7 @@ async fn fetch_that_spans_a_skip_is_not_served_after_it() {
         fixture.pages.gates().replies.open();
 
         let new_lsn = fixture.log.commit_writes(&[(P, 0, b"new"), (Q, 0, b"new")]);
-        fixture.cache.skip_to(new_lsn);
+        fixture.writer.lock().skip_to(new_lsn);
         reply.release();
 
         fixture.assert_exact(P, old_lsn, read.await.unwrap());
@@ -178,7 +178,7 @@ async fn read_fails_by_its_deadline_rather_than_return_an_older_image() {
         fixture.pages.set_applied_limit(old_lsn);
         let new_lsn = fixture.log.commit_writes(&[(P, 0, b"new")]);
         fixture.log.truncate(new_lsn);
-        fixture.cache.skip_to(new_lsn);
+        fixture.writer.lock().skip_to(new_lsn);
 
         let deadline = make_deadline();
         let error = fixture.read(P, new_lsn).await.map(drop).unwrap_err();

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_cache::{Cache, CacheConfig, CacheServices, LastWrittenKind, ReadOptions};
+use parking_lot::Mutex;
+use porthold_cache::{
+    Cache, CacheConfig, CacheServices, CacheWriter, LastWrittenKind, ReadOptions,
+};
 use porthold_core::{Change, Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
 use porthold_memory::{MemoryLog, MemoryPages};
 use tokio::task::JoinHandle;
@@ -59,6 +62,7 @@ pub struct Fixture {
     pub log: MemoryLog,
     pub pages: MemoryPages,
     pub cache: Cache,
+    pub writer: Arc<Mutex<CacheWriter>>,
     pub config: CacheConfig,
 }
 
@@ -76,15 +80,15 @@ impl Fixture {
             log: Some(Arc::new(log.clone())),
             redo: Arc::new(PatchRedo),
         };
-        let cache = Cache::new(config.clone(), log.end_lsn(), services).unwrap();
-        Self { log, pages, cache, config }
+        let (cache, writer) = Cache::new(config.clone(), log.end_lsn(), services).unwrap();
+        Self { log, pages, cache, writer: Arc::new(Mutex::new(writer)), config }
     }
 
     /// Applies and publishes the rest of the log, and returns its end.
     pub fn replay(&self) -> Lsn {
-        let apply = |changes: &[Change<'_>]| self.cache.apply(changes).unwrap();
+        let apply = |changes: &[Change<'_>]| self.writer.lock().apply(changes).unwrap();
         let end_lsn = self.log.replay_commits(self.cache.visible_lsn(), apply);
-        self.cache.publish(end_lsn);
+        self.writer.lock().publish(end_lsn);
         end_lsn
     }
 

@@ -18,10 +18,10 @@ async fn reader_that_holds_a_page_blocks_neither_replay_nor_itself() {
         fixture.pages.set_applied_limit(old_lsn);
         let batch = fixture.log.read_records(old_lsn, new_lsn);
         let (Record::Commit(commit), _) = Record::decode(&batch.bytes).unwrap() else { panic!() };
-        fixture.cache.apply(&commit.changes(new_lsn).collect::<Vec<_>>()).unwrap();
+        fixture.writer.lock().apply(&commit.changes(new_lsn).collect::<Vec<_>>()).unwrap();
 
         fixture.assert_reads(Q, &[old_lsn]).await;
-        fixture.cache.publish(new_lsn);
+        fixture.writer.lock().publish(new_lsn);
         fixture.pages.clear_applied_limit();
         fixture.assert_reads(P, &[new_lsn]).await;
         assert_eq!((guard.page_lsn(), &guard[..3]), (old_lsn, &b"old"[..]));
@@ -41,14 +41,14 @@ async fn commit_paused_between_its_pages_is_wholly_old_and_then_wholly_new() {
         let (Record::Commit(commit), _) = Record::decode(&batch.bytes).unwrap() else { panic!() };
 
         for change in commit.changes(new_lsn) {
-            fixture.cache.apply(&[change]).unwrap();
+            fixture.writer.lock().apply(&[change]).unwrap();
             assert_eq!(fixture.cache.snapshot().lsn(), old_lsn);
             fixture.assert_reads(P, &[old_lsn]).await;
             fixture.cache.clear();
             fixture.assert_reads(P, &[old_lsn]).await;
             fixture.assert_reads(Q, &[old_lsn]).await;
         }
-        fixture.cache.publish(new_lsn);
+        fixture.writer.lock().publish(new_lsn);
 
         fixture.assert_reads(P, &[new_lsn]).await;
         fixture.assert_reads(Q, &[new_lsn]).await;
@@ -104,7 +104,7 @@ async fn read_below_the_horizon_fails_whether_or_not_the_page_is_cached() {
         fixture.assert_reads(P, &[old_lsn]).await;
         let snapshot = fixture.cache.snapshot();
         let horizon = fixture.write(Q, b"value");
-        fixture.cache.set_horizon(horizon);
+        fixture.writer.lock().set_horizon(horizon);
 
         for _ in ["cached", "wiped"] {
             assert_eq!(snapshot.try_read(PageId(P), 0, &mut [0; 8]), None);
