@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Stream, configure_socket};
+use crate::{Socket, Stream, configure_socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_TOKEN_BYTES: usize = 16;
@@ -148,6 +148,7 @@ impl Credentials {
         let connect = async {
             let socket = TcpStream::connect(address).await?;
             configure_socket(&socket)?;
+            let socket = Socket(socket);
             let Some(connector) = &self.connector else {
                 return Ok(Stream::Plain(socket));
             };
@@ -165,6 +166,7 @@ impl Credentials {
     /// The handshake's error, or `TimedOut` after 5 s.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
         configure_socket(&socket)?;
+        let socket = Socket(socket);
         let Some(acceptor) = &self.acceptor else {
             return Ok(Stream::Plain(socket));
         };

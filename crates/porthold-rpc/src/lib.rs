@@ -9,6 +9,7 @@ mod node;
 mod page_client;
 pub mod page_reads;
 mod server;
+mod socket;
 mod stream;
 mod timer;
 mod transport;
@@ -23,6 +24,7 @@ pub use node::{
 };
 pub use page_client::PageClient;
 pub use server::{accept_connection, require_write_access};
+pub use socket::Socket;
 pub use stream::{Stream, configure_socket};
 pub use timer::Timer;
 pub use transport::{Channel, Transport};

@@ -2,7 +2,8 @@
 
 use std::cell::RefCell;
 use std::ffi::{CString, c_int};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
+use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use porthold_core::Error;
@@ -28,6 +29,22 @@ pub(super) fn format_message(reason: impl std::fmt::Display) -> CString {
     CString::new(format!("porthold: {reason}").replace('\0', "\\0")).expect("no NUL is left")
 }
 
+/// Writes to standard error. If that is a closed pipe, the `SIGPIPE` is discarded, not delivered.
+fn print_line(text: &str) {
+    // SAFETY: each set is initialized before it is read, and this thread's mask is restored.
+    unsafe {
+        let [mut signals, mut old_mask]: [libc::sigset_t; 2] = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, &mut old_mask);
+        let result = writeln!(std::io::stderr(), "{text}");
+        if result.is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+            libc::sigtimedwait(&signals, null_mut(), &std::mem::zeroed());
+        }
+        libc::pthread_sigmask(libc::SIG_SETMASK, &old_mask, null_mut());
+    }
+}
+
 /// Records `error` and returns its result code, which is `code` unless the error has its own.
 #[cold]
 pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
@@ -48,8 +65,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
     // SAFETY: the format takes one string.
     unsafe { (get_api().log)(code, c"%s".as_ptr(), message.as_ptr()) };
     if PRINTS_REFUSALS.load(Ordering::Relaxed) && !matches!(error, VfsError::Cluster(_)) {
-        // There is nowhere to report a closed stderr.
-        let _ = writeln!(std::io::stderr(), "{}", message.to_string_lossy());
+        print_line(&message.to_string_lossy());
     }
     // A connection may be closed while the thread's locals are destroyed.
     let _ = LAST_ERROR.try_with(|last_error| last_error.replace(Some(reason)));

@@ -3,7 +3,13 @@
 import _sqlite3
 import ctypes
 import os
+import random
+import shutil
+import signal
 import subprocess
+import sys
+import tempfile
+import tomllib
 from pathlib import Path
 
 BUILD_DIRECTORY = Path(os.environ["BUILD_DIRECTORY"]).resolve()
@@ -43,3 +49,70 @@ def start_shell(directory, uri):
 
 def run_shell(directory, uri, script):
     return start_shell(directory, uri).communicate(script, TIMEOUT_SECONDS)[0].strip()
+
+
+def run_in_shell(shell, script):
+    """Runs `script` in a shell that stays open, and returns its output."""
+    shell.stdin.write(f"{script}\n.print END\n")
+    shell.stdin.flush()
+    lines = []
+    while (line := shell.stdout.readline()) != "END\n":
+        assert line, f"the shell exited with status={shell.wait()} after {lines}"
+        lines.append(line)
+    return "".join(lines).strip()
+
+
+def run_python(script, *arguments, **options):
+    """Runs `script` in a new interpreter that has loaded the extension."""
+    return subprocess.run(
+        [sys.executable, "-B", "-c", f"import fixture; fixture.load_extension()\n{script}", *arguments],
+        cwd=Path(__file__).parent, env={**os.environ, "BUILD_DIRECTORY": str(BUILD_DIRECTORY)},
+        text=True, timeout=TIMEOUT_SECONDS, **options,
+    )
+
+
+def create_cluster_file(directory, host):
+    run_porthold("init", "--hosts", host, "--secure", "--replicas", "0", "--no-primary", cwd=directory)
+    run_porthold("credentials", cwd=directory)
+
+
+class SecureCluster:
+    """Log and page nodes that require tokens and TLS, in a temporary directory."""
+
+    def __enter__(self):
+        self.directory, self.processes = Path(tempfile.mkdtemp()), []
+        # A random loopback address keeps the default ports free.
+        create_cluster_file(self.directory, f"127.{random.randint(1, 254)}.{random.randint(0, 255)}.1")
+        self.nodes = tomllib.loads((self.directory / "cluster.toml").read_text())["node"]
+        self.uri = f"file:bank?vfs=porthold&address={self.nodes[0]['admin_address']}"
+        self.start_nodes("--create")
+        return self
+
+    def __exit__(self, *_):
+        self.stop_nodes()
+        shutil.rmtree(self.directory)
+
+    def start_nodes(self, *options):
+        for node in self.nodes:
+            self.processes.append(subprocess.Popen(
+                [BUILD_DIRECTORY / "porthold", "node", node["name"], "--cluster", "cluster.toml", *options],
+                cwd=self.directory, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
+            ))
+
+    def stop_nodes(self, signal_number=signal.SIGKILL):
+        for process in self.processes:
+            process.send_signal(signal_number)
+        while self.processes:
+            self.processes.pop().wait()
+
+    def run_script(self, script):
+        # Unlike discovery by address, an open by cluster file waits for the nodes to start.
+        uri = "file:bank?vfs=porthold&cluster=cluster.toml&role=primary&timeout_ms=120000"
+        output = run_shell(self.directory, uri, script)
+        assert output == "", output
+
+    def copy_credentials(self, *file_names):
+        directory = Path(tempfile.mkdtemp(dir=self.directory))
+        for name in file_names:
+            shutil.copy(self.directory / "credentials" / name, directory)
+        return directory
