@@ -80,6 +80,9 @@ impl Cache {
     /// continues from there. If the log's end is not known yet, pass 0 and call
     /// [`CacheWriter::skip_to`] before anything else.
     ///
+    /// With [`CacheConfig::shared_memory`], call [`CacheWriter::set_lineage`] next, before any read
+    /// or publication. Otherwise the pages of an earlier process are dropped.
+    ///
     /// Must be called inside a Tokio runtime, which supplies the clock and runs background tasks.
     ///
     /// # Errors
@@ -121,7 +124,7 @@ impl Cache {
         };
         let cache = Self(Arc::new(shared));
         spawn_tuner(&cache.0);
-        let mut writer = CacheWriter { cache: cache.clone() };
+        let mut writer = CacheWriter::new(cache.clone());
         writer.skip_to(start_lsn);
         Ok((cache, writer))
     }

@@ -49,8 +49,9 @@ pub struct CacheConfig {
     /// process has its cores and memory to itself. See `journal/thread-per-core.md`.
     pub preallocate: bool,
     /// Keeps the pages for the next process, which then needs few fetches to warm up. It is off by
-    /// default because the embedder must choose a path and delete the file. If the file cannot be
-    /// used, the cache logs a warning and uses private memory. See `journal/warm-restart.md`.
+    /// default because the embedder must choose a path, delete the file and call
+    /// [`CacheWriter::set_lineage`](crate::CacheWriter::set_lineage). If the file cannot be used, the
+    /// cache logs a warning and uses private memory. See `journal/warm-restart.md`.
     pub shared_memory: Option<SharedMemoryConfig>,
     /// Seeds the jitter of retries.
     pub seed: u64,

@@ -2,9 +2,10 @@
 
 use std::sync::atomic::Ordering::Release;
 
-use porthold_core::{Change, Error, Lsn, Result};
+use porthold_core::{Change, Error, Lineage, LogPosition, Lsn, Result};
 
 use crate::Cache;
+use crate::cache::State;
 use crate::catch_up::CatchUp;
 use crate::history::History;
 use crate::metrics::Counter;
@@ -30,13 +31,70 @@ const CHUNK_CHANGES: usize = 32;
 /// ```
 #[derive(Debug)]
 pub struct CacheWriter {
-    pub(crate) cache: Cache,
+    cache: Cache,
+    lineage: Option<Lineage>,
+    /// Whether a lineage has omitted the visible position since the last skip.
+    has_diverged: bool,
 }
 
 impl CacheWriter {
+    pub(crate) fn new(cache: Cache) -> Self {
+        Self { cache, lineage: None, has_diverged: false }
+    }
+
     /// Returns the readers' handle to the cache.
     pub fn cache(&self) -> &Cache {
         &self.cache
+    }
+
+    /// Names the history that the LSNs belong to (invariant 12). Call it before
+    /// [`Self::skip_to`], and before publishing an LSN of a new epoch, with a lineage that the log
+    /// reported no earlier than that LSN.
+    ///
+    /// Pages in [shared memory](crate::CacheConfig::shared_memory) are saved with their position in
+    /// this history. Those of an earlier process are used only if the first lineage contains theirs,
+    /// and is set before any read or publication.
+    ///
+    /// If `lineage` does not contain the position that is visible now, the log may have been
+    /// replaced. Continue with [`Self::skip_to`], which then keeps no page.
+    pub fn set_lineage(&mut self, lineage: Lineage) {
+        if self.lineage.as_ref() == Some(&lineage) {
+            return;
+        }
+        let lsn = self.cache.visible_lsn();
+        self.has_diverged |= self.locate(lsn).is_some_and(|position| !lineage.contains(position));
+        self.lineage = Some(lineage);
+        // At LSN 0 the log's end is not known yet, so the first skip decides on the saved frames.
+        if lsn > Lsn(0) {
+            let state = &mut *self.cache.0.state.lock();
+            if self.claim_shared_file(state, lsn) {
+                self.start_catch_up(state);
+            }
+        }
+    }
+
+    /// Returns the position of `lsn`, if it identifies the contents of the frames. LSN 0 does not:
+    /// every history has it, whatever its initial pages.
+    fn locate(&self, lsn: Lsn) -> Option<LogPosition> {
+        self.lineage.as_ref().filter(|_| lsn > Lsn(0) && !self.has_diverged)?.locate(lsn)
+    }
+
+    /// Marks the shared file as being at `lsn`. Returns whether an earlier process's frames in it
+    /// became survivors. Such frames are left as they are until there is a lineage.
+    fn claim_shared_file(&self, state: &mut State, lsn: Lsn) -> bool {
+        let is_restored = match &self.lineage {
+            Some(lineage) => state.pool.accept_saved_frames(lineage, lsn),
+            None if state.pool.has_saved_frames() => return false,
+            None => false,
+        };
+        state.pool.save_marker(self.locate(lsn));
+        is_restored
+    }
+
+    /// Starts the background work that follows a skip, and ends any earlier such work.
+    fn start_catch_up(&self, state: &mut State) {
+        state.skip_count += 1;
+        CatchUp::spawn(&self.cache.0, state.skip_count);
     }
 
     /// Applies durable `changes`, in log order. Readers see none of them until [`Self::publish`].
@@ -95,11 +153,15 @@ impl CacheWriter {
     pub fn publish(&mut self, lsn: Lsn) {
         if lsn > self.cache.visible_lsn() {
             if self.cache.0.config.shared_memory.is_some() {
-                self.cache.0.state.lock().pool.save_marker(lsn);
+                self.cache.0.state.lock().pool.save_marker(self.locate(lsn));
             }
-            self.cache.0.visible_lsn.store(lsn.0, Release);
-            self.cache.0.publication.notify_waiters();
+            self.set_visible_lsn(lsn);
         }
+    }
+
+    fn set_visible_lsn(&self, lsn: Lsn) {
+        self.cache.0.visible_lsn.store(lsn.0, Release);
+        self.cache.0.publication.notify_waiters();
     }
 
     /// Makes the durable `lsn` visible without applying the changes up to it. Replay continues from
@@ -115,12 +177,15 @@ impl CacheWriter {
         let mut state = self.cache.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
         let old_history = std::mem::replace(&mut state.history, history);
-        state.pool.begin_generation(self.cache.visible_lsn(), lsn);
+        state.pool.begin_generation(self.cache.visible_lsn());
+        if std::mem::take(&mut self.has_diverged) {
+            state.pool.abandon_survivors();
+        }
+        self.claim_shared_file(&mut state, lsn);
         state.replayed_lsn = lsn;
-        state.skip_count += 1;
-        CatchUp::spawn(&self.cache.0, state.skip_count);
+        self.start_catch_up(&mut state);
         drop((state, old_history));
-        self.publish(lsn);
+        self.set_visible_lsn(lsn);
     }
 
     /// Raises the retention horizon. Reads below it fail whatever is cached (invariant 10).

@@ -146,7 +146,13 @@ pub(crate) fn create_shared(
     config.validate()?;
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
-    let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
+    let (cache, mut cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
+    // The log reports no lineage yet, so every history counts as one epoch.
+    cache_writer.set_lineage(
+        [porthold_core::EpochStart { after_lsn: Lsn(0), id: Default::default() }]
+            .into_iter()
+            .collect(),
+    );
     let shared = Arc::new(Shared {
         cache,
         config,

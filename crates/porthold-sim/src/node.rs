@@ -81,6 +81,14 @@ impl Node {
             };
             let (cache, mut writer) =
                 Cache::new(config, status.end_lsn, services).expect("valid config");
+            writer.set_lineage(
+                [porthold_core::EpochStart {
+                    after_lsn: Default::default(),
+                    id: Default::default(),
+                }]
+                .into_iter()
+                .collect(),
+            );
             writer.set_horizon(status.retention.horizon);
             tokio::spawn(replay_slowly(writer, log, world.parameters.skip_probability));
             Engine::Cache(cache)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use porthold_core::{Error, Lsn, PageId, PageRange, Result};
+use porthold_core::{Error, LogPosition, PageId, PageRange, Result};
 
 use super::prefault::Prefaulter;
 use super::shared_file::{Marker, SharedFile};
@@ -40,9 +40,10 @@ pub(crate) struct FramePool {
     file: Option<SharedFile>,
     /// The frames below this have space in `file`.
     backed_count: u32,
-    /// What an earlier process left in `file`, until the first skip or the first change to the file.
+    /// What an earlier process left in `file`, until its history is checked or the file changes.
     pub(super) saved_marker: Option<Marker>,
-    pub(super) marker_lsn: Lsn,
+    /// The position of the published LSN, if it is proved.
+    pub(super) position: Option<LogPosition>,
     pub(super) survivors: Option<Survivors>,
 }
 
@@ -75,7 +76,7 @@ impl FramePool {
             file,
             backed_count: 0,
             saved_marker: saved_marker.flatten(),
-            marker_lsn: Lsn(0),
+            position: None,
             survivors: None,
         };
         pool.set_capacity(capacity_bytes)?;
@@ -127,15 +128,16 @@ impl FramePool {
         self.resident_count + (self.retired.len() as u64) < self.frame_limit.into()
     }
 
-    /// Records in the shared file that every current frame includes the changes up to `lsn`.
-    pub(crate) fn save_marker(&mut self, lsn: Lsn) {
-        (self.marker_lsn, self.saved_marker) = (lsn, None);
+    /// Records in the shared file that every current frame includes the changes up to `position`.
+    /// Without one, no later process uses the frames.
+    pub(crate) fn save_marker(&mut self, position: Option<LogPosition>) {
+        (self.position, self.saved_marker) = (position, None);
         if let Some(file) = &self.file {
-            file.write_marker(Marker {
+            file.write_marker(position.map(|position| Marker {
                 generation: self.table().stamp.get(),
                 frame_count: self.allocated_count,
-                lsn,
-            });
+                position,
+            }));
         }
     }
 
@@ -288,7 +290,7 @@ impl FramePool {
             let may_grow = self.resident_count == 0 || !self.is_memory_pending();
             if may_grow && let Some(frame) = self.extend_frames() {
                 self.writer.adopt(frame);
-                self.save_marker(self.marker_lsn);
+                self.save_marker(self.position);
                 return Some(frame);
             }
             let Some(victim) = self.policy.evict(&**self.writer.table()) else {

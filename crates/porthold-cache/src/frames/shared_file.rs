@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
-use porthold_core::{FileFormat, Lsn};
+use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
 use rustix::fs::{FallocateFlags, OFlags};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -23,18 +23,19 @@ use super::table::FrameHeader;
 use crate::SharedMemoryConfig;
 use crate::sync::AtomicU64;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 1 };
+/// A file of another version is emptied. Version 1 had no proof of its history.
+const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 2 };
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
 
 /// States that each intact frame of `generation` below `frame_count` includes every change to its
-/// page at or below `lsn`.
+/// page at or below `position`, and no change of another history (invariant 12).
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Marker {
     pub(super) generation: u32,
     pub(super) frame_count: u32,
-    pub(super) lsn: Lsn,
+    pub(super) position: LogPosition,
 }
 
 /// An open file, locked for this process.
@@ -139,31 +140,36 @@ impl SharedFile {
         })
     }
 
-    fn get_marker_copies(&self) -> &[[AtomicU64; 3]] {
+    fn get_marker_copies(&self) -> &[[AtomicU64; 4]] {
         &self.markers.as_atomics().as_chunks().0[..2]
     }
 
-    fn hash_marker(&self, fields: [u64; 2]) -> u64 {
+    fn hash_marker(&self, fields: [u64; 3]) -> u64 {
         xxh3_64_with_seed(bytemuck::bytes_of(&fields), self.seed)
     }
 
     fn read_marker(&self) -> Option<Marker> {
         self.get_marker_copies().iter().find_map(|copy| {
-            let [frames, lsn, checksum] = copy.each_ref().map(AtomicU64::get);
+            let [frames, epoch_id, lsn, checksum] = copy.each_ref().map(AtomicU64::get);
             let marker = Marker {
                 generation: (frames >> 32) as u32,
                 frame_count: frames as u32,
-                lsn: Lsn(lsn),
+                position: LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(lsn) },
             };
-            (checksum == self.hash_marker([frames, lsn])).then_some(marker)
+            (checksum == self.hash_marker([frames, epoch_id, lsn])).then_some(marker)
         })
     }
 
-    /// Writes the copies in turn, so that a kill leaves one intact.
-    pub(super) fn write_marker(&self, marker: Marker) {
-        let fields =
-            [u64::from(marker.generation) << 32 | u64::from(marker.frame_count), marker.lsn.0];
-        let words = [fields[0], fields[1], self.hash_marker(fields)];
+    /// Writes the copies in turn, so that a kill leaves one intact. After `None`, the next process
+    /// empties the file.
+    pub(super) fn write_marker(&self, marker: Option<Marker>) {
+        let words = match marker {
+            Some(Marker { generation, frame_count, position: LogPosition { epoch_id, lsn } }) => {
+                let frames = u64::from(generation) << 32 | u64::from(frame_count);
+                [frames, epoch_id.0, lsn.0, self.hash_marker([frames, epoch_id.0, lsn.0])]
+            }
+            None => [0; 4],
+        };
         for copy in self.get_marker_copies() {
             for (target, word) in copy.iter().zip(words) {
                 target.store(word, std::sync::atomic::Ordering::Release);

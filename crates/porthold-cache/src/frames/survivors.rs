@@ -4,9 +4,10 @@
 //! the log's page sets prove it current, it can only be the base of a roll-forward.
 
 use bytes::Bytes;
-use porthold_core::{Lsn, PageId, PageImage, PageRange};
+use porthold_core::{Lineage, Lsn, PageId, PageImage, PageRange};
 
 use super::pool::FramePool;
+use super::shared_file::Marker;
 use super::stamp::{CHANGED, GENERATION_STEP, UNVERIFIED, get_generation};
 use super::table::FrameId;
 use crate::eviction::FrameUsage;
@@ -23,24 +24,37 @@ pub(super) struct Survivors {
 }
 
 impl FramePool {
-    /// Starts a generation at `new_lsn`. The frames that were current at `old_lsn` become survivors.
-    pub(crate) fn begin_generation(&mut self, old_lsn: Lsn, new_lsn: Lsn) {
+    /// Starts a generation. The frames that were current at `old_lsn` become survivors.
+    pub(crate) fn begin_generation(&mut self, old_lsn: Lsn) {
         let generation = self.table().stamp.get();
         self.table().stamp.set(generation + GENERATION_STEP);
-        if let Some(marker) = self.saved_marker.take() {
-            // A marker beyond the log's end is from another history.
-            self.survivors = (marker.lsn <= new_lsn).then_some(Survivors {
-                generation: marker.generation,
-                lsn: marker.lsn,
-                restore_end: marker.frame_count,
-                is_promoted: false,
-            });
-        } else if self.survivors.is_none_or(|survivors| survivors.is_promoted) {
+        if self.survivors.is_none_or(|survivors| survivors.is_promoted) {
             let survivors =
                 Survivors { generation, lsn: old_lsn, restore_end: 0, is_promoted: false };
             self.survivors = (self.resident_count() > 0).then_some(survivors);
         }
-        self.save_marker(new_lsn);
+    }
+
+    /// Returns whether the shared file is still as an earlier process left it.
+    pub(crate) fn has_saved_frames(&self) -> bool {
+        self.saved_marker.is_some()
+    }
+
+    /// Makes survivors of an earlier process's frames, if they belong to the history that `lineage`
+    /// describes through `end_lsn` (invariant 12). Returns whether they do. The caller then saves a
+    /// marker, whose generation is above theirs, so no later process uses those that were refused.
+    pub(crate) fn accept_saved_frames(&mut self, lineage: &Lineage, end_lsn: Lsn) -> bool {
+        let Some(Marker { generation, frame_count, position }) = self.saved_marker.take() else {
+            return false;
+        };
+        let is_proved = position.lsn <= end_lsn && lineage.contains(position);
+        if is_proved {
+            let (lsn, restore_end) = (position.lsn, frame_count);
+            self.survivors = Some(Survivors { generation, lsn, restore_end, is_promoted: false });
+        } else {
+            tracing::warn!(?position, %end_lsn, "dropped a saved cache that is not in the log's history");
+        }
+        is_proved
     }
 
     pub(crate) fn get_surviving_lsn(&self) -> Option<Lsn> {
@@ -73,7 +87,7 @@ impl FramePool {
                 .survivors
                 .is_some_and(|survivors| self.allocated_count() < survivors.restore_end);
             let Some(frame) = is_pending.then(|| self.extend_frames()).flatten() else {
-                self.save_marker(self.marker_lsn);
+                self.save_marker(self.position);
                 return false;
             };
             let (is_survivor, page) = (self.is_survivor(frame), self.table().get_page(frame));

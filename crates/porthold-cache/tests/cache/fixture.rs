@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheConfig, CacheServices, CacheWriter, ReadOptions};
-use porthold_core::{Change, Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
+use porthold_core::{
+    Change, Deadline, EpochId, EpochStart, Lineage, Lsn, PAGE_SIZE, PageId, PatchRedo, Result,
+};
 use porthold_memory::{MemoryLog, MemoryPages};
 
 pub struct Fixture {
@@ -28,6 +30,11 @@ pub fn create_config(page_count: u64) -> CacheConfig {
     }
 }
 
+/// Returns the lineage of `epochs`, each an `after_lsn` and an id.
+pub fn create_lineage(epochs: &[(Lsn, u64)]) -> Lineage {
+    epochs.iter().map(|&(after_lsn, id)| EpochStart { after_lsn, id: EpochId(id) }).collect()
+}
+
 /// Lets background tasks finish. The clock is paused, so this returns only once they are all idle.
 pub async fn wait_until_idle() {
     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -41,12 +48,21 @@ impl Fixture {
 
     /// Starts a cache at the end of `log`.
     pub fn attach(config: CacheConfig, log: &MemoryLog, pages: &MemoryPages) -> Self {
+        Self::attach_at(config, log, pages, log.end_lsn())
+    }
+
+    pub fn attach_at(
+        config: CacheConfig,
+        log: &MemoryLog,
+        pages: &MemoryPages,
+        start_lsn: Lsn,
+    ) -> Self {
         let services = CacheServices {
             pages: Arc::new(pages.clone()),
             log: Some(Arc::new(log.clone())),
             redo: Arc::new(PatchRedo),
         };
-        let (cache, writer) = Cache::new(config, log.end_lsn(), services).unwrap();
+        let (cache, writer) = Cache::new(config, start_lsn, services).unwrap();
         Self { log: log.clone(), pages: pages.clone(), cache, writer: Mutex::new(writer) }
     }
 

@@ -2,6 +2,7 @@
 
 mod fetch_ordering;
 mod fixture;
+mod lineage;
 mod model;
 mod overload;
 mod prefetch;

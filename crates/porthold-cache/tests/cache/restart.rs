@@ -1,32 +1,34 @@
 //! Warm restart from shared memory. Dropping a cache leaves the file as a kill would.
 
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use porthold_cache::{CacheConfig, SharedMemoryConfig};
-use porthold_core::{DatabaseId, Lsn, PAGE_SIZE, PageId};
+use porthold_core::{DatabaseId, Lineage, Lsn, PAGE_SIZE, PageId};
 use porthold_memory::{MemoryLog, MemoryPages};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fixture::{Fixture, create_config, create_options, wait_until_idle};
+use crate::fixture::{Fixture, create_config, create_lineage, create_options, wait_until_idle};
 
-const PAGE_COUNT: u64 = 40;
+pub const PAGE_COUNT: u64 = 40;
 
-struct Services {
+pub struct Services {
     directory: tempfile::TempDir,
-    log: MemoryLog,
-    pages: MemoryPages,
+    pub log: MemoryLog,
+    pub pages: MemoryPages,
+    pub lineage: Lineage,
 }
 
 impl Services {
     /// Leaves a file with `PAGE_COUNT` pages, each changed after it was cached.
-    async fn create_warm() -> Self {
+    pub async fn create_warm() -> Self {
         let log = MemoryLog::default();
         let services = Self {
             directory: tempfile::tempdir().unwrap(),
             pages: MemoryPages::new(&log, Some(1)),
             log,
+            lineage: create_lineage(&[(Lsn(0), 1)]),
         };
         let fixture = services.start(1);
         assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT);
@@ -36,16 +38,25 @@ impl Services {
         services
     }
 
-    fn start(&self, database: u128) -> Fixture {
-        let path = self.directory.path().join("cache");
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.path().join("cache")
+    }
+
+    pub fn create_config(&self, database: u128) -> CacheConfig {
+        let path = self.get_path();
         let shared_memory = Some(SharedMemoryConfig { path, database: DatabaseId(database) });
-        let config = CacheConfig { shared_memory, readahead: false, ..create_config(64) };
-        Fixture::attach(config, &self.log, &self.pages)
+        CacheConfig { shared_memory, readahead: false, ..create_config(64) }
+    }
+
+    pub fn start(&self, database: u128) -> Fixture {
+        let fixture = Fixture::attach(self.create_config(database), &self.log, &self.pages);
+        fixture.writer.lock().set_lineage(self.lineage.clone());
+        fixture
     }
 }
 
 /// Checks every page against the model.
-async fn count_fetches_to_read_all(fixture: &Fixture) -> u64 {
+pub async fn count_fetches_to_read_all(fixture: &Fixture) -> u64 {
     wait_until_idle().await;
     let (snapshot, initial_count) = (fixture.cache.snapshot(), fixture.get_fetch_count());
     for page in (0..PAGE_COUNT).map(PageId) {
@@ -124,7 +135,7 @@ async fn corruption_gives_misses_and_never_wrong_bytes() {
         let services = Services::create_warm().await;
         let length = [64, 64 * PAGE_COUNT, PAGE_SIZE as u64 * PAGE_COUNT][seed as usize % 3];
         corrupt_file(
-            &services.directory.path().join("cache"),
+            &services.get_path(),
             &mut SmallRng::seed_from_u64(seed),
             1 + seed as usize,
             length,

@@ -80,7 +80,12 @@ impl Fixture {
             log: Some(Arc::new(log.clone())),
             redo: Arc::new(PatchRedo),
         };
-        let (cache, writer) = Cache::new(config.clone(), log.end_lsn(), services).unwrap();
+        let (cache, mut writer) = Cache::new(config.clone(), log.end_lsn(), services).unwrap();
+        writer.set_lineage(
+            [porthold_core::EpochStart { after_lsn: Lsn(0), id: Default::default() }]
+                .into_iter()
+                .collect(),
+        );
         Self { log, pages, cache, writer: Arc::new(Mutex::new(writer)), config }
     }
 

@@ -1,0 +1,124 @@
+//! Cached pages are used only within the history that they came from (invariant 12).
+
+use std::os::unix::fs::FileExt;
+
+use porthold_cache::CacheConfig;
+use porthold_core::{DatabaseId, FileFormat, Lsn};
+use porthold_memory::{MemoryLog, MemoryPages};
+
+use crate::fixture::{Fixture, create_config, create_lineage};
+use crate::restart::{PAGE_COUNT, Services, count_fetches_to_read_all};
+
+/// Replaces the services with those of a longer log that never changed the cached pages.
+fn replace_history(services: &mut Services) {
+    let old_end_lsn = services.log.end_lsn();
+    services.log = MemoryLog::default();
+    services.pages = MemoryPages::new(&services.log, Some(1));
+    services.lineage = create_lineage(&[(Lsn(0), 2)]);
+    while services.log.commit_writes(&[(2000, 0, b"another history")]) <= old_end_lsn {}
+}
+
+/// Starts a cache as a compute does: at LSN 0, before the log's end is known.
+fn start_with_skip(services: &Services) -> Fixture {
+    let config = services.create_config(1);
+    let fixture = Fixture::attach_at(config, &services.log, &services.pages, Lsn(0));
+    fixture.writer.lock().set_lineage(services.lineage.clone());
+    fixture.writer.lock().skip_to(services.log.end_lsn());
+    fixture
+}
+
+const STARTS: [fn(&Services) -> Fixture; 2] = [|services| services.start(1), start_with_skip];
+
+#[tokio::test(start_paused = true)]
+async fn file_of_another_history_gives_misses_and_is_then_reused() {
+    for start in STARTS {
+        let mut services = Services::create_warm().await;
+        replace_history(&mut services);
+        assert_eq!(count_fetches_to_read_all(&start(&services)).await, PAGE_COUNT);
+        assert_eq!(count_fetches_to_read_all(&start(&services)).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_frames_stay_refused_after_a_process_that_used_no_frame() {
+    for start in STARTS {
+        let mut services = Services::create_warm().await;
+        replace_history(&mut services);
+        drop(start(&services));
+        assert_eq!(count_fetches_to_read_all(&start(&services)).await, PAGE_COUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_is_used_only_if_the_lineage_contains_its_position() {
+    for start in STARTS {
+        for (distance, first_epoch_count, expected_count) in
+            [(0, 1, 0), (1, 1, PAGE_COUNT), (0, 0, PAGE_COUNT)]
+        {
+            let mut services = Services::create_warm().await;
+            let fork_lsn = Lsn(services.log.end_lsn().0 - distance);
+            services.lineage =
+                create_lineage(&[(Lsn(0), 1), (fork_lsn, 2)][1 - first_epoch_count..]);
+            services.log.commit_writes(&[(3, 9, b"second epoch")]);
+            assert_eq!(count_fetches_to_read_all(&start(&services)).await, expected_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_is_saved_with_the_epoch_of_its_last_publication() {
+    for (epoch_id, expected_count) in [(2, 0), (3, PAGE_COUNT)] {
+        let mut services = Services::create_warm().await;
+        let fork_lsn = services.log.end_lsn();
+        let fixture = services.start(1);
+        assert_eq!(count_fetches_to_read_all(&fixture).await, 0);
+        fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 1), (fork_lsn, 2)]));
+        fixture.write_value(3, 900);
+        drop(fixture);
+        services.lineage = create_lineage(&[(Lsn(0), 1), (fork_lsn, epoch_id)]);
+        assert_eq!(count_fetches_to_read_all(&services.start(1)).await, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_without_a_lineage_neither_uses_nor_leaves_pages() {
+    let services = Services::create_warm().await;
+    let fixture = Fixture::attach(services.create_config(1), &services.log, &services.pages);
+    assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT);
+    drop(fixture);
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_of_version_1_gives_misses() {
+    let services = Services::create_warm().await;
+    let header = FileFormat { magic: *b"PHCACHE\0", version: 1 }.encode_header(DatabaseId(1));
+    let file = std::fs::File::options().write(true).open(services.get_path()).unwrap();
+    file.write_all_at(&header, 0).unwrap();
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_cache_keeps_no_page_once_the_lineage_omits_its_position() {
+    for (epoch_id, expected_count) in [(1, 0), (2, PAGE_COUNT)] {
+        let fixture = Fixture::new(CacheConfig { readahead: false, ..create_config(64) });
+        fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 1)]));
+        let lsn = fixture.write_value(1000, 1);
+        count_fetches_to_read_all(&fixture).await;
+        fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), epoch_id), (lsn, 3)]));
+        fixture.writer.lock().skip_to(fixture.log.commit_writes(&[(1000, 0, &[2])]));
+        assert_eq!(count_fetches_to_read_all(&fixture).await, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_cache_does_not_save_its_pages_under_another_history() {
+    let mut services = Services::create_warm().await;
+    let fixture = services.start(1);
+    assert_eq!(count_fetches_to_read_all(&fixture).await, 0);
+    replace_history(&mut services);
+    fixture.writer.lock().set_lineage(services.lineage.clone());
+    fixture.writer.lock().publish(services.log.end_lsn());
+    drop(fixture);
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+}
