@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use porthold_config::NodeConfig;
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
 
 use crate::error::PathContext;
@@ -17,6 +18,24 @@ use crate::{Error, Result};
 const IDENTITY_FORMAT: FileFormat = FileFormat { magic: *b"PHLDNODE", version: 1 };
 const IDENTITY_FILE: &str = "identity";
 pub(crate) const ROLE_DIRECTORY: &str = "data";
+pub(crate) const REBUILD_MARKER_FILE: &str = "rebuilding";
+
+/// An empty file that exists from a service's start on an empty disk until it first serves.
+///
+/// It tells `wipe-disk` that the node, even if stopped, holds no whole copy.
+#[derive(Debug)]
+pub struct RebuildMarker(PathBuf);
+
+impl RebuildMarker {
+    /// Removes the file.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if it cannot be removed.
+    pub fn remove(self) -> Result<()> {
+        remove_file(&self.0)
+    }
+}
 
 /// A locked node directory. Dropping it releases the lock.
 #[derive(Debug)]
@@ -25,17 +44,25 @@ pub struct DataDirectory {
     shared_memory_path: PathBuf,
     identity: Vec<u8>,
     has_identity: bool,
+    /// Whether this is a service that starts on an empty disk of an existing database.
+    needs_rebuild: bool,
     _lock: File,
 }
 
 impl DataDirectory {
-    /// Locks the directory `path` of node `name`, creating it if it is missing, and checks it.
+    /// Locks the directory `path` of `node`, creating it if it is missing, and checks it.
     ///
     /// # Errors
     ///
     /// [`Error::Invalid`] if it is in use, belongs to another database or node, holds unrelated
     /// files, or holds data although `create` asks for a new database.
-    pub fn lock(path: &Path, database: DatabaseId, name: &str, create: bool) -> Result<Self> {
+    pub fn lock(
+        path: &Path,
+        database: DatabaseId,
+        node: &NodeConfig,
+        create: bool,
+    ) -> Result<Self> {
+        let name = &node.name;
         let refuse =
             |text: String| Error::Invalid(format!("data directory {} {text}", path.display()));
         fs::create_dir_all(path).describe("create", path)?;
@@ -58,19 +85,38 @@ impl DataDirectory {
         } else if let Some(entry) = list_entries(path).find(|entry| !is_known_entry(entry)) {
             return Err(refuse(format!("is not a node's directory: it holds {entry:?}")));
         }
-        if create && list_entries(&path.join(ROLE_DIRECTORY)).next().is_some() {
+        let has_data = has_role_files(path);
+        // The identity file is written first. A cold start would delete these files unread.
+        if has_data && node.role.is_compute() && !identity_path.exists() {
+            return Err(refuse(format!(
+                "is not a node's directory: it holds {ROLE_DIRECTORY:?} but not {IDENTITY_FILE:?}"
+            )));
+        } else if has_data && create {
             return Err(refuse("already holds data; start the node without --create".into()));
         }
         let mut identity = IDENTITY_FORMAT.encode_header(database).to_vec();
         identity.extend(name.bytes().chain(compute_checksum(name.as_bytes()).to_le_bytes()));
         let path = std::path::absolute(path).describe("resolve", path)?;
         let shared_memory_path = locate_shared_memory(&path, database, name);
-        Ok(Self { path, shared_memory_path, identity, has_identity: owner.is_some(), _lock: lock })
+        let needs_rebuild = !has_data && !create && !node.role.is_compute();
+        Ok(Self {
+            path,
+            shared_memory_path,
+            identity,
+            has_identity: owner.is_some(),
+            needs_rebuild,
+            _lock: lock,
+        })
     }
 
     /// Returns the file in which a compute that owns this directory keeps its cache.
     pub fn shared_memory_path(&self) -> &Path {
         &self.shared_memory_path
+    }
+
+    /// Returns the marker of a rebuild that this or an earlier start began in [`Self::initialize`].
+    pub fn find_rebuild_marker(&self) -> Option<RebuildMarker> {
+        Some(self.path.join(REBUILD_MARKER_FILE)).filter(|path| path.exists()).map(RebuildMarker)
     }
 
     /// Discards a compute's local state, for a cold start.
@@ -89,6 +135,9 @@ impl DataDirectory {
     ///
     /// [`Error::Failed`] if a write fails.
     pub fn initialize(&self) -> Result<PathBuf> {
+        if self.needs_rebuild {
+            write_file(&self.path.join(REBUILD_MARKER_FILE), b"", true)?;
+        }
         let role_directory = self.path.join(ROLE_DIRECTORY);
         fs::create_dir_all(&role_directory).describe("create", &role_directory)?;
         if !self.has_identity {
@@ -113,6 +162,12 @@ fn decode_identity(bytes: &[u8]) -> porthold_core::Result<Option<(DatabaseId, St
         .map(|(name, _)| (database, String::from_utf8_lossy(name).into_owned())))
 }
 
+/// Returns whether the role has any file in the node directory `path`.
+pub(crate) fn has_role_files(path: &Path) -> bool {
+    list_entries(&path.join(ROLE_DIRECTORY)).next().is_some()
+}
+
 fn is_known_entry(entry: &str) -> bool {
-    [IDENTITY_FILE, ROLE_DIRECTORY, "lost+found"].contains(&entry) || entry.starts_with('.')
+    [IDENTITY_FILE, ROLE_DIRECTORY, REBUILD_MARKER_FILE, "lost+found"].contains(&entry)
+        || entry.starts_with('.')
 }

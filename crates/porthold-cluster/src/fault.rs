@@ -11,8 +11,9 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::failure_budget::check_failure_budget;
 use crate::supervisor_client::Operation;
-use crate::{Cluster, Error, Filler, FillerProgress, Result};
+use crate::{Cluster, Error, Filler, FillerProgress, ProcessState, Result};
 
 /// What a fault does to its nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +65,8 @@ pub struct Fault {
     pub nodes: Vec<String>,
     /// Whether `start` and `restart` discard a compute's local state.
     pub is_cold: bool,
+    /// Whether `wipe-disk` may exceed the failure budget.
+    pub is_forced: bool,
     /// The distance for `lag`. Zero releases the nodes, and `None` only stops their ingest.
     pub bytes: Option<ByteSize>,
 }
@@ -73,14 +76,29 @@ impl Fault {
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if an option or a node does not suit the action.
+    /// [`Error::Invalid`] if an option or a node does not suit the action, if filler would change
+    /// a database that is not disposable, or if an unforced wipe exceeds the failure budget.
     pub fn validate(&self, config: &ClusterConfig) -> Result<()> {
-        self.select_nodes(config).map(drop)
+        self.select_permitted_nodes(config).map(drop)
     }
 
     /// Returns whether the fault writes filler commits, which change data.
     pub fn writes_filler(&self) -> bool {
         self.action == FaultAction::Lag && self.bytes.is_some_and(|bytes| bytes.0 > 0)
+    }
+
+    fn is_limited_by_failure_budget(&self) -> bool {
+        self.action == FaultAction::WipeDisk && !self.is_forced
+    }
+
+    fn select_permitted_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
+        let nodes = self.select_nodes(config)?;
+        if self.writes_filler() {
+            config.require_disposable("the filler of lag with bytes")?;
+        } else if self.is_limited_by_failure_budget() {
+            check_failure_budget(config, &nodes, |_| false)?;
+        }
+        Ok(nodes)
     }
 
     fn select_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
@@ -92,6 +110,8 @@ impl Fault {
             )));
         } else if self.bytes.is_some() && action != Lag {
             return Err(Error::Invalid(format!("bytes applies to lag, not to {action}")));
+        } else if self.is_forced && action != WipeDisk {
+            return Err(Error::Invalid(format!("force applies to wipe-disk, not to {action}")));
         }
         let patterns = match action {
             _ if !self.nodes.is_empty() => self.nodes.iter().map(String::as_str).collect(),
@@ -134,8 +154,8 @@ impl Cluster {
         on_progress: impl FnMut(FillerProgress<'_>),
     ) -> Result<()> {
         use FaultAction::*;
-        let Fault { action, is_cold, bytes, .. } = *fault;
-        let nodes = fault.select_nodes(&self.config)?;
+        let Fault { action, is_cold, is_forced, bytes, .. } = *fault;
+        let nodes = fault.select_permitted_nodes(&self.config)?;
         if self.layout.is_some() {
             let processes = self.call_supervisor(Operation::List, &[]).await?;
             let needs_process =
@@ -148,13 +168,21 @@ impl Cluster {
                 )));
             }
         }
+        if fault.is_limited_by_failure_budget() {
+            // The supervisor checks the disks, but only a node knows that its own is damaged.
+            let mut reports = self.get_status().await;
+            reports.retain(|report| report.state == ProcessState::Failed);
+            let has_failed =
+                |node: &NodeConfig| reports.iter().any(|report| report.name == node.name);
+            check_failure_budget(&self.config, &nodes, has_failed)?;
+        }
         let operation = match action {
             Kill => Operation::Kill,
             Start => Operation::Start { is_cold },
             Restart => Operation::Restart { is_cold },
             Pause => Operation::Pause,
             Resume => Operation::Resume,
-            WipeDisk => Operation::WipeDisk,
+            WipeDisk => Operation::WipeDisk { is_forced },
             Isolate | Heal => {
                 return self.broadcast(&nodes, "/isolation", json!(action == Isolate)).await;
             }

@@ -34,8 +34,12 @@ pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     File::open(&parent).and_then(|directory| directory.sync_all()).describe("sync", &parent)
 }
 
-/// Writes a private file atomically and durably. Fails if it exists, unless `may_replace`.
-pub(crate) fn write_file(path: &Path, bytes: &[u8], may_replace: bool) -> Result<()> {
+/// Writes a private file atomically and durably.
+///
+/// # Errors
+///
+/// [`Error::Failed`](crate::Error::Failed) if a write fails, or if `path` exists and not `may_replace`.
+pub fn write_file(path: &Path, bytes: &[u8], may_replace: bool) -> Result<()> {
     let mut file =
         tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
     file.write_all(bytes).and_then(|()| file.as_file().sync_all()).describe("write", path)?;

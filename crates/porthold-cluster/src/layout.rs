@@ -3,12 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role};
 use porthold_core::{DatabaseId, compute_checksum};
 
-use crate::Result;
+use crate::data_directory::{REBUILD_MARKER_FILE, ROLE_DIRECTORY, has_role_files};
 use crate::error::PathContext;
 use crate::files::{remove_directory, remove_file};
+use crate::{DataDirectory, Result};
 
 /// The absolute path of a local cluster's directory.
 #[derive(Clone, Debug)]
@@ -24,8 +25,8 @@ impl Layout {
         self.0.join(CLUSTER_FILE_NAME)
     }
 
-    /// Exists until the services of a new database first serve. No compute starts before then, so
-    /// an interrupted creation holds no commit and can be repeated.
+    /// Exists until the services of a new database first serve, so that an interrupted creation
+    /// is resumed.
     pub(crate) fn creation_marker(&self) -> PathBuf {
         self.0.join("creating")
     }
@@ -49,6 +50,39 @@ impl Layout {
         let text = String::from_utf8_lossy(&text);
         let line = text.lines().next_back().unwrap_or("no output");
         format!("{name} exited: {} (see {})", line.trim_start_matches("error: "), path.display())
+    }
+
+    /// Returns whether the role of `node` has written any file.
+    pub(crate) fn has_data(&self, node: &NodeConfig) -> bool {
+        has_role_files(&self.node_directory(&node.name))
+    }
+
+    /// Returns whether `node` started on an empty disk, and has not served since.
+    pub(crate) fn is_rebuilding(&self, node: &NodeConfig) -> bool {
+        self.node_directory(&node.name).join(REBUILD_MARKER_FILE).exists()
+    }
+
+    /// Returns whether the disk of the log or page node `node` is empty or rebuilding.
+    pub(crate) fn is_disk_lost(&self, node: &NodeConfig) -> bool {
+        let is_empty = match node.role {
+            // A page node of a new database has no file until its first flush.
+            Role::Page => !self.node_directory(&node.name).join(ROLE_DIRECTORY).exists(),
+            _ => !self.has_data(node),
+        };
+        is_empty || self.is_rebuilding(node)
+    }
+
+    /// Fails if the directory of `node` is in use, or holds files that are not that node's.
+    pub(crate) fn check_node_directory(
+        &self,
+        config: &ClusterConfig,
+        node: &NodeConfig,
+    ) -> Result<()> {
+        let path = self.node_directory(&node.name);
+        if path.exists() {
+            DataDirectory::lock(&path, config.database, node, false)?;
+        }
+        Ok(())
     }
 
     /// Removes everything that stopped node `node` keeps on this machine.

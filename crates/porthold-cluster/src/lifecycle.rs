@@ -211,6 +211,7 @@ impl Cluster {
         let replica = self.append_replica(&mut config)?;
         replica.candidate = is_candidate;
         let nodes = [replica.clone()];
+        self.get_layout()?.check_node_directory(&config, &nodes[0])?;
         self.replace_config(config)?;
         self.call_supervisor(Operation::Start { is_cold: true }, &nodes).await?;
         self.wait_until_running(&nodes, Instant::now() + START_TIMEOUT).await?;

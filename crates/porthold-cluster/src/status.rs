@@ -106,18 +106,22 @@ impl Cluster {
             return NodeReport { state: ProcessState::Paused, ..report };
         }
         match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
-            Ok(ProcessStatus { pid, is_isolated, node, .. }) => {
-                report.state = match node.state {
+            Ok(ProcessStatus { pid, is_isolated, node: status, .. }) => {
+                report.state = match status.state {
                     NodeState::Failed => ProcessState::Failed,
                     _ if is_isolated => ProcessState::Isolated,
                     NodeState::Loading => ProcessState::Loading,
+                    // The node removes its marker shortly after it starts to serve.
+                    _ if self.layout.as_ref().is_some_and(|layout| layout.is_rebuilding(node)) => {
+                        ProcessState::Loading
+                    }
                     NodeState::Running => ProcessState::Running,
                 };
                 NodeReport {
                     pid: Some(pid),
-                    role: node.role,
-                    lsn: Some(node.lsn),
-                    metrics: node.metrics,
+                    role: status.role,
+                    lsn: Some(status.lsn),
+                    metrics: status.metrics,
                     ..report
                 }
             }

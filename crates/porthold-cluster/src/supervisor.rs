@@ -21,6 +21,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::error::PathContext;
+use crate::failure_budget::check_failure_budget;
 use crate::files::{remove_directory, try_lock_directory};
 use crate::layout::Layout;
 use crate::ports::Reservations;
@@ -140,12 +141,12 @@ impl Supervisor {
     fn execute_operation(&mut self, operation: Operation, nodes: &[NodeConfig]) -> Result<()> {
         match operation {
             Operation::List | Operation::Exit => {}
-            Operation::Create => self.start_nodes(nodes, true, |_| true)?,
+            Operation::Create => self.start_nodes(nodes, true, false)?,
             Operation::Start { is_cold } | Operation::Restart { is_cold } => {
                 if matches!(operation, Operation::Restart { .. }) {
                     self.stop_nodes(nodes, Signal::KILL);
                 }
-                self.start_nodes(nodes, false, |node| is_cold && node.role.is_compute())?;
+                self.start_nodes(nodes, false, is_cold)?;
             }
             Operation::Kill => self.stop_nodes(nodes, Signal::KILL),
             Operation::Pause => {
@@ -153,41 +154,46 @@ impl Supervisor {
                 self.wait_for_nodes(nodes, SIGNAL_TIMEOUT, is_paused);
             }
             Operation::Resume => self.signal_nodes(nodes, Signal::CONT),
-            Operation::WipeDisk | Operation::Remove => {
-                if operation == Operation::Remove {
-                    self.stop_nodes(nodes, Signal::TERM);
-                    self.ports.retain(|name, _| nodes.iter().all(|node| node.name != *name));
+            Operation::WipeDisk { is_forced } => {
+                if !is_forced {
+                    let is_lost = |node: &NodeConfig| self.layout.is_disk_lost(node);
+                    check_failure_budget(&self.config, nodes, is_lost)?;
                 }
-                if let Some(NodeConfig { name, .. }) =
-                    nodes.iter().find(|node| self.children.contains_key(&node.name))
-                {
-                    return Err(Error::Invalid(format!(
-                        "cannot wipe the disk of {name}: it is running; kill it first"
-                    )));
-                }
-                nodes
-                    .iter()
-                    .try_for_each(|node| self.layout.remove_node_state(&self.config, node))?;
+                self.remove_states(nodes)?;
+            }
+            Operation::Remove => {
+                self.stop_nodes(nodes, Signal::TERM);
+                self.ports.retain(|name, _| nodes.iter().all(|node| node.name != *name));
+                self.remove_states(nodes)?;
             }
         }
         Ok(())
     }
 
+    /// Removes the directories and caches of `nodes`, or of none if one is refused.
+    fn remove_states(&self, nodes: &[NodeConfig]) -> Result<()> {
+        for node in nodes {
+            if self.children.contains_key(&node.name) {
+                return Err(Error::Invalid(format!(
+                    "cannot wipe the disk of {}: it is running; kill it first",
+                    node.name
+                )));
+            }
+            self.layout.check_node_directory(&self.config, node)?;
+        }
+        nodes.iter().try_for_each(|node| self.layout.remove_node_state(&self.config, node))
+    }
+
     /// Starts those of `nodes` that have no process.
-    fn start_nodes(
-        &mut self,
-        nodes: &[NodeConfig],
-        create: bool,
-        is_wiped: impl Fn(&NodeConfig) -> bool,
-    ) -> Result<()> {
+    fn start_nodes(&mut self, nodes: &[NodeConfig], create: bool, is_cold: bool) -> Result<()> {
         let nodes: Vec<_> =
             nodes.iter().filter(|node| !self.children.contains_key(&node.name)).collect();
         for &node in &nodes {
             self.ports.insert(node.name.clone(), Reservations::reserve_node(node)?);
         }
         for node in nodes {
-            if is_wiped(node) {
-                self.layout.remove_node_state(&self.config, node)?;
+            if is_cold && node.role.is_compute() {
+                self.remove_states(std::slice::from_ref(node))?;
             }
             if self.config.find_node(&node.name).is_none() {
                 self.config.nodes.push(node.clone());
@@ -204,7 +210,7 @@ impl Supervisor {
                 .args([&node.name, "--data-dir"])
                 .arg(self.layout.node_directory(&node.name))
                 .args(["--allow-faults", "--parent-pid", &std::process::id().to_string()])
-                .args(create.then_some("--create"))
+                .args((create && !self.layout.has_data(node)).then_some("--create"))
                 .stdin(Stdio::null())
                 .stdout(Stdio::null())
                 .stderr(log)

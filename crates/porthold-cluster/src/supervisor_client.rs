@@ -20,7 +20,7 @@ pub(crate) const SUPERVISOR_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Operation {
     List,
-    /// Starts nodes of a new database on empty directories.
+    /// Starts nodes of a new database. A directory that holds data is reopened.
     Create,
     Start {
         is_cold: bool,
@@ -31,7 +31,9 @@ pub(crate) enum Operation {
     Kill,
     Pause,
     Resume,
-    WipeDisk,
+    WipeDisk {
+        is_forced: bool,
+    },
     /// Stops nodes gracefully and removes their local state.
     Remove,
     /// Stops every node and the supervisor.

@@ -49,7 +49,15 @@ fn gives_concurrent_clusters_distinct_ports() {
 #[test]
 fn rewrites_a_damaged_identity_file() {
     let directory = tempfile::tempdir().unwrap();
-    let lock = |name| DataDirectory::lock(directory.path(), DatabaseId(1), name, false);
+    let config = ClusterSpec::default().build_placeholder_config(DatabaseId(1)).unwrap();
+    let lock = |name| {
+        DataDirectory::lock(
+            directory.path(),
+            config.database,
+            config.find_node(name).unwrap(),
+            false,
+        )
+    };
     lock("log-0").unwrap().initialize().unwrap();
     fs::write(directory.path().join("identity"), [0xAB; 41]).unwrap();
     lock("log-0").unwrap().initialize().unwrap();

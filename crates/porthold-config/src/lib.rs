@@ -3,6 +3,7 @@
 mod file;
 mod settings;
 mod spec;
+mod units;
 mod validation;
 
 use std::fmt;
@@ -15,6 +16,7 @@ use wildmatch::WildMatch;
 pub use file::{parse_toml, read_toml};
 pub use settings::{DelayRange, Injection, LastWritten, Settings};
 pub use spec::ClusterSpec;
+pub use units::{parse_duration, parse_size, serde_duration, serde_size};
 pub use validation::LOG_NODE_COUNT;
 pub use validation::split_address;
 
@@ -38,12 +40,15 @@ pub struct ClusterConfig {
     pub fill_seed: Option<u64>,
     /// The number of page shards.
     pub shard_count: u32,
+    /// Whether the database is test data, which `bench` and filler may overwrite.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disposable: bool,
     /// The directory of tokens and certificates, relative to the cluster file. If it is set, every
     /// port requires a token.
     pub credentials: Option<PathBuf>,
-    /// Whether every port uses TLS. Requires `credentials`.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub tls: bool,
+    /// The file's choice of TLS, if it makes one. See [`Self::uses_tls`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tls: Option<bool>,
     /// Settings of the computes and the services.
     #[serde(default)]
     pub settings: Settings,
@@ -147,6 +152,27 @@ impl NodeConfig {
 }
 
 impl ClusterConfig {
+    /// Returns whether every port uses TLS. With `credentials`, only `tls = false` turns it off.
+    pub fn uses_tls(&self) -> bool {
+        self.tls.unwrap_or(self.credentials.is_some())
+    }
+
+    /// Checks that `cause`, which writes arbitrary bytes to pages, may run on this database.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] unless the database is disposable.
+    pub fn require_disposable(&self, cause: &str) -> Result<()> {
+        if !self.disposable {
+            return Err(Error::Invalid(format!(
+                "{cause} overwrites pages, and database {} is not marked as test data; \
+                 create a new one with `porthold up --disposable` or `porthold init --disposable`",
+                self.database
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns the node called `name`.
     pub fn find_node(&self, name: &str) -> Option<&NodeConfig> {
         self.nodes.iter().find(|node| node.name == name)

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
+
+use crate::{serde_duration, serde_size};
 
 /// The structure that bounds each page's last change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,10 +23,10 @@ pub enum LastWritten {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Bounds a compute's page images, old versions included.
-    #[serde(serialize_with = "serialize_size")]
+    #[serde(with = "serde_size")]
     pub cache_size: ByteSize,
     /// Bounds a compute's log tail and last-written index.
-    #[serde(serialize_with = "serialize_size")]
+    #[serde(with = "serde_size")]
     pub log_memory: ByteSize,
     /// Whether a miss may be served from an older image and the page's later records.
     pub roll_forward: bool,
@@ -39,13 +41,13 @@ pub struct Settings {
     /// Whether the log service answers per-page reads.
     pub log_page_reads: bool,
     /// How long after confirming the log's end a compute still serves `MIN` reads.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub max_staleness: Duration,
     /// How long an LSN stays readable after it is superseded.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub retention: Duration,
     /// How long the log keeps records that the page service has applied.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub log_retention: Duration,
 }
 
@@ -67,20 +69,11 @@ impl Default for Settings {
     }
 }
 
-/// Writes a size exactly. `ByteSize` alone rounds it to one decimal.
-fn serialize_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
-    let (shift, unit) = [(30, "GiB"), (20, "MiB"), (10, "KiB")]
-        .into_iter()
-        .find(|(shift, _)| size.0.trailing_zeros() >= *shift)
-        .unwrap_or((0, "B"));
-    serializer.collect_str(&format_args!("{}{unit}", size.0 >> shift))
-}
-
 /// A delay drawn uniformly between two bounds, written as `["1ms", "5ms"]`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DelayRange(
-    #[serde(with = "humantime_serde")] pub Duration,
-    #[serde(with = "humantime_serde")] pub Duration,
+    #[serde(with = "serde_duration")] pub Duration,
+    #[serde(with = "serde_duration")] pub Duration,
 );
 
 /// Delays and capacities that the services impose on themselves. The default is none.

@@ -23,6 +23,8 @@ pub struct ClusterSpec {
     pub page_count: u64,
     /// See [`ClusterConfig::fill_seed`].
     pub fill_seed: Option<u64>,
+    /// See [`ClusterConfig::disposable`].
+    pub is_disposable: bool,
     /// Settings of the computes and the services.
     pub settings: Settings,
     /// Injected delays and capacities.
@@ -43,6 +45,7 @@ impl Default for ClusterSpec {
             copy_count: 2,
             page_count: 390_000_000,
             fill_seed: None,
+            is_disposable: false,
             settings: Settings::default(),
             injection: Injection::default(),
             cpu_sets: Vec::new(),
@@ -121,8 +124,9 @@ impl ClusterSpec {
             page_count: self.page_count,
             fill_seed: self.fill_seed,
             shard_count,
+            disposable: self.is_disposable,
             credentials: None,
-            tls: false,
+            tls: None,
             settings: self.settings.clone(),
             injection: self.injection.clone(),
             nodes,

@@ -57,7 +57,7 @@ impl ClusterConfig {
             "page_count={page_count} is outside 1..={MAX_PAGE_COUNT}"
         );
         require!(shard_count > 0, "shard_count=0 is below the minimum of 1");
-        require!(!self.tls || self.credentials.is_some(), "tls=true requires credentials");
+        require!(!self.uses_tls() || self.credentials.is_some(), "tls=true requires credentials");
         check_settings(&self.settings)?;
         check_injection(&self.injection)?;
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use bytesize::ByteSize;
-use porthold_config::{ClusterConfig, ClusterSpec, Settings, parse_toml};
+use porthold_config::{
+    ClusterConfig, ClusterSpec, Settings, parse_duration, parse_size, parse_toml,
+};
 use porthold_core::{DatabaseId, Result};
 
 fn build_config(spec: &ClusterSpec) -> ClusterConfig {
@@ -29,6 +31,7 @@ fn preserves_every_value_through_the_file() {
         cpu_sets,
         candidate_count: 1,
         shard_count: 2,
+        is_disposable: true,
         ..ClusterSpec::default()
     };
     spec.fill_seed = Some(u64::MAX);
@@ -53,12 +56,60 @@ fn accepts_files_as_editors_save_them() {
 }
 
 #[test]
+fn accepts_only_units_with_one_meaning() {
+    for (text, seconds) in
+        [("5m", 300), ("5 min", 300), ("1h 30m", 5400), ("1month", 2_630_016), ("0", 0)]
+    {
+        assert_eq!(parse_duration(text).unwrap().as_secs(), seconds, "{text}");
+    }
+    for text in ["5M", " 5 M ", "1h5M30s", "1.5M", "1 30s", "1. 5s"] {
+        assert!(parse_duration(text).unwrap_err().contains("ambiguous"), "{text}");
+    }
+    for text in ["5", "", "-5s", "5MS", "5Min"] {
+        assert!(parse_duration(text).unwrap_err().contains("not a duration"), "{text}");
+    }
+    for (text, bytes) in [
+        ("512", 512),
+        ("0B", 0),
+        ("2kB", 2000),
+        ("2mb", 2_000_000),
+        ("2Mi", 2 << 20),
+        (" 1.5 GiB ", 3 << 29),
+        ("4gib", 4 << 30),
+    ] {
+        assert_eq!(parse_size(text), Ok(ByteSize(bytes)), "{text}");
+    }
+    for text in ["4G", "512m", "4 k ", "512Mb", "4Gib", "0.5"] {
+        assert!(parse_size(text).unwrap_err().contains("ambiguous"), "{text}");
+    }
+}
+
+#[test]
+fn uses_tls_with_credentials_unless_the_file_opts_out() {
+    let text = build_config(&ClusterSpec::default()).to_toml().unwrap();
+    for (lines, expected) in [
+        ("", false),
+        ("credentials = 'credentials'", true),
+        ("credentials = 'credentials'\ntls = false", false),
+    ] {
+        let config: ClusterConfig = parse_toml(&format!("{lines}\n{text}"), Path::new("")).unwrap();
+        assert_eq!(config.uses_tls(), expected, "{lines}");
+        assert_eq!(parse_toml(&config.to_toml().unwrap(), Path::new("")), Ok(config));
+    }
+}
+
+#[test]
 fn names_the_line_of_a_bad_key_or_value() {
     for (line, expected) in [
         ("cache_sise = 1", "unknown field `cache_sise`"),
         ("cache_size = \"48 GBs\"", "48 GBs"),
         ("cache_size = 48GB", "48GB"),
         ("retention = 60", "retention = 60"),
+        ("retention = \"5M\"", "write min or months"),
+        ("max_staleness = \"1M\"", "write min or months"),
+        ("cache_size = \"48G\"", "write GiB or GB"),
+        ("log_memory = \"512Mb\"", "write MiB or MB"),
+        ("log_memory = -1", "expected a size"),
     ] {
         let error = parse_settings(&format!("\u{feff}# Comment\r\n\r\n{line}\r\n"))
             .unwrap_err()

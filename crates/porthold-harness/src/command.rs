@@ -1,6 +1,7 @@
 //! The `bench` command: its arguments, the cluster's lifetime, output files and the exit code.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -25,6 +26,9 @@ const EXIT_BROKEN_PROMISE: u8 = 1;
 const EXIT_BAD_INPUT: u8 = 2;
 const EXIT_RUN_FAILED: u8 = 3;
 const EXIT_INTERRUPTED: u8 = 130;
+/// Text within the first [`REPORT_PREFIX_BYTES`] of a JSON report, and of an HTML report.
+const REPORT_SIGNATURES: [&str; 2] = ["\"meets_latency_limit\":", " - porthold bench</title>"];
+const REPORT_PREFIX_BYTES: u64 = 64 << 10;
 
 /// The arguments of `porthold bench`.
 #[derive(Clone, Debug, clap::Args)]
@@ -56,7 +60,7 @@ pub struct BenchArguments {
     /// Keep the cluster's data and logs in this directory instead of a temporary one
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     dir: Option<PathBuf>,
-    /// Use this running cluster, whose data the benchmark overwrites, instead of starting one
+    /// Use this running cluster, created with --disposable, instead of starting one
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
     /// Drive one share of the load; share 0 coordinates and checks all of them
@@ -104,6 +108,7 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
     let mut notes = Vec::new();
     let (config, mut target) = if let Some(cluster_file) = &arguments.cluster {
         let cluster = Cluster::attach(cluster_file)?;
+        cluster.config().require_disposable("bench")?;
         scenario.validate_for_running_cluster()?;
         notes.push(format!("the [cluster] section is ignored; {} applies", cluster_file.display()));
         (ClusterConfig::clone(&cluster.config()), Target::Running(cluster))
@@ -139,12 +144,8 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
         validate_search(&scenario)?;
     }
     for path in arguments.json.iter().chain(&arguments.html) {
-        ensure!(!path.is_dir(), "cannot write the report to {}: it is a directory", path.display());
-        // A device such as /dev/stdout is writable although its directory is not.
-        if !path.exists() {
-            tempfile::tempfile_in(path.with_file_name("."))
-                .with_context(|| format!("cannot write the report to {}", path.display()))?;
-        }
+        check_report_path(path)
+            .with_context(|| format!("cannot write the report to {}", path.display()))?;
     }
     if let Some(directory) = &arguments.dir {
         let is_empty =
@@ -257,6 +258,25 @@ async fn run_on_cluster(
         peer.send_message(&Message::Finished { text: text.clone(), exit_code }).await?;
     }
     Ok(exit_code)
+}
+
+/// Checks that `path` can be written, and that it holds nothing but an earlier report.
+fn check_report_path(path: &Path) -> Result<()> {
+    let Ok(metadata) = path.metadata() else {
+        return Ok(tempfile::tempfile_in(path.with_file_name(".")).map(drop)?);
+    };
+    ensure!(!metadata.is_dir(), "it is a directory");
+    // A device such as /dev/stdout has nothing to lose.
+    if metadata.is_file() && metadata.len() > 0 {
+        let mut prefix = Vec::new();
+        File::open(path)?.take(REPORT_PREFIX_BYTES).read_to_end(&mut prefix)?;
+        let prefix = String::from_utf8_lossy(&prefix);
+        ensure!(
+            REPORT_SIGNATURES.iter().any(|signature| prefix.contains(signature)),
+            "it exists and is not a report; remove it or name another file"
+        );
+    }
+    Ok(())
 }
 
 fn write_reports(arguments: &BenchArguments, report: &Report) -> Result<()> {

@@ -86,16 +86,17 @@ impl<'a> Arguments<'a> {
     }
 
     pub(crate) fn take_i64(&mut self, parameter: &str) -> Result<i64> {
-        self.take_parsed(parameter, "a signed 64-bit integer")
+        self.take_parsed(parameter, "a signed 64-bit integer", str::parse)
     }
 
-    pub(crate) fn take_parsed<T: std::str::FromStr>(
+    pub(crate) fn take_parsed<T, E>(
         &mut self,
         parameter: &str,
         expected: &str,
+        parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<T> {
         let argument = self.take_bytes(parameter)?;
-        (str::from_utf8(argument).ok().and_then(|text| text.parse().ok()))
+        (str::from_utf8(argument).ok().and_then(|text| parse(text).ok()))
             .ok_or_else(|| reject_argument(parameter, argument, expected))
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use porthold_compute::Compute;
+use porthold_config::parse_size;
 use porthold_core::{Deadline, Lsn, Result};
 
 use crate::arguments::DEFAULT_TIMEOUT;
@@ -37,7 +38,8 @@ impl ControlCommand {
             b"SNAPSHOT.LIST" => Self::ListPins,
             b"CACHE.CLEAR" => Self::ClearCache,
             b"CACHE.RESIZE" => {
-                Self::ResizeCache { size: arguments.take_parsed("size", "a size such as 512MiB")? }
+                let expected = "a size such as 512MiB or 48GB";
+                Self::ResizeCache { size: arguments.take_parsed("size", expected, parse_size)? }
             }
             _ => return Ok(None),
         };

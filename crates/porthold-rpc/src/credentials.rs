@@ -87,7 +87,7 @@ impl Credentials {
 
     fn load(cluster: &ClusterConfig, cluster_file: &Path, is_node: bool) -> Result<Self> {
         match cluster.locate_credentials(cluster_file) {
-            Some(directory) => Self::load_files(directory, cluster.tls, is_node),
+            Some(directory) => Self::load_files(directory, cluster.uses_tls(), is_node),
             None => Ok(Self::default()),
         }
     }

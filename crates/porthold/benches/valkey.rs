@@ -44,7 +44,7 @@ struct Arguments {
     #[arg(long, value_delimiter = ',', default_value = "1,16")]
     depths: Vec<usize>,
     /// The length of each run
-    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3s", value_parser = porthold_config::parse_duration)]
     duration: Duration,
     /// Passed by Cargo
     #[arg(long, hide = true)]

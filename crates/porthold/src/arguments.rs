@@ -7,7 +7,9 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use porthold_cluster::Cluster;
-use porthold_config::{CLUSTER_FILE_NAME, ClusterSpec, DelayRange, Injection, Settings};
+use porthold_config::{
+    CLUSTER_FILE_NAME, ClusterSpec, DelayRange, Injection, Settings, parse_duration, parse_size,
+};
 
 use crate::process::refuse;
 
@@ -73,14 +75,17 @@ pub struct SpecArguments {
     /// Generate unwritten pages from this seed instead of zeros, for benchmarks
     #[arg(long, value_name = "N")]
     pub fill_seed: Option<u64>,
+    /// Mark a new database as test data, which `bench --cluster` and filler may overwrite
+    #[arg(long)]
+    pub disposable: bool,
     /// Each compute's bound on page images, such as 48GB or 4GiB [default: 256MiB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<ByteSize>,
     /// Each compute's bound on its log tail and last-written index [default: 256MiB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_memory: Option<ByteSize>,
     /// How long a superseded LSN stays readable [default: 60s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retention: Option<Duration>,
     /// Set any key of the cluster file's `settings` table, such as roll_forward=false
     #[arg(long = "set", value_name = "KEY=VALUE")]
@@ -112,9 +117,9 @@ struct InjectionArguments {
     log_read_rate_limit: Option<u64>,
 }
 
-fn parse_delay(text: &str) -> Result<DelayRange, humantime::DurationError> {
+fn parse_delay(text: &str) -> Result<DelayRange, String> {
     let (low, high) = text.split_once("..").unwrap_or((text, text));
-    Ok(DelayRange(humantime::parse_duration(low)?, humantime::parse_duration(high)?))
+    Ok(DelayRange(parse_duration(low)?, parse_duration(high)?))
 }
 
 impl SpecArguments {
@@ -129,6 +134,7 @@ impl SpecArguments {
             copy_count: self.copies.unwrap_or(default.copy_count),
             page_count: self.page_count.unwrap_or(default.page_count),
             fill_seed: self.fill_seed,
+            is_disposable: self.disposable,
             ..default
         };
         self.apply_settings(&mut spec.settings, &mut spec.injection)?;

@@ -57,7 +57,7 @@ enum Command {
     },
     /// Write a checksummed backup of the database as of one LSN
     Export(backup::ExportArguments),
-    /// Import raw pages, or restore a backup into a new database. A missing DIR is created
+    /// Restore a backup into a new database, or import raw pages. A missing DIR is created
     #[command(visible_alias = "restore")]
     Import(backup::ImportArguments),
     /// Write the cluster file of a new database on several machines

@@ -31,36 +31,61 @@ pub struct ImportFile {
     manifest: Option<Manifest>,
 }
 
+fn refuse_file(path: &Path, cause: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!("cannot import {}: {cause}", path.display()))
+}
+
 impl ImportFile {
-    /// Opens `path`. A backup, which its magic number identifies, is verified from end to end.
+    /// Opens the backup `path`, and verifies it from end to end.
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if a backup is damaged, or raw pages are not whole.
-    pub fn open(path: &Path, mut on_progress: impl FnMut(TransferProgress)) -> Result<Self> {
-        let refuse = |text: &dyn std::fmt::Display| {
-            Error::Invalid(format!("cannot import {}: {text}", path.display()))
+    /// [`Error::Invalid`] if it is damaged or not a backup.
+    pub fn open_backup(path: &Path, mut on_progress: impl FnMut(TransferProgress)) -> Result<Self> {
+        let input = Self::open_file(path)?;
+        let mut magic = [0; 8];
+        if input.file.read_exact_at(&mut magic, 0).is_err() || magic != BACKUP_FORMAT.magic {
+            return Err(refuse_file(
+                path,
+                "it is not a backup from `porthold export`; --raw overwrites pages with a file of raw pages",
+            ));
+        }
+        let describe = |error: porthold_core::Error| {
+            refuse_file(path, error.to_string().trim_start_matches("ERR "))
         };
-        let metadata = path.metadata().map_err(|error| refuse(&error))?;
-        if !metadata.is_file() {
-            return Err(refuse(&"it is not a regular file"));
+        let mut reader = BackupReader::new(BufReader::new(&input.file)).map_err(describe)?;
+        while reader.read_record().map_err(describe)?.is_some() {
+            on_progress(TransferProgress { done: reader.offset, total: input.size_bytes });
         }
-        let file = File::open(path).map_err(|error| refuse(&error))?;
-        let (size_bytes, mut magic, mut manifest) = (metadata.len(), [0; 8], None);
-        if file.read_exact_at(&mut magic, 0).is_ok() && magic == BACKUP_FORMAT.magic {
-            let describe =
-                |error: porthold_core::Error| refuse(&error.to_string().trim_start_matches("ERR "));
-            let mut reader = BackupReader::new(BufReader::new(&file)).map_err(describe)?;
-            while reader.read_record().map_err(describe)?.is_some() {
-                on_progress(TransferProgress { done: reader.offset, total: size_bytes });
-            }
-            manifest = Some(reader.manifest);
+        Ok(Self { manifest: Some(reader.manifest), ..input })
+    }
+
+    /// Opens `path` as raw pages.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is a backup, or its pages are not whole.
+    pub fn open_raw_pages(path: &Path) -> Result<Self> {
+        let input = Self::open_file(path)?;
+        let size_bytes = input.size_bytes;
+        if BackupReader::new(&input.file).is_ok() {
+            return Err(refuse_file(path, "it is a backup; import it without --raw"));
         } else if size_bytes == 0 || size_bytes % PAGE_BYTES != 0 {
-            return Err(refuse(&format!(
-                "it is not a backup, and its size of {size_bytes} bytes is not a positive multiple of {PAGE_SIZE}"
-            )));
+            return Err(refuse_file(
+                path,
+                format!("its size of {size_bytes} bytes is not a positive multiple of {PAGE_SIZE}"),
+            ));
         }
-        Ok(Self { path: path.to_owned(), file, size_bytes, manifest })
+        Ok(input)
+    }
+
+    fn open_file(path: &Path) -> Result<Self> {
+        let metadata = path.metadata().map_err(|error| refuse_file(path, error))?;
+        if !metadata.is_file() {
+            return Err(refuse_file(path, "it is not a regular file"));
+        }
+        let file = File::open(path).map_err(|error| refuse_file(path, error))?;
+        Ok(Self { path: path.to_owned(), file, size_bytes: metadata.len(), manifest: None })
     }
 
     /// Returns the manifest of a backup, or `None` for raw pages.

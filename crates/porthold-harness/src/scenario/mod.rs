@@ -14,6 +14,7 @@ use bytesize::ByteSize;
 use porthold_cluster::{Fault, FaultAction};
 use porthold_config::{
     ClusterConfig, ClusterSpec, DelayRange, Injection, LastWritten, Settings, parse_toml,
+    serde_duration, serde_size,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +51,9 @@ pub struct ClusterSection {
     pub shards: Option<u16>,
     pub copies: Option<u16>,
     pub page_count: Option<u64>,
+    #[serde(deserialize_with = "serde_size::deserialize")]
     pub cache_size: Option<ByteSize>,
+    #[serde(deserialize_with = "serde_size::deserialize")]
     pub log_memory: Option<ByteSize>,
     /// Cores reserved for each replica.
     pub replica_cores: Option<u16>,
@@ -60,11 +63,11 @@ pub struct ClusterSection {
     pub warm_restart: Option<bool>,
     pub prewarm: Option<bool>,
     pub readahead: Option<bool>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub max_staleness: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub retention: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub log_retention: Option<Duration>,
     pub fetch_delay: DelayRange,
     pub fetch_rate_limit: Option<u64>,
@@ -78,13 +81,14 @@ pub struct ClusterSection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ScheduledFault {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub at: Duration,
     pub action: Action,
     #[serde(default)]
     pub nodes: Vec<String>,
     #[serde(default)]
     pub cold: bool,
+    #[serde(default, deserialize_with = "serde_size::deserialize")]
     pub bytes: Option<ByteSize>,
 }
 
@@ -146,7 +150,15 @@ impl ScheduledFault {
     /// Returns the cluster's form of this fault, or `None` for the harness's own actions.
     pub fn to_fault(&self) -> Option<Fault> {
         let Action::Fault(action) = self.action else { return None };
-        Some(Fault { action, nodes: self.nodes.clone(), is_cold: self.cold, bytes: self.bytes })
+        // A scenario wipes disks only in the cluster that it started.
+        let is_forced = action == FaultAction::WipeDisk;
+        Some(Fault {
+            action,
+            nodes: self.nodes.clone(),
+            is_cold: self.cold,
+            is_forced,
+            bytes: self.bytes,
+        })
     }
 
     /// Returns whether this fault may write filler, during which the scenario's clock stops.
@@ -162,10 +174,10 @@ pub struct Chaos {
     /// The most faults in one round.
     pub max_concurrent_faults: u32,
     /// The longest that one fault lasts.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub max_fault_duration: Duration,
     /// How long the cluster may take to resume after a round's last fault is undone.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub resume_timeout: Duration,
 }
 
@@ -294,6 +306,7 @@ impl Scenario {
             page_count: section.page_count.unwrap_or(spec.page_count),
             // The cluster file stores signed 64-bit integers.
             fill_seed: Some(mix_bits(!self.seed) >> 1),
+            is_disposable: true,
             settings: Settings {
                 cache_size: section.cache_size.unwrap_or(settings.cache_size),
                 log_memory: section.log_memory.unwrap_or(settings.log_memory),

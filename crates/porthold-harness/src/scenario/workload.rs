@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use porthold_config::serde_duration;
 use serde::{Deserialize, Serialize};
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -16,15 +17,15 @@ pub struct Workload {
     pub generator: Option<Generator>,
     /// Connections to each compute.
     pub connections: u32,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub warmup: Duration,
     /// The generator's running time after the warm-up.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub duration: Option<Duration>,
     /// For a whole query or commit.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub timeout: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub latency_limit: Duration,
     /// The position of a query's first step.
     pub position: ReadPosition,
@@ -87,10 +88,10 @@ pub enum ReadPosition {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Phase {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub from: Duration,
     /// Defaults to the end of the run.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "serde_duration")]
     pub until: Option<Duration>,
     pub commits_per_second: Option<u64>,
     pub queries_per_second: Option<u64>,

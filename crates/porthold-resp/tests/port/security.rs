@@ -27,7 +27,7 @@ async fn start_secure_server(has_tls: bool, limits: Limits) -> Server {
         std::fs::write(directory.path().join(file_name), contents).unwrap();
     }
     let mut cluster = ClusterSpec::default().build_placeholder_config(DatabaseId(1)).unwrap();
-    (cluster.credentials, cluster.tls) = (Some(".".into()), has_tls);
+    (cluster.credentials, cluster.tls) = (Some(".".into()), Some(has_tls));
     let credentials =
         Credentials::load_for_node(&cluster, &directory.path().join("cluster.toml")).unwrap();
     ServerOptions { credentials, limits, ..ServerOptions::default() }.start().await

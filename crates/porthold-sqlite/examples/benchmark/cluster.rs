@@ -74,7 +74,8 @@ impl BenchmarkCluster {
     /// `bytes` is `None` or, to end a lag, `Some(0)`.
     pub fn apply_fault(&self, action: FaultAction, node: &str, bytes: Option<u64>) -> Result<()> {
         let bytes = bytes.map(bytesize::ByteSize);
-        let fault = Fault { action, nodes: vec![node.into()], is_cold: false, bytes };
+        let fault =
+            Fault { action, nodes: vec![node.into()], is_cold: false, is_forced: false, bytes };
         Ok(self.runtime.block_on(self.cluster.apply_fault(
             &fault,
             &mut Filler::new(0, 1),

@@ -21,7 +21,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 4_600_000, value_parser = clap::value_parser!(i64).range(2..1 << 31))]
     accounts: i64,
     /// The cache of each process.
-    #[arg(long, default_value = "64MiB")]
+    #[arg(long, default_value = "64MiB", value_parser = porthold_config::parse_size)]
     cache_size: ByteSize,
     /// Scheduled payments a second. With 0, each client pays again as soon as it has a reply.
     #[arg(long, default_value_t = 0)]

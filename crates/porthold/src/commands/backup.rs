@@ -28,8 +28,11 @@ pub struct ExportArguments {
 pub struct ImportArguments {
     #[command(flatten)]
     target: Target,
-    /// A backup, or raw 8 KiB pages
+    /// A backup, or with --raw a file of 8 KiB pages
     file: PathBuf,
+    /// The file is raw pages, which overwrite the database's
+    #[arg(long)]
+    raw: bool,
     /// The page that the first raw page replaces
     #[arg(long, value_name = "PAGE", default_value_t = 0)]
     first_page: u64,
@@ -70,9 +73,13 @@ pub async fn run_export(ExportArguments { target, file, at }: ExportArguments) -
 }
 
 pub async fn run_import(
-    ImportArguments { target, file, first_page }: ImportArguments,
+    ImportArguments { target, file, raw, first_page }: ImportArguments,
 ) -> Result<()> {
-    let input = ImportFile::open(&file, draw_progress("Verifying"))?;
+    let input = if raw {
+        ImportFile::open_raw_pages(&file)?
+    } else {
+        ImportFile::open_backup(&file, draw_progress("Verifying"))?
+    };
     if let Some(directory) = target.get_missing_directory() {
         import_into_new_database(directory, &input, first_page).await?;
         print_line(format_args!(

@@ -6,17 +6,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use porthold_cluster::write_file;
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, split_address};
 use porthold_rpc::Credentials;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType,
+    ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose,
 };
+use rustls::RootCertStore;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
 
 use super::output::print_line;
 use crate::process::refuse;
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
 
 #[derive(Args)]
 pub struct CredentialsArguments {
@@ -33,43 +40,50 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     let config = ClusterConfig::load(&arguments.cluster)?;
     let directory = config.locate_credentials(&arguments.cluster).ok_or_else(|| {
         refuse(format!(
-            "{} names no credentials; add the lines `credentials = \"credentials\"` and `tls = true` at its top",
+            "{} names no credentials; add the line `credentials = \"credentials\"` at its top",
             arguments.cluster.display()
         ))
     })?;
-    let (authority_path, key_path) =
-        (directory.join(Credentials::AUTHORITY_FILE), directory.join(AUTHORITY_KEY_FILE));
-    if authority_path.exists() && !key_path.exists() {
-        return Err(refuse(format!(
-            "cannot issue a certificate: {} is missing",
-            key_path.display()
-        )));
-    }
-    fs::create_dir_all(&directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
-    for file_name in [Credentials::READ_WRITE_TOKEN_FILE, Credentials::READ_ONLY_TOKEN_FILE] {
-        // `rand::random` is a cryptographic generator, seeded by the operating system.
-        let token = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
-        write_missing_file(&directory.join(file_name), &token)?;
-    }
-    write_missing_file(&key_path, &KeyPair::generate()?.serialize_pem())?;
-    let key = fs::read_to_string(&key_path)
-        .with_context(|| format!("cannot read {}", key_path.display()))?;
-    let authority = create_authority(&config, KeyPair::from_pem(&key)?)?;
-    write_missing_file(&authority_path, &authority.pem())?;
-
     let addresses = config.nodes.iter().flat_map(|node| [&node.address, &node.admin_address]);
     let mut hosts: BTreeSet<_> =
         addresses.filter_map(|address| Some(split_address(address)?.0.to_owned())).collect();
     hosts.extend(arguments.hosts.into_iter().chain(["localhost".into(), "127.0.0.1".into()]));
-    let mut parameters = CertificateParams::new(Vec::from_iter(hosts))?;
-    parameters.distinguished_name.push(DnType::CommonName, "Porthold node");
-    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-    parameters.use_authority_key_identifier_extension = true;
+    let hosts = Vec::from_iter(hosts);
+
+    let authority = create_authority(&config, load_or_generate_key(&directory)?)?;
     let node_key = KeyPair::generate()?;
-    let certificate = parameters.signed_by(&node_key, &authority)?;
-    write_file(&directory.join(Credentials::KEY_FILE), &node_key.serialize_pem())?;
-    write_file(&directory.join(Credentials::CERTIFICATE_FILE), &certificate.pem())?;
+    let certificate = issue_certificate(&hosts, &node_key, &authority)?;
+    check_existing_files(&directory, &authority, &certificate).map_err(|cause| {
+        refuse(format!(
+            "cannot issue a certificate for database {}: {cause}. Nothing was changed. Renew the \
+             files with their own issuer, or set `credentials` to a new directory",
+            config.database
+        ))
+    })?;
+
+    fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    // `rand::random` is a cryptographic generator, seeded by the operating system.
+    let generate_token =
+        || format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
+    // In this order, `check_existing_files` accepts the files of an interrupted run.
+    for (file_name, text, may_replace) in [
+        (Credentials::READ_WRITE_TOKEN_FILE, generate_token(), false),
+        (Credentials::READ_ONLY_TOKEN_FILE, generate_token(), false),
+        (AUTHORITY_KEY_FILE, authority.key().serialize_pem(), false),
+        (Credentials::AUTHORITY_FILE, authority.pem(), false),
+        (Credentials::CERTIFICATE_FILE, certificate.pem(), true),
+        (Credentials::KEY_FILE, node_key.serialize_pem(), true),
+    ] {
+        let path = directory.join(file_name);
+        if may_replace || !path.exists() {
+            write_file(&path, text.as_bytes(), may_replace)?;
+            print_line(format_args!("Wrote {}", path.display()));
+        } else {
+            print_line(format_args!("Kept  {}", path.display()));
+        }
+    }
+    print_line(format_args!("The certificate is for {}.", hosts.join(", ")));
     print_line(format_args!(
         "Nodes need every file but {AUTHORITY_KEY_FILE}. A client needs {} and one token.",
         Credentials::AUTHORITY_FILE
@@ -77,11 +91,17 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     Ok(())
 }
 
+fn load_or_generate_key(directory: &Path) -> Result<KeyPair> {
+    let path = directory.join(AUTHORITY_KEY_FILE);
+    if !path.exists() {
+        return Ok(KeyPair::generate()?);
+    }
+    let read_key = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(&path)?)?);
+    read_key().map_err(|error| refuse(format!("cannot read {}: {error}", path.display())))
+}
+
 /// The name depends only on the database, so that a later run issues under the same authority.
-fn create_authority(
-    config: &ClusterConfig,
-    key: KeyPair,
-) -> Result<CertifiedIssuer<'static, KeyPair>> {
+fn create_authority(config: &ClusterConfig, key: KeyPair) -> Result<Authority> {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, format!("Porthold {}", config.database));
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -89,16 +109,70 @@ fn create_authority(
     Ok(CertifiedIssuer::self_signed(parameters, key)?)
 }
 
-fn write_missing_file(path: &Path, text: &str) -> Result<()> {
-    if path.exists() {
-        print_line(format_args!("Kept  {}", path.display()));
-        return Ok(());
-    }
-    write_file(path, text)
+fn issue_certificate(
+    hosts: &[String],
+    key: &KeyPair,
+    authority: &Authority,
+) -> Result<Certificate> {
+    let mut parameters = CertificateParams::new(hosts)?;
+    parameters.distinguished_name.push(DnType::CommonName, "Porthold node");
+    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    parameters.use_authority_key_identifier_extension = true;
+    Ok(parameters.signed_by(key, authority)?)
 }
 
-fn write_file(path: &Path, text: &str) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
-    print_line(format_args!("Wrote {}", path.display()));
+/// Checks that clients would trust `certificate`, and that `authority` issued the one it replaces.
+fn check_existing_files(
+    directory: &Path,
+    authority: &Authority,
+    certificate: &Certificate,
+) -> Result<(), String> {
+    let [trusted_path, authority_key_path, certificate_path, key_path] = [
+        Credentials::AUTHORITY_FILE,
+        AUTHORITY_KEY_FILE,
+        Credentials::CERTIFICATE_FILE,
+        Credentials::KEY_FILE,
+    ]
+    .map(|file_name| directory.join(file_name));
+    for (path, required_path) in [
+        (&trusted_path, &authority_key_path),
+        (&certificate_path, &authority_key_path),
+        (&key_path, &certificate_path),
+    ] {
+        if path.exists() && !required_path.exists() {
+            return Err(format!(
+                "{} exists, but {} is missing",
+                path.display(),
+                required_path.display()
+            ));
+        }
+    }
+    let describe_mismatch = |path: &Path, error: anyhow::Error| {
+        format!("{} is not from this database's authority ({error})", path.display())
+    };
+    if trusted_path.exists() {
+        let verify_new = || {
+            let roots = CertificateDer::pem_file_iter(&trusted_path)?.collect::<Result<_, _>>()?;
+            verify_issuer(certificate.der(), roots)
+        };
+        verify_new().map_err(|error| describe_mismatch(&trusted_path, error))?;
+    }
+    if certificate_path.exists() {
+        let verify_existing = || {
+            let existing = CertificateDer::from_pem_file(&certificate_path)?;
+            verify_issuer(&existing, vec![authority.der().clone()])
+        };
+        verify_existing().map_err(|error| describe_mismatch(&certificate_path, error))?;
+    }
     Ok(())
+}
+
+/// Verifies `certificate` as a client that trusts `roots` does, whatever its hosts.
+#[allow(deprecated, reason = "the provider is the one that nodes and clients use")]
+fn verify_issuer(certificate: &CertificateDer, roots: Vec<CertificateDer>) -> Result<()> {
+    let mut store = RootCertStore::empty();
+    store.add_parsable_certificates(roots);
+    let algorithms = rustls::crypto::ring::default_provider().signature_verification_algorithms.all;
+    let (certificate, now) = (certificate.try_into()?, UnixTime::now());
+    Ok(verify_server_cert_signed_by_trust_anchor(&certificate, &store, &[], now, algorithms)?)
 }

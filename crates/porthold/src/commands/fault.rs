@@ -20,16 +20,19 @@ pub struct FaultArguments {
     /// With start or restart: discard a compute's local state
     #[arg(long)]
     cold: bool,
-    /// With lag: write filler commits, which CHANGE DATA, until the page service is this far
-    /// behind, and hold it there. 0B releases it
-    #[arg(long, value_name = "SIZE")]
+    /// With wipe-disk: exceed the failure budget, which can destroy the database
+    #[arg(long)]
+    force: bool,
+    /// With lag: write filler commits, which CHANGE DATA and need a --disposable database, until
+    /// the page service is this far behind, and hold it there. 0B releases it
+    #[arg(long, value_name = "SIZE", value_parser = porthold_config::parse_size)]
     bytes: Option<ByteSize>,
 }
 
 pub async fn run_fault(arguments: FaultArguments) -> Result<()> {
-    let FaultArguments { target, action, nodes, cold, bytes } = arguments;
+    let FaultArguments { target, action, nodes, cold, force, bytes } = arguments;
     let cluster = target.open_cluster()?;
-    let fault = Fault { action, nodes, is_cold: cold, bytes };
+    let fault = Fault { action, nodes, is_cold: cold, is_forced: force, bytes };
     let mut filler = Filler::new(rand::random(), cluster.config().page_count);
     let progress_bar = create_progress_bar("Filler (changes data)");
     let result = cluster

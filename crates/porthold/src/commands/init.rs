@@ -108,7 +108,7 @@ fn build_config(arguments: &InitArguments) -> Result<ClusterConfig> {
         config.nodes.iter().flat_map(|node| node.get_listen_addresses()).all(is_loopback);
     if arguments.secure || !is_local {
         config.credentials = Some(CREDENTIALS_DIRECTORY.into());
-        config.tls = !arguments.no_tls;
+        config.tls = Some(!arguments.no_tls);
     }
     Ok(config)
 }

@@ -38,7 +38,7 @@ pub struct TopArguments {
     #[command(flatten)]
     target: Target,
     /// The time between two frames, over which rates are measured
-    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = porthold_config::parse_duration)]
     interval: Duration,
     /// Exit after N frames [default: unlimited on a terminal, and otherwise 1]
     #[arg(long, value_name = "N")]

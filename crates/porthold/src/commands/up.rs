@@ -107,6 +107,13 @@ async fn reopen_cluster(directory: &Path, options: &SpecArguments) -> Result<Clu
             )));
         }
     }
+    if options.disposable && !config.disposable {
+        return Err(refuse(format!(
+            "--disposable marks only a new database, and {} holds one that is not disposable; \
+             name a new directory with --dir",
+            directory.display()
+        )));
+    }
     options.apply_settings(&mut config.settings, &mut config.injection)?;
     check_memory(&config.settings)?;
     if options.no_primary {

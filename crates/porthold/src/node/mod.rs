@@ -11,15 +11,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use porthold_cluster::DataDirectory;
+use porthold_cluster::{DataDirectory, RebuildMarker};
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
-use porthold_rpc::{Credentials, Node, NodeContext, Transport, Workers};
+use porthold_rpc::{Credentials, Node, NodeContext, NodeState, Transport, Workers};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::admin_server::AdminServer;
 use crate::process::{configure_server, listen_for_termination, refuse};
 
+const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
@@ -86,8 +87,7 @@ async fn serve_node(
     let transport = Transport::new(credentials).with_workers(workers);
     let path =
         arguments.data_dir.clone().unwrap_or_else(|| arguments.cluster.with_file_name(&node.name));
-    let lock_directory =
-        || DataDirectory::lock(&path, cluster.database, &node.name, arguments.create);
+    let lock_directory = || DataDirectory::lock(&path, cluster.database, &node, arguments.create);
     // A missing directory is created only once the ports are bound.
     let existing_directory = path.exists().then(lock_directory).transpose()?;
     let [address, admin_address] = node.get_listen_addresses();
@@ -107,6 +107,7 @@ async fn serve_node(
         transport: transport.clone(),
         listener,
     };
+    let rebuild_marker = directory.find_rebuild_marker();
     // The role's threads may write until the process exits, so only the exit releases the lock.
     std::mem::forget(directory);
     tracing::info!(
@@ -119,6 +120,9 @@ async fn serve_node(
     );
     // The role's own tasks run on the first worker. This thread keeps the admin port and signals.
     let role = transport.workers().list_runtimes()[0].spawn(start_role(context)).await??;
+    if let Some(marker) = rebuild_marker {
+        tokio::spawn(remove_marker_once_running(marker, role.clone()));
+    }
     let server = Arc::new(AdminServer::new(
         &cluster,
         &node,
@@ -148,6 +152,15 @@ async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>
         Role::Primary | Role::Replica => porthold_resp::start_node(context).await,
         Role::Log => porthold_log::start_node(context).await,
         Role::Page => porthold_pageserver::start_node(context).await,
+    }
+}
+
+async fn remove_marker_once_running(marker: RebuildMarker, role: Arc<dyn Node>) {
+    while role.get_status().state != NodeState::Running {
+        tokio::time::sleep(REBUILD_POLL_INTERVAL).await;
+    }
+    if let Err(error) = marker.remove() {
+        tracing::error!(%error, "cannot record that the rebuild is complete");
     }
 }
 

@@ -63,12 +63,12 @@ fn imports_raw_pages_with_zero_pages_and_holes() {
     SmallRng::seed_from_u64(1).fill(&mut bytes[2 * PAGE_SIZE..]);
     file.write_all_at(&bytes, 0).unwrap();
     file.write_all_at(b"after the hole", 90_000 * PAGE_SIZE as u64 + 5000).unwrap();
-    workspace.assert_refused("import pages", "not a positive multiple of 8192");
+    workspace.assert_refused("import --raw pages", "not a positive multiple of 8192");
     file.set_len(100_000 * PAGE_SIZE as u64).unwrap();
-    workspace.assert_refused("import pages --first-page 11", "page_count=100010");
+    workspace.assert_refused("import --raw pages --first-page 11", "page_count=100010");
 
     let preceding_page = read_page(&workspace, "", "LATEST", 9);
-    workspace.run("import pages --first-page 10");
+    workspace.run("import --raw pages --first-page 10");
     assert_eq!(read_page(&workspace, "", "LATEST", 9), preceding_page);
     let file = File::open(workspace.locate("pages")).unwrap();
     for index in [0, 1, 2, 127, 128, 299, 300, 50_000, 90_000, 99_999] {

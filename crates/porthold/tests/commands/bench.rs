@@ -95,7 +95,7 @@ fn opens_more_connections_than_the_open_file_limit() {
 
 #[test]
 fn checks_consecutive_and_shared_runs_on_a_running_cluster_and_exits_1_on_a_wrong_answer() {
-    let workspace = Workspace::start_cluster("--dir data --replicas 2");
+    let workspace = Workspace::start_cluster("--dir data --replicas 2 --disposable");
     fs::write(workspace.locate("scenario.toml"), PAYMENTS).unwrap();
     let bench = "bench scenario.toml --cluster data/cluster.toml --json report.json";
     workspace.run(bench);

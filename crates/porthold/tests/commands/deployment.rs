@@ -169,6 +169,21 @@ fn requires_a_token_without_tls_except_for_health_checks() {
 }
 
 #[test]
+fn uses_tls_if_a_cluster_file_with_credentials_omits_the_key() {
+    let mut deployment = Deployment::init("--secure");
+    deployment.workspace.run("credentials");
+    let tls_credentials = deployment.load_credentials("cluster.toml");
+    let path = deployment.workspace.locate("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.contains("tls = true\n"));
+    fs::write(&path, text.replace("tls = true\n", "")).unwrap();
+    deployment.start_node("replica-0", "");
+    let address = deployment.get_address("replica-0");
+    retry_until_ok(|| call(&address, &deployment.load_credentials("cluster.toml"), "ECHO up"));
+    call(&address, &tls_credentials, "ECHO up").unwrap();
+}
+
+#[test]
 fn replaces_a_log_node_and_a_page_node_at_new_addresses_while_running() {
     let mut deployment = Deployment::init("");
     deployment.create_database();

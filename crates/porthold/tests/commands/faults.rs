@@ -94,7 +94,7 @@ fn promotes_a_replica_and_lets_a_candidate_take_over() {
 
 #[test]
 fn holds_and_releases_page_service_lag() {
-    let workspace = Workspace::start_cluster("--replicas 1");
+    let workspace = Workspace::start_cluster("--replicas 1 --disposable");
     assert!(workspace.run("fault lag --bytes 8MiB").contains("changes data"));
     let get_lag = || workspace.get_lsn("replica-0").saturating_sub(workspace.get_lsn("page-0"));
     assert!((7 * MIB..9 * MIB).contains(&get_lag()), "{}", get_lag());
@@ -102,7 +102,7 @@ fn holds_and_releases_page_service_lag() {
     // Ingest follows the log at that distance.
     let held_lsn = workspace.get_lsn("page-0");
     fs::write(workspace.locate("pages"), vec![1; 2 * MIB as usize]).unwrap();
-    workspace.run("import pages");
+    workspace.run("import --raw pages");
     wait_until(|| workspace.get_lsn("page-0") > held_lsn + MIB);
     assert!(get_lag() >= 7 * MIB);
 

@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod data_protection;
 mod deployment;
 mod embedding;
 mod faults;
@@ -9,4 +10,5 @@ mod fixture;
 mod lifecycle;
 mod prewarm;
 mod unavailable_pages;
+mod units;
 mod upgrade;

@@ -148,10 +148,17 @@ fn restores_a_backup() {
 
 #[test]
 fn runs_the_cluster_files_that_init_wrote() {
-    for (name, has_tls) in [("init-tls.toml", true), ("init-no-tls.toml", false)] {
+    // `init --no-tls` omitted `tls`, which now means TLS. The last case is its upgrade step.
+    for (name, first_line, has_tls) in [
+        ("init-tls.toml", "", true),
+        ("init-no-tls.toml", "", true),
+        ("init-no-tls.toml", "tls = false", false),
+    ] {
         let workspace = Workspace::new();
         let cluster_file = workspace.locate("cluster.toml");
         copy_cluster_file(&locate_fixture(name), &cluster_file);
+        let text = fs::read_to_string(&cluster_file).unwrap();
+        fs::write(&cluster_file, format!("{first_line}\n{text}")).unwrap();
         workspace.run("credentials");
         let cluster = Cluster::attach(&cluster_file).unwrap();
         let config = cluster.config();

@@ -1,0 +1,34 @@
+//! The check that a wipe leaves enough disks to rebuild from.
+
+use porthold_config::{ClusterConfig, NodeConfig};
+
+use crate::{Error, Result};
+
+/// Fails if wiping the log and page nodes `wiped` loses two log disks, two copies of a shard or a
+/// shard's only copy. `is_lost` tells whether another node's disk is already lost or rebuilding.
+pub(crate) fn check_failure_budget(
+    config: &ClusterConfig,
+    wiped: &[NodeConfig],
+    is_lost: impl Fn(&NodeConfig) -> bool,
+) -> Result<()> {
+    for node in wiped {
+        let peers = Vec::from_iter(config.nodes.iter().filter(|other| {
+            (other.role, other.shard) == (node.role, node.shard) && other.name != node.name
+        }));
+        let cause = if let Some(peer) = peers.iter().find(|peer| wiped.contains(peer)) {
+            format!("{} would be wiped too", peer.name)
+        } else if let Some(peer) = peers.iter().find(|peer| is_lost(peer)) {
+            format!("{} is lost or rebuilding", peer.name)
+        } else if let (Some(shard), []) = (node.shard, &peers[..]) {
+            format!("it is the only copy of shard {shard}")
+        } else {
+            continue;
+        };
+        return Err(Error::Invalid(format!(
+            "wiping {} exceeds the failure budget and can destroy the database: {cause}; \
+             --force wipes it regardless",
+            node.name
+        )));
+    }
+    Ok(())
+}
