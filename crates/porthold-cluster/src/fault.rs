@@ -76,8 +76,8 @@ impl Fault {
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if an option or a node does not suit the action, if filler would change
-    /// a database that is not disposable, or if an unforced wipe exceeds the failure budget.
+    /// [`Error::Invalid`] if an option or a node does not suit the action, or if an unforced wipe
+    /// exceeds the failure budget.
     pub fn validate(&self, config: &ClusterConfig) -> Result<()> {
         self.select_permitted_nodes(config).map(drop)
     }
@@ -93,9 +93,7 @@ impl Fault {
 
     fn select_permitted_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
         let nodes = self.select_nodes(config)?;
-        if self.writes_filler() {
-            config.require_disposable("the filler of lag with bytes")?;
-        } else if self.is_limited_by_failure_budget() {
+        if self.is_limited_by_failure_budget() {
             check_failure_budget(config, &nodes, |_| false)?;
         }
         Ok(nodes)
@@ -145,8 +143,9 @@ impl Cluster {
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if the fault is invalid or would have no effect because its nodes are
-    /// stopped, and otherwise the first node's error.
+    /// [`Error::Invalid`] if the fault is invalid, would write filler to a database that is not
+    /// disposable, or would have no effect because its nodes are stopped. Otherwise the first
+    /// node's error.
     pub async fn apply_fault(
         &self,
         fault: &Fault,

@@ -23,7 +23,9 @@ impl Cluster {
         filler: &mut Filler,
         on_progress: impl FnMut(FillerProgress<'_>),
     ) -> Result<()> {
-        self.refuse_sqlite("the filler that lag with bytes writes").await?;
+        let cause = "the filler that lag with bytes writes";
+        self.refuse_sqlite(cause).await?;
+        self.config.require_disposable(cause)?;
         let primary = self.wait_for_primary(Instant::now() + FAILOVER_TIMEOUT).await?;
         let result = async {
             self.broadcast_command(nodes, AdminCommand::StopIngest).await?;

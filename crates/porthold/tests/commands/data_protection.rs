@@ -75,6 +75,7 @@ fn keeps_the_disposable_mark_of_bench_and_init_but_not_through_a_backup() {
     workspace.run("fault lag --bytes 0B");
     workspace.run("export backup");
     workspace.run("import backup --dir restored");
+    workspace.run(&format!("up --detach --dir restored --replicas 0 {SMALL_CACHE}"));
     workspace.assert_refused("fault --dir restored lag --bytes 64KiB", "--disposable");
 
     workspace.run("init --disposable");
