@@ -21,6 +21,8 @@ porthold_core::define_counters! {
     Misses => "cache_misses_total",
     /// Misses that waited for another read's fetch.
     SharedMisses => "cache_shared_misses_total",
+    /// Those of them that left a late or failed fetch of lower priority or shorter timeout.
+    AbandonedSharedMisses => "cache_abandoned_shared_misses_total",
     /// Requests sent to the page service.
     Fetches => "cache_fetches_total",
     /// Fetches sent with an LSN that the page service was not known to have applied.

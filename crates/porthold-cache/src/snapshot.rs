@@ -1,11 +1,13 @@
 //! Reads at one LSN.
 
 use futures::future::try_join_all;
+use futures::{TryStreamExt, stream};
 use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
 use smallvec::SmallVec;
 
 use crate::eviction::Placement;
 use crate::metrics::Counter;
+use crate::miss::{MAX_CONCURRENT_MISSES, MAX_SMALL_READ_MISSES};
 use crate::{Cache, PageGuard};
 
 /// Lookups whose memory accesses overlap in a batched read.
@@ -148,7 +150,8 @@ impl<'a> Snapshot<'a> {
         Ok(page_lsn[0])
     }
 
-    /// Reads `slices`, packed in order into `output`, and fetches their misses in parallel.
+    /// Reads `slices`, packed in order into `output`, and fetches their misses in parallel, up to
+    /// 1,024 at a time.
     ///
     /// # Errors
     ///
@@ -187,20 +190,26 @@ impl<'a> Snapshot<'a> {
             pages.for_each(|page| state.history.prefetch_page(page));
         }
         // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
-        shared
+        let miss_count = misses.len();
+        let _reservation = shared
             .admission
-            .admit_read(options)
+            .admit_read(miss_count, options)
             .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
         let is_scan = options.priority == Priority::Demand
             && self.track_scan(misses.iter().map(|(slice, ..)| slice.page.0));
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
-        try_join_all(misses.into_iter().map(|(slice, bytes, page_lsn)| async move {
+        let reads = misses.into_iter().map(|(slice, bytes, page_lsn)| async move {
             *page_lsn =
                 self.read_missing(slice.page, slice.offset, bytes, placement, options).await?;
             Ok::<_, Error>(())
-        }))
-        .await?;
-        Ok(())
+        });
+        if miss_count <= MAX_SMALL_READ_MISSES {
+            // This makes one allocation, where the stream makes one for each miss.
+            try_join_all(reads).await.map(drop)
+        } else {
+            let reads = stream::iter(reads.map(Ok));
+            Box::pin(reads.try_for_each_concurrent(MAX_CONCURRENT_MISSES, |read| read)).await
+        }
     }
 
     /// Reports the `pages` of one read that left the hit path. If they continue a scan, reads ahead

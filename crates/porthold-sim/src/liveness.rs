@@ -20,8 +20,13 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const CLIENT_TIMEOUT: ClientTimeout = ClientTimeout::Detach(RECOVERY_LIMIT);
 
 /// Gauges that must return to zero when no request is in progress.
-const IDLE_GAUGES: [&str; 4] =
-    ["cache_fetches_in_flight", "cache_fetches_queued", "cache_fetches_waiting", "overlay_pages"];
+const IDLE_GAUGES: [&str; 5] = [
+    "cache_fetches_in_flight",
+    "cache_fetches_queued",
+    "cache_fetches_waiting",
+    "cache_waiting_misses",
+    "overlay_pages",
+];
 
 /// Commits once, then reads every page on every node. So a lost commit cannot go unnoticed (P2).
 pub(crate) async fn check_liveness(world: Arc<World>) {

@@ -4,6 +4,9 @@
 //! The limit shrinks multiplicatively when the page service refuses a fetch, and grows while it is
 //! the constraint. Fetches that wait for the service to catch up take no slot, so they delay no
 //! other read.
+//!
+//! A miss that shares a fetch needs no slot but holds memory, so waiting misses have a limit of their
+//! own. See `journal/waiting-memory.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::budget::{Budget, Reservation};
 use crate::ReadOptions;
 use crate::sync::Mutex;
 
@@ -37,9 +41,24 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(50);
 /// Limits on the fetches that wait for the page service, normally and while it is stalled.
 const MAX_WAITS: usize = 8192;
 const MAX_STALLED_WAITS: usize = 32;
+/// The misses of one read that are in progress at once. Its others start as these finish.
+pub(crate) const MAX_CONCURRENT_MISSES: usize = 1024;
+/// A read with more misses than this is wide.
+pub(crate) const MAX_SMALL_READ_MISSES: usize = 30;
+/// With this many misses in progress, wide reads are refused. Each holds under 2 KiB, and at most two
+/// pages while it rolls an image forward.
+const MAX_WAITING_MISSES: usize = 32_768;
+/// What small reads and commits each add to that limit, so that other reads cannot exclude them.
+const SMALL_READ_HEADROOM: usize = 16_384;
+const COMMIT_HEADROOM: usize = 8192;
 const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
 
-pub(crate) struct Admission(Mutex<AdmissionState>);
+pub(crate) struct Admission {
+    state: Mutex<AdmissionState>,
+    waiting_misses: Budget,
+    /// The bytes of the tail's records that loads have copied.
+    copied_records: Budget,
+}
 
 struct AdmissionState {
     limit: f64,
@@ -112,7 +131,7 @@ impl AdmissionState {
 
 impl Admission {
     pub(crate) fn new(seed: u64) -> Self {
-        Self(Mutex::new(AdmissionState {
+        let state = Mutex::new(AdmissionState {
             limit: INITIAL_LIMIT,
             slot_count: 0,
             queues: Default::default(),
@@ -122,12 +141,35 @@ impl Admission {
             wait_count: 0,
             last_wait_progress: Instant::now(),
             random: SmallRng::seed_from_u64(seed),
-        }))
+        });
+        Self { state, waiting_misses: Budget::default(), copied_records: Budget::default() }
     }
 
-    /// Refuses a read whose fetches would queue for too long.
-    pub(crate) fn admit_read(&self, options: ReadOptions) -> Result<()> {
-        let state = self.0.lock();
+    /// Admits a read with `miss_count` misses, unless too many misses wait or its fetches would queue
+    /// for too long. The read holds the result until it ends.
+    pub(crate) fn admit_read(
+        &self,
+        miss_count: usize,
+        options: ReadOptions,
+    ) -> Result<Reservation<'_>> {
+        self.check_queue_delay(options)?;
+        let limit = MAX_WAITING_MISSES
+            + if miss_count <= MAX_SMALL_READ_MISSES { SMALL_READ_HEADROOM } else { 0 }
+            + if options.priority == Priority::Commit { COMMIT_HEADROOM } else { 0 };
+        self.waiting_misses.try_reserve(miss_count.min(MAX_CONCURRENT_MISSES), limit).ok_or(REFUSAL)
+    }
+
+    /// Admits a load that holds `record_bytes` of copied records, unless such loads hold `limit_bytes`.
+    pub(super) fn admit_records(
+        &self,
+        record_bytes: usize,
+        limit_bytes: usize,
+    ) -> Result<Reservation<'_>> {
+        self.copied_records.try_reserve(record_bytes, limit_bytes).ok_or(REFUSAL)
+    }
+
+    fn check_queue_delay(&self, options: ReadOptions) -> Result<()> {
+        let state = self.state.lock();
         let queued_count = state.count_queued(options.priority);
         if queued_count == 0 {
             return Ok(());
@@ -143,7 +185,7 @@ impl Admission {
     /// Waits for a slot. Returns `None` at the deadline. Cancel safe.
     pub(super) async fn acquire_slot(&self, options: ReadOptions) -> Result<Option<Permit<'_>>> {
         let receiver = {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             state.forget_past_overload();
             let index = options.priority as usize;
             if state.has_free_slot(index) {
@@ -164,7 +206,7 @@ impl Admission {
     /// Admits a fetch that must wait for the page service to catch up.
     pub(super) fn admit_wait(&self) -> Result<Permit<'_>> {
         let now = Instant::now();
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.wait_count == 0 {
             state.last_wait_progress = now;
         }
@@ -178,17 +220,18 @@ impl Admission {
 
     /// Returns the average latency of fetches, and whether the page service is overloaded.
     pub(crate) fn get_load(&self) -> (Duration, bool) {
-        let state = self.0.lock();
+        let state = self.state.lock();
         (Duration::from_secs_f64(state.latency_seconds), state.is_overloaded(Instant::now()))
     }
 
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let gauges = [
             ("cache_fetch_limit", state.limit.floor()),
             ("cache_fetches_in_flight", state.slot_count as f64),
             ("cache_fetches_queued", state.count_queued(Priority::Prefetch) as f64),
             ("cache_fetches_waiting", state.wait_count as f64),
+            ("cache_waiting_misses", self.waiting_misses.get_used_amount() as f64),
         ];
         output.extend(gauges.map(|(name, value)| (name.into(), value)));
     }
@@ -235,7 +278,7 @@ impl<'a> Permit<'a> {
         options: ReadOptions,
     ) -> Option<Duration> {
         let now = Instant::now();
-        let mut state = self.admission.0.lock();
+        let mut state = self.admission.state.lock();
         let mut retry_delay = None;
         match (self.kind, result) {
             (Some(PermitKind::Slot), Ok(_)) => state.record_success(now - self.start, now),
@@ -274,7 +317,7 @@ impl<'a> Permit<'a> {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         if self.kind.is_some() {
-            self.release(&mut self.admission.0.lock());
+            self.release(&mut self.admission.state.lock());
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, PageImage, PageRequest, Result};
+use porthold_core::{Error, Lsn, PageId, PageImage, PageRequest, Result};
 use tokio::time::Instant;
 
 use super::admission::Permit;
@@ -28,11 +28,7 @@ pub(super) async fn fetch_image(
         deadline,
     };
     let pages = &shared.services.pages;
-    let describe_timeout = || Error::Timeout {
-        waiting_on: "page-service".into(),
-        need_lsn: not_modified_since,
-        have_lsn: pages.get_applied_lsn(plan.page).unwrap_or_default(),
-    };
+    let describe_timeout = || describe_timeout(shared, plan.page, not_modified_since);
     loop {
         if Instant::now() >= deadline {
             return Err(describe_timeout());
@@ -58,6 +54,11 @@ pub(super) async fn fetch_image(
         };
         Box::pin(tokio::time::sleep_until(deadline.min(Instant::now() + delay))).await;
     }
+}
+
+pub(super) fn describe_timeout(shared: &Shared, page: PageId, need_lsn: Lsn) -> Error {
+    let have_lsn = shared.services.pages.get_applied_lsn(page).unwrap_or_default();
+    Error::Timeout { waiting_on: "page-service".into(), need_lsn, have_lsn }
 }
 
 /// Admits a read that waits for the page service to catch up, or counts its refusal.

@@ -6,9 +6,10 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use porthold_core::{Lsn, PageId, PageImage, Result};
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
-use super::fetch::admit_wait;
 use super::load::LoadPlan;
+use super::sharing::{JoinOutcome, JoinPolicy, LoadTerms, wait_for_shared_load};
 use crate::cache::State;
 
 use crate::eviction::Placement;
@@ -20,9 +21,7 @@ type LoadFuture = BoxFuture<'static, Result<PageImage>>;
 
 struct Flight {
     id: u64,
-    /// The LSN that the load may have to wait for.
-    required_lsn: Lsn,
-    is_waiting: bool,
+    terms: LoadTerms,
     /// Any waiter drives the load, which is cancelled only when the last waiter is.
     future: WeakShared<LoadFuture>,
 }
@@ -35,12 +34,18 @@ pub(crate) struct FlightTable {
 }
 
 impl FlightTable {
-    /// Returns the load of `page`, unless it may wait for a change that a read at `lsn` excludes.
-    /// Also returns whether it waits for the page service. The caller must not drop the result while
-    /// it holds the lock.
-    fn join(&self, page: PageId, lsn: Lsn) -> Option<(Shared<LoadFuture>, bool)> {
-        let flight = self.flights.get(&page).filter(|flight| flight.required_lsn <= lsn)?;
-        Some((flight.future.upgrade()?, flight.is_waiting))
+    /// Returns the load of `page`, unless `policy` forbids it or it may wait for a change that a read
+    /// at `lsn` excludes. The caller must not drop the result while it holds the lock.
+    fn join(
+        &self,
+        page: PageId,
+        lsn: Lsn,
+        policy: JoinPolicy,
+        options: ReadOptions,
+    ) -> Option<(Shared<LoadFuture>, LoadTerms)> {
+        let Flight { terms, future, .. } = self.flights.get(&page)?;
+        let can_join = terms.required_lsn <= lsn && policy.allows_load(terms, options);
+        can_join.then(|| Some((future.upgrade()?, *terms)))?
     }
 
     fn remove(&mut self, page: PageId, id: u64) {
@@ -97,11 +102,14 @@ impl Snapshot<'_> {
         state: &mut State,
         plan: LoadPlan,
         placement: Placement,
+        started_at: Instant,
     ) -> Shared<LoadFuture> {
         state.pool.prefetch_install(plan.page);
         let id = state.flights.next_id;
         state.flights.next_id += 1;
-        let (page, required_lsn, is_waiting) = (plan.page, plan.required_lsn, plan.is_waiting());
+        let LoadPlan { page, required_lsn, options, .. } = plan;
+        let terms =
+            LoadTerms { page, required_lsn, is_waiting: plan.is_waiting(), options, started_at };
         let registration = Registration { cache: self.cache.clone(), page, id: Some(id) };
         let load = async move {
             let image = plan.load(&registration.cache.0).await?;
@@ -109,10 +117,7 @@ impl Snapshot<'_> {
         };
         let future = load.boxed().shared();
         let weak_future = future.downgrade().expect("the future has not been polled");
-        state
-            .flights
-            .flights
-            .insert(page, Flight { id, required_lsn, is_waiting, future: weak_future });
+        state.flights.flights.insert(page, Flight { id, terms, future: weak_future });
         future
     }
 
@@ -123,7 +128,7 @@ impl Snapshot<'_> {
         placement: Placement,
         options: ReadOptions,
     ) -> Option<Shared<LoadFuture>> {
-        let shared = &self.cache.0;
+        let (shared, now) = (&self.cache.0, Instant::now());
         let state = &mut *shared.state.lock();
         if state.pool.find_current_frame(page).is_some()
             || state.flights.flights.contains_key(&page)
@@ -131,7 +136,7 @@ impl Snapshot<'_> {
             return None;
         }
         let plan = LoadPlan::new(shared, state, page, self.lsn, options);
-        (!plan.is_waiting()).then(|| self.start_flight(state, plan, placement))
+        (!plan.is_waiting()).then(|| self.start_flight(state, plan, placement, now))
     }
 
     /// Plans a load of the newest version of a page that is not resident, if a load at this
@@ -159,11 +164,13 @@ impl Snapshot<'_> {
         options: ReadOptions,
     ) -> Result<Lsn> {
         let shared = &self.cache.0;
-        // The first attempt may use a load at another LSN. If that fails or does not cover this
-        // snapshot, the second makes its own.
-        let mut is_first_attempt = true;
+        // The first attempt may use a load at another LSN. If that does not cover this snapshot, the
+        // last attempt makes its own.
+        let mut policy = JoinPolicy::Any;
         loop {
-            let (future, is_joined, is_waiting) = {
+            let is_first_attempt = policy == JoinPolicy::Any;
+            let (future, joined_terms) = {
+                let now = Instant::now();
                 let state = &mut *shared.state.lock();
                 let is_resident = state.pool.prepare_read(page);
                 if is_resident
@@ -171,31 +178,28 @@ impl Snapshot<'_> {
                 {
                     return Ok(page_lsn);
                 }
-                if is_first_attempt
-                    && let Some((future, is_waiting)) = state.flights.join(page, self.lsn)
-                {
-                    (future, true, is_waiting)
+                if let Some((future, terms)) = state.flights.join(page, self.lsn, policy, options) {
+                    (future, Some(terms))
                 } else {
                     let plan = (is_first_attempt && !is_resident)
                         .then(|| self.plan_newest_load(state, page, options))
                         .flatten()
                         .unwrap_or_else(|| LoadPlan::new(shared, state, page, self.lsn, options));
 
-                    (self.start_flight(state, plan, placement), false, false)
+                    (self.start_flight(state, plan, placement, now), None)
                 }
             };
             shared.metrics.add(Counter::Misses, usize::from(is_first_attempt));
-            is_first_attempt = false;
-            let image = if is_joined {
-                shared.metrics.add(Counter::SharedMisses, 1);
-                // Otherwise the readers of one popular page could hold every client connection.
-                let _permit = is_waiting.then(|| admit_wait(shared)).transpose()?;
-                let Ok(Ok(image)) =
-                    Box::pin(tokio::time::timeout_at(options.deadline, future)).await
-                else {
-                    continue;
-                };
-                image
+            let image = if let Some(terms) = joined_terms {
+                shared.metrics.add(Counter::SharedMisses, usize::from(is_first_attempt));
+                // Boxing the rare path keeps the future of an ordinary miss small.
+                match Box::pin(wait_for_shared_load(shared, future, terms, options)).await? {
+                    JoinOutcome::Loaded(image) => image,
+                    JoinOutcome::Retry(next_policy) => {
+                        policy = next_policy;
+                        continue;
+                    }
+                }
             } else {
                 future.await?
             };
@@ -203,6 +207,7 @@ impl Snapshot<'_> {
                 output.copy_from_slice(&image.bytes[offset..offset + output.len()]);
                 return Ok(image.page_lsn);
             }
+            policy = JoinPolicy::Never;
         }
     }
 }

@@ -9,10 +9,14 @@ use futures::future::{Either, select};
 use porthold_core::{Error, Lsn, PageChangesRequest, PageId, PageImage, PageRecord, Result};
 use tokio::time::Instant;
 
+use super::budget::Reservation;
 use super::fetch::fetch_image;
 use crate::cache::{Shared, State};
 use crate::metrics::Counter;
 use crate::{ReadOptions, ReadSource};
+
+/// The least that all loads together may copy from the tail, however small `log_memory` is.
+const MIN_COPIED_RECORD_LIMIT_BYTES: usize = 4 << 20;
 
 /// What the cache knew about a page when a miss began.
 pub(crate) struct LoadPlan {
@@ -84,8 +88,25 @@ impl LoadPlan {
         }
     }
 
+    /// Accounts for `tail_records` if they exceed a page. Loads of different pages copy at most the
+    /// whole tail, but each load of one page at another LSN copies that page's records again.
+    fn reserve_records<'a>(&self, shared: &'a Shared) -> Result<Option<Reservation<'a>>> {
+        let count_bytes = |record: &PageRecord| {
+            size_of_val(record) + record.record.as_ref().map_or(0, Bytes::len)
+        };
+        let record_bytes = self.tail_records.iter().map(count_bytes).sum();
+        if record_bytes <= shared.frames.page_size() {
+            return Ok(None);
+        }
+        let limit_bytes =
+            (shared.config.log_memory_bytes as usize / 2).max(MIN_COPIED_RECORD_LIMIT_BYTES);
+        let reservation = shared.admission.admit_records(record_bytes, limit_bytes);
+        reservation.map(Some).inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))
+    }
+
     /// Returns an image whose `through_lsn` is the plan's LSN.
     pub(super) async fn load(mut self, shared: &Shared) -> Result<PageImage> {
+        let _reservation = self.reserve_records(shared)?;
         let surviving_image = self.surviving_image.take();
         let is_surviving = surviving_image.is_some();
         // Boxing the rare paths keeps the future of an ordinary miss small.

@@ -3,20 +3,24 @@
 //! | Module | Job |
 //! |---|---|
 //! | `flight` | Shares one load among concurrent misses, and orders it against replay |
+//! | `sharing` | Keeps a miss's priority and deadline while it shares a load |
 //! | `load` | Builds the exact image from a base image and later records |
 //! | `fetch` | Sends one request to the page service |
-//! | `admission` | Limits fetches in flight and refuses excess reads early |
+//! | `admission` | Limits fetches in flight and waiting misses, and refuses excess reads early |
+//! | `budget` | Counts what waiting work holds |
 //! | `prefetch` | Loads pages that nothing waits for |
 //! | `readahead` | Detects sequential scans |
 
 mod admission;
+mod budget;
 mod fetch;
 mod flight;
 mod load;
 mod prefetch;
 mod readahead;
+mod sharing;
 
-pub(crate) use admission::Admission;
+pub(crate) use admission::{Admission, MAX_CONCURRENT_MISSES, MAX_SMALL_READ_MISSES};
 pub(crate) use flight::FlightTable;
 pub(crate) use load::LoadPlan;
 pub(crate) use prefetch::Prefetcher;

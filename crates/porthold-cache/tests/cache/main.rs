@@ -1,6 +1,7 @@
 //! Tests of the cache's public API against the in-memory services.
 
 mod fetch_ordering;
+mod fetch_sharing;
 mod fixture;
 mod lineage;
 mod model;
