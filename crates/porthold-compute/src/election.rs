@@ -25,6 +25,9 @@ const STARTUP_DELAY_FACTOR: u32 = 10;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Condition {
     Always,
+    /// The last writer has closed or is unknown to the log. One that is only silent keeps its role.
+    Closed,
+    /// The last writer is inactive, which is enough for failover.
     Vacant,
     LastWriter,
     VacantOrLastWriter,
@@ -68,24 +71,40 @@ impl Compute {
         }
     }
 
-    /// Like [`Self::promote`], but never fences an active writer. It waits up to 1.5 s for the
-    /// writer to become inactive, as one does whose process has just died.
+    /// Like [`Self::promote`], but fences no writer that is active, or that is silent and may only
+    /// be stalled. It waits up to 1.5 s for the writer to close, as one does whose process has just
+    /// died. A writer whose machine is lost never closes: replace it with [`Self::promote`].
     ///
     /// # Errors
     ///
-    /// [`Error::ReadOnly`] if another writer is active; otherwise as for [`Self::promote`].
+    /// [`Error::ReadOnly`] if another writer has not closed; otherwise as for [`Self::promote`].
     pub async fn promote_if_vacant(&self, deadline: Deadline) -> Result<()> {
         self.wait_until_ready(deadline).await?;
         let retry_until = (Instant::now() + WRITER_EXPIRY).min(deadline - 5 * RETRY_DELAY);
         loop {
             self.shared.confirm_status(deadline, |_| ()).await?;
-            match self.change_role(RoleChange::Promote(Condition::Vacant), deadline).await {
+            match self.change_role(RoleChange::Promote(Condition::Closed), deadline).await {
                 Err(Error::ReadOnly { .. }) if Instant::now() < retry_until => {
                     sleep(RETRY_DELAY).await;
                 }
                 result => return result,
             }
         }
+    }
+
+    /// Asks the log whether this compute is still the primary. If it is, its visible LSN includes
+    /// every commit acknowledged before the call.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Timeout`] if the log does not answer by the deadline.
+    pub async fn confirm_primary(&self, deadline: Deadline) -> Result<bool> {
+        let shared = &self.shared;
+        shared.check_ready()?;
+        let is_writer =
+            |status: &LogStatus| status.writer.as_ref() == Some(&shared.config.identity);
+        Ok(shared.confirm_status(deadline, is_writer).await?
+            && shared.is_primary.load(Ordering::Relaxed))
     }
 
     /// Makes a primary a replica, with its cache warm: it refuses new commits, waits until the
@@ -236,6 +255,7 @@ impl Elector {
             let is_last = status.writer.as_ref().is_some_and(|last| last.name == identity.name);
             let is_allowed = match condition {
                 Condition::Always => true,
+                Condition::Closed => !status.is_writer_active && !status.is_writer_silent,
                 Condition::Vacant => !status.is_writer_active,
                 Condition::LastWriter => is_last,
                 Condition::VacantOrLastWriter => is_last || !status.is_writer_active,

@@ -113,6 +113,8 @@ pub struct LogStatus {
     pub writer: Option<WriterIdentity>,
     /// A hint for failover: false once the writer has closed, or has been silent for a second.
     pub is_writer_active: bool,
+    /// Whether the writer is inactive but has not closed. It may only be stalled or cut off.
+    pub is_writer_silent: bool,
     /// The last retention record.
     pub retention: Retention,
 }

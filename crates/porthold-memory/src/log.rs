@@ -137,6 +137,7 @@ impl MemoryLog {
             epoch: state.history.epoch,
             writer: state.writer.clone(),
             is_writer_active: state.is_writer_active,
+            is_writer_silent: false,
             retention: state.history.get_retention(end_lsn),
         }
     }

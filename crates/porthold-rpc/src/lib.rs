@@ -27,5 +27,5 @@ pub use server::{accept_connection, require_write_access};
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket};
 pub use timer::Timer;
-pub use transport::{Channel, Transport};
+pub use transport::{Channel, KEEPALIVE_TIMEOUT, Transport};
 pub use workers::{Workers, run_blocking};

@@ -23,7 +23,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A connection that has received nothing for this long sends an HTTP/2 ping.
 pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// It is closed if the reply takes this long, which allows for a starved peer on a busy machine.
-pub(crate) const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
+pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A gRPC channel that presents the process's token with each call.
 pub type Channel = InterceptedService<tonic::transport::Channel, Authorization>;

@@ -73,11 +73,12 @@ impl Log for LogService {
                     observation.verify_last_record(&shared).await?;
                 }
                 let view = shared.read_verified_view().await?;
-                let is_writer_active = presence.is_writer_active(&view)?;
+                let writer_state = presence.get_writer_state(&view)?;
                 let reply = LogStatusReply {
                     end_lsn: view.committed.end_lsn,
                     state: view.committed.state,
-                    is_writer_active,
+                    is_writer_active: writer_state == write::WriterState::Active,
+                    is_writer_silent: writer_state == write::WriterState::Silent,
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                     retention_ms: shared.cluster.settings.retention.as_millis() as u64,
                 };

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use porthold_core::{Epoch, Error, LogBatch, Lsn, Record, Result};
+use porthold_rpc::KEEPALIVE_TIMEOUT;
 use porthold_rpc::log_codec::PacketReader;
 use porthold_rpc::wire::{LogAcknowledgement, LogFragment, LogWrite, LogWriterClaim};
 use tokio::sync::watch;
@@ -23,6 +24,15 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger batch is validated off the runtime's worker threads.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum WriterState {
+    Active,
+    /// It sends nothing but has not closed its stream: it is stalled, cut off, or its machine is lost.
+    Silent,
+    /// It has closed its stream, or has not connected to this leader.
+    Absent,
+}
+
 /// The streams of the newest writer that has connected to this node.
 #[derive(Debug, Default)]
 pub(super) struct WriterPresence(Mutex<Streams>);
@@ -31,27 +41,44 @@ pub(super) struct WriterPresence(Mutex<Streams>);
 struct Streams {
     /// The Raft term and the epoch.
     key: (u64, u64),
-    open_count: usize,
+    /// The number of streams so far, which is also the number of the newest.
+    stream_count: u64,
+    /// Whether the writer, and not a keepalive timeout, has closed the newest stream.
+    is_closed: bool,
     /// How many streams are handling a packet, and so are not reading heartbeats.
     busy_count: usize,
     heard_at: Option<Instant>,
 }
 
-/// Counts one open stream.
+impl Streams {
+    fn is_heard_within(&self, duration: Duration) -> bool {
+        self.busy_count > 0 || self.heard_at.is_some_and(|instant| instant.elapsed() < duration)
+    }
+}
+
+/// One open stream.
 struct StreamGuard<'a> {
     presence: &'a WriterPresence,
     key: (u64, u64),
+    number: u64,
     is_busy: bool,
 }
 
 impl WriterPresence {
-    pub fn is_writer_active(&self, view: &View) -> Result<bool> {
+    pub fn get_writer_state(&self, view: &View) -> Result<WriterState> {
         let (leadership, streams) = (view.get_leadership()?, self.0.lock());
         if streams.key != (leadership.term, view.get_epoch()) {
-            return Ok(view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT);
+            let may_connect =
+                view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT;
+            return Ok(if may_connect { WriterState::Active } else { WriterState::Absent });
         }
-        let is_recent = streams.heard_at.is_some_and(|instant| instant.elapsed() < WRITER_TIMEOUT);
-        Ok(streams.open_count > 0 && (is_recent || streams.busy_count > 0))
+        Ok(if streams.is_closed {
+            WriterState::Absent
+        } else if streams.is_heard_within(WRITER_TIMEOUT) {
+            WriterState::Active
+        } else {
+            WriterState::Silent
+        })
     }
 
     fn add_stream(&self, term: u64, epoch: u64) -> StreamGuard<'_> {
@@ -60,10 +87,11 @@ impl WriterPresence {
             *streams = Streams { key, ..Streams::default() };
         }
         if key == streams.key {
-            streams.open_count += 1;
+            streams.stream_count += 1;
+            streams.is_closed = false;
             streams.heard_at = Some(Instant::now());
         }
-        StreamGuard { presence: self, key, is_busy: false }
+        StreamGuard { presence: self, key, number: streams.stream_count, is_busy: false }
     }
 }
 
@@ -83,7 +111,9 @@ impl Drop for StreamGuard<'_> {
     fn drop(&mut self) {
         let mut streams = self.presence.0.lock();
         if streams.key == self.key {
-            streams.open_count -= 1;
+            if self.number == streams.stream_count {
+                streams.is_closed = streams.is_heard_within(KEEPALIVE_TIMEOUT);
+            }
             streams.busy_count -= usize::from(self.is_busy);
         }
     }

@@ -40,8 +40,14 @@ async fn every_node_serves_the_appended_records_and_their_ids() {
     history.add_retention(&retention);
     history.write_commits(2000).await;
     let (end_lsn, writer) = (history.get_end_lsn(), Some(create_identity("first")));
-    let expected =
-        LogStatus { end_lsn, epoch: Epoch(1), writer, is_writer_active: true, retention };
+    let expected = LogStatus {
+        end_lsn,
+        epoch: Epoch(1),
+        writer,
+        is_writer_active: true,
+        is_writer_silent: false,
+        retention,
+    };
     assert_eq!(log.read_status(create_deadline()).await, Ok(expected));
     for index in 0..NODE_COUNT {
         let log = cluster.connect_to_node(index);
@@ -172,10 +178,12 @@ async fn reports_a_closed_or_silent_writer_as_inactive() {
     wait_for_activity(true).await;
     transport.set_isolated(true);
     wait_for_activity(false).await;
+    assert!(log.read_status(create_deadline()).await.unwrap().is_writer_silent);
     transport.set_isolated(false);
     wait_for_activity(true).await;
     drop(history);
     wait_for_activity(false).await;
+    assert!(!log.read_status(create_deadline()).await.unwrap().is_writer_silent);
 }
 
 #[tokio::test]

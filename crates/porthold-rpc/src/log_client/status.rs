@@ -84,6 +84,7 @@ fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {
         epoch: Epoch(claim.as_ref().map_or(0, |claim| claim.epoch)),
         writer: claim.map(|claim| WriterIdentity { name: claim.name, address: claim.address }),
         is_writer_active: reply.is_writer_active,
+        is_writer_silent: reply.is_writer_silent,
         retention,
     })
 }
