@@ -20,7 +20,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum OpenMode {
     /// Reads only. It can be promoted later.
     Replica,
-    /// Writes. Refused with `ReadOnly` while another writer is active.
+    /// Writes. Refused with `ReadOnly` until the current writer has closed or exited.
     Primary,
     /// Writes, and fences the current writer.
     TakeOver,
@@ -53,32 +53,34 @@ impl ClusterHandle {
     }
 
     /// Asks any node for its cluster's description. `admin_address` is the `host:port` of the
-    /// node's admin port. `credentials_directory` holds a token, and `ca.crt` for TLS.
+    /// node's admin port. `credentials_directory` holds a token and `ca.crt`.
     ///
     /// # Errors
     ///
     /// `Unavailable` if the node does not answer within 10 s, and `Invalid` if the credentials are
-    /// malformed or refused.
+    /// incomplete, malformed or refused.
     pub async fn discover(
         admin_address: &str,
         credentials_directory: Option<&Path>,
     ) -> Result<Self> {
-        let credentials =
-            credentials_directory.map(Credentials::load_from_directory).transpose()?;
-        let credentials = credentials.unwrap_or_default();
-        let uses_tls = credentials_directory
-            .is_some_and(|directory| directory.join(Credentials::AUTHORITY_FILE).exists());
-        match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
-            Ok(cluster) => Ok(Self::new(cluster, credentials)),
-            Err(porthold_cluster::Error::Unavailable(text)) if uses_tls => {
-                Err(Error::Unavailable(text))
-            }
-            Err(porthold_cluster::Error::Unavailable(text)) => Err(Error::Unavailable(format!(
-                "{text}; a cluster that uses TLS needs a credentials directory with {}",
-                Credentials::AUTHORITY_FILE
-            ))),
-            Err(error) => Err(Error::Invalid(error.to_string())),
-        }
+        Self::fetch_description(
+            admin_address,
+            credentials_directory,
+            credentials_directory.is_some(),
+        )
+        .await
+    }
+
+    /// Like [`Self::discover`], for a cluster with tokens and no TLS. The token is sent in clear.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::discover`], and `Invalid` if `credentials_directory` has `ca.crt`.
+    pub async fn discover_without_tls(
+        admin_address: &str,
+        credentials_directory: &Path,
+    ) -> Result<Self> {
+        Self::fetch_description(admin_address, Some(credentials_directory), false).await
     }
 
     /// Blocking [`Self::discover`].
@@ -90,9 +92,43 @@ impl ClusterHandle {
         admin_address: &str,
         credentials_directory: Option<&Path>,
     ) -> Result<Self> {
-        BackgroundRuntime::new(1)?
-            .handle
-            .block_on(Self::discover(admin_address, credentials_directory))
+        let discovery = Self::discover(admin_address, credentials_directory);
+        BackgroundRuntime::new(1)?.handle.block_on(discovery)
+    }
+
+    /// Blocking [`Self::discover_without_tls`].
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::discover_without_tls`] and [`BlockingCompute::start`].
+    pub fn discover_without_tls_blocking(
+        admin_address: &str,
+        credentials_directory: &Path,
+    ) -> Result<Self> {
+        let discovery = Self::discover_without_tls(admin_address, credentials_directory);
+        BackgroundRuntime::new(1)?.handle.block_on(discovery)
+    }
+
+    async fn fetch_description(
+        admin_address: &str,
+        credentials_directory: Option<&Path>,
+        uses_tls: bool,
+    ) -> Result<Self> {
+        let credentials = match credentials_directory {
+            Some(directory) => load_credentials(directory, uses_tls)?,
+            None => Credentials::default(),
+        };
+        match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
+            Ok(cluster) => Ok(Self::new(cluster, credentials)),
+            Err(porthold_cluster::Error::Unavailable(text)) if uses_tls => {
+                Err(Error::Unavailable(text))
+            }
+            Err(porthold_cluster::Error::Unavailable(text)) => Err(Error::Unavailable(format!(
+                "{text}; a cluster that uses TLS needs a credentials directory with {}",
+                Credentials::AUTHORITY_FILE
+            ))),
+            Err(error) => Err(Error::Invalid(error.to_string())),
+        }
     }
 
     /// Creates a handle from a cluster description obtained some other way.
@@ -116,7 +152,7 @@ impl ClusterHandle {
     /// # Errors
     ///
     /// `Unavailable` if the log does not answer within `timeout`, `ReadOnly` if
-    /// [`OpenMode::Primary`] finds an active writer, and `Unauthorized` if the credentials cannot
+    /// [`OpenMode::Primary`] finds another writer, and `Unauthorized` if the credentials cannot
     /// write.
     pub async fn open(mut self, mode: OpenMode) -> Result<Compute> {
         self.config.identity.name += &format!("-{:08x}", rand::random::<u32>());
@@ -140,5 +176,21 @@ impl ClusterHandle {
     /// As for [`Self::open`] and [`BlockingCompute::start`].
     pub fn open_blocking(self, mode: OpenMode) -> Result<BlockingCompute> {
         BlockingCompute::start(self.timeout, self.open(mode))
+    }
+}
+
+/// A missing file never turns TLS off: the caller must ask for that.
+fn load_credentials(directory: &Path, uses_tls: bool) -> Result<Credentials> {
+    let credentials = Credentials::load_from_directory(directory)?;
+    let (name, file) = (directory.display(), Credentials::AUTHORITY_FILE);
+    match (uses_tls, credentials.uses_tls()) {
+        (true, false) => Err(Error::Invalid(format!(
+            "{name} has no {file}, so the token would be sent in clear; copy the cluster's {file} \
+             there or, for a cluster without TLS, use tls=0 in a SQLite URI or discover_without_tls"
+        ))),
+        (false, true) => {
+            Err(Error::Invalid(format!("TLS is turned off, but {name} has {file}; remove either")))
+        }
+        _ => Ok(credentials),
     }
 }

@@ -119,6 +119,11 @@ impl Credentials {
         self.tokens.first().map(|(_, token)| token.as_str())
     }
 
+    /// Returns whether [`Self::connect`] uses TLS.
+    pub fn uses_tls(&self) -> bool {
+        self.connector.is_some()
+    }
+
     /// Returns the access that `token` grants. Without tokens, every peer has full access.
     pub fn authenticate(&self, token: Option<&[u8]>) -> Option<Access> {
         if self.tokens.is_empty() {

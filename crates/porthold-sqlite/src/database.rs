@@ -104,9 +104,14 @@ impl Database {
                 return Ok(Self(handle));
             }
             Location::Path(path) => ClusterHandle::load(path)?,
-            Location::Address(address) => run_outside_runtime(|| {
-                ClusterHandle::discover_blocking(address, options.credentials_directory.as_deref())
-            })?,
+            Location::Address(address) => {
+                run_outside_runtime(|| match options.credentials_directory.as_deref() {
+                    Some(directory) if !options.uses_tls => {
+                        ClusterHandle::discover_without_tls_blocking(address, directory)
+                    }
+                    directory => ClusterHandle::discover_blocking(address, directory),
+                })?
+            }
         };
         let store = open_store(name, cluster, options, fork_guard)?;
         check_store(&store, name, options)?;
@@ -149,6 +154,7 @@ impl Drop for Handle {
             let mut primary_count = self.store.primary_count.lock();
             *primary_count -= 1;
             if *primary_count == 0 {
+                self.store.lease.release();
                 self.store.block_on(self.store.compute().resign(Deadline::now() + RESIGN_TIMEOUT));
             }
         }
@@ -184,6 +190,10 @@ fn open_store(
 /// Catches up with the log, and checks that the file is the requested one and is readable.
 fn check_store(store: &Store, name: &str, options: &UriOptions) -> VfsResult<()> {
     store.check_name(name)?;
+    // The owner of a `Database` can promote its compute directly.
+    if store.compute().get_status().is_primary {
+        store.lease.require();
+    }
     let timeout = options.connection.timeout;
     let latest = store.take_snapshot(Position::Latest, timeout)?;
     let snapshot = match options.connection.position {
@@ -197,14 +207,20 @@ fn check_store(store: &Store, name: &str, options: &UriOptions) -> VfsResult<()>
 fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
     let (compute, deadline) = (store.compute(), Deadline::now() + timeout);
     let mut primary_count = store.primary_count.lock();
+    store.lease.require();
     let result = match mode {
         OpenMode::TakeOver => store.block_on(compute.promote(deadline)),
         _ => store.block_on(compute.promote_if_vacant(deadline)),
     };
+    if result.is_err() && *primary_count == 0 {
+        store.lease.release();
+    }
     if let Err(Error::ReadOnly { .. }) = result {
-        let writer = compute.get_status().log.writer.map(|writer| writer.name).unwrap_or_default();
+        let status = compute.get_status().log;
+        let writer = status.writer.map(|writer| writer.name).unwrap_or_default();
+        let state = if status.is_writer_silent { ", which is not responding" } else { "" };
         return Err(VfsError::Refused(format!(
-            "the database already has a primary ({writer}); add takeover=1 to replace it"
+            "the database already has a primary ({writer}{state}); add takeover=1 to replace it"
         )));
     }
     if result.is_err() && *primary_count == 0 {

@@ -33,6 +33,11 @@ pub(crate) enum VfsError {
     /// A use of SQLite that could give a wrong result.
     #[error("{0}")]
     Refused(String),
+    /// An earlier statement's commit failed with the result code `code`, after its rows were returned.
+    #[error(
+        "this statement did not run, because the commit of an earlier one with RETURNING failed: {reason}"
+    )]
+    EarlierCommit { code: std::ffi::c_int, reason: String },
     #[error(transparent)]
     Cluster(#[from] porthold_core::Error),
 }

@@ -29,6 +29,7 @@ mod error;
 mod export;
 mod ffi;
 mod layout;
+mod lease;
 mod options;
 mod queue;
 mod scan_buffer;

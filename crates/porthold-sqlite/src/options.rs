@@ -40,6 +40,8 @@ pub(crate) struct ConnectionOptions {
 pub(crate) struct UriOptions {
     pub location: Location,
     pub credentials_directory: Option<PathBuf>,
+    /// Whether the token in `credentials_directory` must be sent over TLS.
+    pub uses_tls: bool,
     /// The role to take in the cluster.
     pub mode: OpenMode,
     pub cache_size: Option<ByteSize>,
@@ -51,7 +53,7 @@ impl UriOptions {
         let refuse = |text: &str| Err(VfsError::Refused(text.into()));
         let (mut locations, mut cache_size, mut lsn) = (Vec::new(), None, None);
         let (mut is_primary, mut takes_over) = (None, false);
-        let mut credentials_directory = None;
+        let (mut credentials_directory, mut uses_tls) = (None, None);
         let mut connection = ConnectionOptions {
             position: Position::Min(Lsn(0)),
             timeout: DEFAULT_TIMEOUT,
@@ -68,6 +70,7 @@ impl UriOptions {
                 "dir" | "cluster" => locations.push(Location::Path(value.into())),
                 "address" => locations.push(Location::Address(value.clone())),
                 "credentials" => credentials_directory = Some(value.into()),
+                "tls" => uses_tls = Some(parameter.parse_flag()?),
                 "handle" => locations.push(Location::Handle(parameter.parse_value("a number")?)),
                 "role" => {
                     is_primary =
@@ -109,6 +112,11 @@ impl UriOptions {
         if credentials_directory.is_some() && !matches!(location, Location::Address(_)) {
             return refuse("credentials requires address");
         }
+        // Without credentials, `address` uses no TLS, and a cluster file decides for itself.
+        let is_plain_address = matches!(location, Location::Address(_)) && uses_tls == Some(false);
+        if uses_tls.is_some() && credentials_directory.is_none() && !is_plain_address {
+            return refuse("tls requires credentials");
+        }
         let mode = match (is_primary, takes_over) {
             (Some(true), _) if lsn.is_some() => return refuse("lsn requires role=replica"),
             (_, true) if is_primary != Some(true) => {
@@ -123,7 +131,8 @@ impl UriOptions {
         let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)));
         connection.is_read_only = !is_writable || lsn.is_some();
         connection.position = lsn.map_or(connection.position, Position::At);
-        Ok(Self { location, credentials_directory, mode, cache_size, connection })
+        let uses_tls = uses_tls.unwrap_or(true);
+        Ok(Self { location, credentials_directory, uses_tls, mode, cache_size, connection })
     }
 }
 

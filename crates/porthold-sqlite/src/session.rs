@@ -125,7 +125,7 @@ impl<'a> Session<'a> {
     pub fn begin_read(&mut self) -> VfsResult<()> {
         if self.pipeline.is_none() {
             let ConnectionOptions { position, timeout, .. } = self.options;
-            let snapshot = self.store.take_snapshot(position, timeout)?;
+            let snapshot = self.store.take_read_snapshot(position, timeout)?;
             if self.commit_lsn.is_none() || snapshot.lsn() != self.view.lsn {
                 self.set_version(self.store.read_version(snapshot, timeout)?);
             }

@@ -11,6 +11,7 @@ use crate::WriterQueue;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::ForkGuard;
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock};
+use crate::lease::Lease;
 use crate::view::View;
 use crate::write_lock::WriteLock;
 
@@ -24,6 +25,7 @@ pub(crate) struct Store {
     pub write_lock: Arc<WriteLock>,
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
+    pub lease: Lease,
     /// The queue of `porthold_execute`. Held while one is started.
     pub script_queue: Mutex<Weak<WriterQueue>>,
     _fork_guard: ForkGuard,
@@ -49,6 +51,7 @@ impl Store {
             compute,
             write_lock: Arc::default(),
             primary_count: Mutex::new(0),
+            lease: Lease::new(),
             script_queue: Mutex::default(),
             _fork_guard: fork_guard,
         })
@@ -82,6 +85,23 @@ impl Store {
             Some(snapshot) => Ok(snapshot),
             None => self.block_on(self.compute().snapshot(position, Deadline::now() + timeout)),
         }
+    }
+
+    /// Returns the snapshot of a new read transaction.
+    pub fn take_read_snapshot(
+        &self,
+        position: Position,
+        timeout: Duration,
+    ) -> Result<Snapshot<'_>> {
+        if let Position::Min(_) = position
+            && let Some(requested_at) = self.lease.check_expiry()
+        {
+            if !self.block_on(self.compute().confirm_primary(Deadline::now() + timeout))? {
+                self.take_snapshot(Position::Latest, timeout)?;
+            }
+            self.lease.renew(requested_at);
+        }
+        self.take_snapshot(position, timeout)
     }
 
     /// Returns the snapshot at `lsn`, without waiting for commits that may never be made.
@@ -125,6 +145,7 @@ impl Store {
     /// An earlier commit whose outcome is unknown is settled first: it precedes the chain's start.
     pub fn begin_chain(&self, timeout: Duration) -> Result<(CommitChain, Version)> {
         let chain = self.compute().begin_chain()?;
+        self.lease.require();
         let snapshot = self.take_snapshot(Position::Min(chain.get_start_lsn()), timeout)?;
         Ok((chain, self.read_version(snapshot, timeout)?))
     }

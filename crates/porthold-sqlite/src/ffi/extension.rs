@@ -5,16 +5,17 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
 use rusqlite::ffi::{
-    SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_FCNTL_VFS_POINTER, SQLITE_OK, SQLITE_OK_LOAD_PERMANENTLY,
-    sqlite3, sqlite3_api_routines, sqlite3_vfs,
+    SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_OK, SQLITE_OK_LOAD_PERMANENTLY, sqlite3,
+    sqlite3_api_routines,
 };
 
-use super::api::{allocate_message, borrow_text, get_api, load_api};
+use super::api::{allocate_message, get_api, load_api};
 use super::connection::RawConnection;
 use super::file::find_file;
 use super::functions::register_functions;
+use super::mistaken_file::reject_mistaken_file;
 use super::report::{PRINTS_REFUSALS, format_message};
-use super::vfs::{VFS_NAME, register_vfs_object};
+use super::vfs::register_vfs_object;
 
 /// Loads the extension. SQLite derives this name from the library's file name.
 ///
@@ -77,9 +78,7 @@ unsafe extern "C" fn prepare_connection(
                 connection.execute_sql(c"PRAGMA mmap_size=1073741824");
                 result.err().map(|error| error.to_string())
             }
-            None => is_local_file_on_this_vfs(connection).then(|| {
-                "the name must be a URI such as file:NAME?vfs=porthold&dir=DIR&role=primary".into()
-            }),
+            None => reject_mistaken_file(connection),
         };
         if let Some(reason) = reason {
             let text = format_message(format_args!("unable to open database file: {reason}"));
@@ -88,12 +87,4 @@ unsafe extern "C" fn prepare_connection(
         }
         register_functions(connection)
     }
-}
-
-/// Detects a caller that selected this VFS, and would silently get a local file or, with an empty
-/// name, a temporary database.
-fn is_local_file_on_this_vfs(connection: RawConnection) -> bool {
-    let vfs: *mut sqlite3_vfs = connection.get_pointer(c"main", SQLITE_FCNTL_VFS_POINTER);
-    // SAFETY: the connection is open, and its VFS is registered.
-    unsafe { vfs.as_ref().is_some_and(|vfs| borrow_text(vfs.zName) == Some(VFS_NAME)) }
 }

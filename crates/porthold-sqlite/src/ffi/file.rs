@@ -124,9 +124,7 @@ unsafe fn run_method(
     };
     let Err(error) = check_process().and_then(|()| method(file)) else { return SQLITE_OK };
     let code = report_error(&error, get_code(&error));
-    if let Some(pipeline) = &mut file.session.pipeline {
-        pipeline.failure.get_or_insert(error);
-    }
+    file.record_failure(error, code);
     code
 }
 
@@ -216,10 +214,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     if let Some(file) = unsafe { get_state_for_release(file) } {
-        match level {
-            SQLITE_LOCK_NONE => file.session.end_read(),
-            _ => file.session.end_write(),
-        }
+        file.release_lock(level != SQLITE_LOCK_NONE);
     }
     SQLITE_OK
 }

@@ -14,11 +14,12 @@ use rusqlite::ffi::{
 };
 
 use super::api::{SqlFunction, borrow_text, get_api};
-use super::connection::RawConnection;
+use super::connection::{RawConnection, create_sql_error};
 use super::file::find_file;
 use super::fork::check_process;
 use super::import::import_file;
-use super::report::{format_message, get_last_error};
+use super::open_file::OpenFile;
+use super::report::{format_message, get_last_error, report_error};
 use super::script::execute_script;
 use crate::error::{VfsError, VfsResult};
 use crate::export::export_file;
@@ -90,6 +91,13 @@ pub(super) struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// `access` must not use the connection, which its `Send` bound enforces.
+    pub fn with_file<T>(&self, access: impl FnOnce(&mut OpenFile) -> T + Send) -> T {
+        // SAFETY: no file method is running, since none calls an SQL function.
+        let file = unsafe { find_file(self.connection, self.schema) };
+        access(file.and_then(|state| state.as_mut().ok()).expect("the call has a database"))
+    }
+
     fn get_number(&self, index: usize, name: &str) -> VfsResult<Option<u64>> {
         let Some(&value) = self.values.get(index) else { return Ok(None) };
         let api = get_api();
@@ -173,8 +181,7 @@ unsafe fn run_function(
             0 => &[],
             _ => std::slice::from_raw_parts(values, count as usize),
         };
-        match create_call(connection, values).map_err(Error::from).and_then(|call| function(&call))
-        {
+        match create_call(connection, values).and_then(|call| function(&call)) {
             Ok(lsn) => (api.result_int64)(context, lsn.0 as i64),
             Err(error) => {
                 (api.result_error)(context, format_message(&error).as_ptr(), -1);
@@ -196,7 +203,7 @@ fn get_result_code(error: &Error) -> c_int {
 }
 
 /// Selects the main database if it is Porthold's, and otherwise the only attached one that is.
-fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> VfsResult<Call<'_>> {
+fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> Result<Call<'_>> {
     check_process()?;
     let mut calls = connection.list_schemas().filter_map(|schema| {
         // SAFETY: no file method runs during a function, and the borrow ends here.
@@ -215,11 +222,15 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> VfsR
             values,
         })
     });
-    calls.next().filter(|call| call.schema == c"main" || calls.next().is_none()).ok_or_else(|| {
-        VfsError::Refused(
-            "the main database, or exactly one attached, must use vfs=porthold".into(),
-        )
-    })
+    let call = calls.next().filter(|call| call.schema == c"main" || calls.next().is_none());
+    let text = "the main database, or exactly one attached, must use vfs=porthold";
+    let call = call.ok_or_else(|| VfsError::Refused(text.into()))?;
+    match call.with_file(OpenFile::check_earlier_commit) {
+        Ok(()) => Ok(call),
+        Err(error) => {
+            Err(create_sql_error(report_error(&error, SQLITE_ERROR), error.to_string()).into())
+        }
+    }
 }
 
 unsafe extern "C" fn return_last_error(

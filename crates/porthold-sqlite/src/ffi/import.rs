@@ -6,7 +6,6 @@ use rusqlite::ffi::{SQLITE_DONE, SQLITE_FULL, SQLITE_IOERR, SQLITE_OPEN_READONLY
 
 use super::api::get_api;
 use super::connection::OwnedConnection;
-use super::file::find_file;
 use super::functions::Call;
 use super::report::get_last_error;
 use crate::error::{VfsError, VfsResult};
@@ -47,8 +46,5 @@ pub(super) fn import_file(call: &Call<'_>, path: &CStr) -> VfsResult<()> {
 
 /// Has the check made under the write lock, so that no concurrent commit is overwritten.
 fn set_requires_empty_file(call: &Call<'_>, is_required: bool) {
-    // SAFETY: no file method is running, and the borrow ends here.
-    if let Some(Ok(file)) = unsafe { find_file(call.connection, call.schema) } {
-        file.session.requires_empty_file = is_required;
-    }
+    call.with_file(|file| file.session.requires_empty_file = is_required);
 }

@@ -10,6 +10,7 @@ mod functions;
 mod import;
 mod journal;
 mod library;
+mod mistaken_file;
 mod open_file;
 mod queue_connection;
 mod refusals;

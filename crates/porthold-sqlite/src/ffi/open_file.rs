@@ -1,13 +1,13 @@
 //! The state of one open database file, and what each of SQLite's requests does to it.
 
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 use std::sync::Arc;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
-use super::refusals::is_exclusive_locking_compiled_in;
+use super::refusals::{RETURNING_REASON, is_exclusive_locking_compiled_in};
 use super::vfs::set_contended_lock;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
@@ -37,6 +37,11 @@ pub(super) struct OpenFile {
     must_invalidate_page_cache: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
+    /// Whether the current write transaction returns rows before its commit.
+    returns_rows_early: bool,
+    /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
+    /// the next statement fails with it too.
+    unreported_failure: Option<VfsError>,
     /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
@@ -65,6 +70,8 @@ impl OpenFile {
             mmap_size: 0,
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
+            returns_rows_early: false,
+            unreported_failure: None,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
         })
@@ -101,7 +108,23 @@ impl OpenFile {
         }
     }
 
+    /// Records the failure of a file method, and the result code that SQLite gets for it.
+    pub fn record_failure(&mut self, error: VfsError, code: c_int) {
+        if let Some(pipeline) = &mut self.session.pipeline {
+            pipeline.failure.get_or_insert(error);
+        } else if std::mem::take(&mut self.returns_rows_early) {
+            let reason = error.to_string();
+            self.unreported_failure = Some(VfsError::EarlierCommit { code, reason });
+        }
+    }
+
+    /// Fails, once, if the application may have missed the failure of a commit.
+    pub fn check_earlier_commit(&mut self) -> VfsResult<()> {
+        self.unreported_failure.take().map_or(Ok(()), Err)
+    }
+
     pub fn acquire_shared_lock(&mut self) -> VfsResult<()> {
+        self.check_earlier_commit()?;
         self.check_locking_mode()?;
         self.complete_open()?;
         self.session.begin_read()?;
@@ -110,15 +133,26 @@ impl OpenFile {
     }
 
     pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {
-        if !self.session.options.allows_autocommit_returning {
-            self.get_connection().check_returning()?;
+        self.check_earlier_commit()?;
+        let has_returning = self.get_connection().has_autocommit_returning();
+        if has_returning && !self.session.options.allows_autocommit_returning {
+            return Err(VfsError::Refused(RETURNING_REASON.into()));
         }
         self.is_commit_allowed = None;
         self.session.begin_write().inspect_err(|_| {
             if let Some(ticket) = self.session.get_ticket() {
                 set_contended_lock(self.session.store.write_lock.clone(), ticket);
             }
-        })
+        })?;
+        self.returns_rows_early = has_returning;
+        Ok(())
+    }
+
+    /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
+    #[inline]
+    pub fn release_lock(&mut self, keeps_snapshot: bool) {
+        self.returns_rows_early = false;
+        if keeps_snapshot { self.session.end_write() } else { self.session.end_read() }
     }
 
     /// As for [`Session::read_bytes`].

@@ -77,17 +77,10 @@ impl RawConnection {
         Ok(())
     }
 
-    /// Refuses a statement that would return rows and only then commit, which can still fail.
-    pub fn check_returning(self) -> VfsResult<()> {
+    /// Returns whether a statement will return rows and only then commit, which can still fail.
+    pub fn has_autocommit_returning(self) -> bool {
         // The keyword tells `RETURNING` from the pragmas that write and return rows.
-        if self.is_autocommit() && self.has_running_write(b"returning", true) {
-            return Err(VfsError::Refused(
-                "RETURNING would yield rows before their commit, which can still fail; \
-                 put the statement between BEGIN and COMMIT, or add autocommit_returning=1"
-                    .into(),
-            ));
-        }
-        Ok(())
+        self.is_autocommit() && self.has_running_write(b"returning", true)
     }
 
     /// Returns whether a running statement writes, contains `keyword`, and matches `returns_rows`.
@@ -115,6 +108,8 @@ impl RawConnection {
 
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
+pub(super) const RETURNING_REASON: &str = "RETURNING would yield rows before their commit, which \
+    can still fail; put the statement between BEGIN and COMMIT, or add autocommit_returning=1";
 const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";

@@ -53,6 +53,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::StaleSnapshot => return SQLITE_BUSY_SNAPSHOT,
         VfsError::Miss(_) => return code,
         VfsError::TooLarge(_) => SQLITE_FULL,
+        VfsError::EarlierCommit { code, .. } => *code,
         VfsError::Refused(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {

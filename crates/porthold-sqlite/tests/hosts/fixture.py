@@ -53,6 +53,7 @@ def run_shell(directory, uri, script):
 
 def run_in_shell(shell, script):
     """Runs `script` in a shell that stays open, and returns its output."""
+    assert shell.poll() is None, f"the shell exited with status={shell.returncode}"
     shell.stdin.write(f"{script}\n.print END\n")
     shell.stdin.flush()
     lines = []
@@ -63,9 +64,9 @@ def run_in_shell(shell, script):
 
 
 def run_python(script, *arguments, **options):
-    """Runs `script` in a new interpreter that has loaded the extension."""
+    """Runs `script` in a new interpreter, with this module imported."""
     return subprocess.run(
-        [sys.executable, "-B", "-c", f"import fixture; fixture.load_extension()\n{script}", *arguments],
+        [sys.executable, "-B", "-c", f"import fixture\n{script}", *arguments],
         cwd=Path(__file__).parent, env={**os.environ, "BUILD_DIRECTORY": str(BUILD_DIRECTORY)},
         text=True, timeout=TIMEOUT_SECONDS, **options,
     )

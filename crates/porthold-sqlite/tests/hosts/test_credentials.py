@@ -1,6 +1,7 @@
 """Tests the loadable extension on a cluster that requires tokens and TLS."""
 
 import shutil
+import socket
 import unittest
 
 import fixture
@@ -47,7 +48,27 @@ class CredentialsTest(unittest.TestCase):
         shutil.copy(directory / "credentials/ca.crt", directory)
         self.assert_open_fails(f"credentials={directory}", "certificate")
 
+    def test_sends_a_token_in_clear_only_with_tls_0(self):
+        directory = self.cluster.copy_credentials("read-write.token")
+        token = (directory / "read-write.token").read_bytes().strip()
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            uri = f"file:bank?vfs=porthold&address=127.0.0.1:{listener.getsockname()[1]}"
+            output = fixture.run_shell(self.directory, f"{uri}&credentials={directory}", "")
+            listener.setblocking(False)
+            self.assertRaises(BlockingIOError, listener.accept)
+            self.assertRegex(output, "ca.crt.*tls=0")
+
+            listener.settimeout(fixture.TIMEOUT_SECONDS)
+            with fixture.start_shell(self.directory, f"{uri}&credentials={directory}&tls=0") as shell:
+                shell.stdin.flush()
+                with listener.accept()[0] as connection:
+                    self.assertIn(token, connection.recv(4096))
+
+    def test_refuses_a_tls_parameter_that_contradicts_the_credentials(self):
+        self.assert_open_fails("tls=1", "tls requires credentials")
+        self.assert_open_fails("credentials=credentials&tls=0", "has ca.crt")
+
     def test_refuses_a_client_without_tls(self):
         self.assert_open_fails("role=replica", "ca.crt")
         directory = self.cluster.copy_credentials("read-write.token")
-        self.assert_open_fails(f"credentials={directory}", "ca.crt")
+        self.assert_open_fails(f"credentials={directory}&tls=0", "ca.crt")

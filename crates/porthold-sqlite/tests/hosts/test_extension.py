@@ -2,9 +2,11 @@
 
 import json
 import os
+import signal
 import sqlite3
 import subprocess
 import tempfile
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -122,6 +124,64 @@ class ExtensionTest(unittest.TestCase):
         with self.connect("primary") as primary:
             primary.execute("INSERT INTO t VALUES (100)")
         self.assertEqual(query_value(replica, "SELECT sum(x) FROM t"), 101)
+
+    def start_stalled_primary(self):
+        shell = self.enterContext(fixture.start_shell(self.scratch_directory, self.get_uri("primary")))
+        self.addCleanup(shell.kill)
+        script = "CREATE TABLE t AS SELECT 1 AS x; SELECT x FROM t;"
+        self.assertEqual(fixture.run_in_shell(shell, script), "1")
+        shell.send_signal(signal.SIGSTOP)
+        return shell
+
+    def test_stalled_primary_keeps_its_role(self):
+        shell = self.start_stalled_primary()
+        # The second open comes after the log has closed the silent connection.
+        for stall_seconds in [0, 5]:
+            time.sleep(stall_seconds)
+            output = self.run_shell(self.get_uri("primary"), "")
+            self.assertRegex(output, "already has a primary.*takeover=1")
+        shell.send_signal(signal.SIGCONT)
+        self.assertEqual(fixture.run_in_shell(shell, "UPDATE t SET x = 2; SELECT x FROM t;"), "2")
+
+    def test_primary_opens_once_a_stalled_one_is_killed(self):
+        shell = self.start_stalled_primary()
+        time.sleep(1.2)
+        shell.kill()
+        self.assertEqual(self.run_shell(self.get_uri("primary"), "UPDATE t SET x = 2;"), "")
+
+    def test_primary_that_was_replaced_during_a_stall_reads_no_old_value(self):
+        shell = self.start_stalled_primary()
+        time.sleep(1)
+        self.assertEqual(self.run_shell(self.get_uri("primary&takeover=1"), "UPDATE t SET x = 2;"), "")
+        # The query is the first thing that the process does when it resumes.
+        shell.stdin.write("SELECT x FROM t;\n")
+        shell.stdin.flush()
+        shell.send_signal(signal.SIGCONT)
+        self.assertEqual(shell.stdout.readline(), "2\n")
+
+    def test_refuses_a_uri_that_the_host_takes_for_a_file_name(self):
+        script = """
+import _sqlite3, ctypes, os, sqlite3, sys
+host = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+SQLITE_CONFIG_URI = 17
+assert host.sqlite3_shutdown() == host.sqlite3_config(SQLITE_CONFIG_URI, 0) == 0
+os.chdir(sys.argv[1])
+URI = "file:bank?vfs=porthold&dir=cluster&role=primary"
+sqlite3.connect(URI + "&old").execute("CREATE TABLE t (x)")
+fixture.load_extension()
+for name in [URI, URI + "&old"]:
+    try:
+        sqlite3.connect(name)
+    except sqlite3.OperationalError as error:
+        print(error)
+"""
+        output = fixture.run_python(script, self.scratch_directory, capture_output=True)
+        self.assertEqual(output.stdout.count("SQLITE_USE_URI=1"), 2, output)
+        # Only a file that already held data remains.
+        self.assertEqual(
+            sorted(os.listdir(self.scratch_directory)),
+            ["cluster", "file:bank?vfs=porthold&dir=cluster&role=primary&old"],
+        )
 
     def test_threads_share_the_write_lock(self):
         self.connect("primary").executescript("CREATE TABLE t (x); INSERT INTO t VALUES (0);")

@@ -39,6 +39,7 @@ class SignalTest(unittest.TestCase):
     def test_refusal_printed_to_a_closed_pipe_raises_no_signal(self):
         script = """
 import signal, sqlite3
+fixture.load_extension()
 signal.signal(signal.SIGPIPE, signal.SIG_DFL)
 try:
     sqlite3.connect(":memory:", uri=True).execute("ATTACH 'file:bank?vfs=porthold' AS bank")

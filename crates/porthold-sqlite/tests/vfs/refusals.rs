@@ -215,6 +215,46 @@ fn refuses_returning_outside_a_transaction() {
 }
 
 #[test]
+fn failed_commit_after_returning_rows_fails_the_next_statement() {
+    let check_statement = |next_sql| {
+        let cluster = Cluster::new();
+        let primary = cluster.start_primary();
+        let _writer = primary.create_accounts(10);
+        let connection = primary.try_connect("&autocommit_returning=1&timeout_ms=2000").unwrap();
+        primary.log.gates().append.requests.hold_if(is_commit);
+        // `query_row` ignores the result of `sqlite3_reset`.
+        assert_eq!(query_value::<i64>(&connection, &format!("{DEPOSIT} RETURNING balance")), 101);
+        assert_fails(&connection, next_sql, SQLITE_IOERR_FSYNC);
+        assert_last_error("an earlier one with RETURNING failed: UNKNOWN");
+        assert_eq!(get_total(&connection), 1_000);
+        primary.log.gates().append.requests.open();
+    };
+    std::thread::scope(|scope| {
+        for next_sql in [
+            "SELECT * FROM accounts",
+            "DELETE FROM accounts",
+            "SELECT porthold_token()",
+            "SELECT porthold_execute('DELETE FROM accounts')",
+        ] {
+            scope.spawn(move || check_statement(next_sql));
+        }
+    });
+}
+
+#[test]
+fn refuses_a_local_file_whose_name_was_meant_for_a_cluster() {
+    porthold_sqlite::register_vfs().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("bank").display().to_string();
+    let error = Connection::open(format!("{path}?vfs=porthold&dir=data")).unwrap_err();
+    assert_contains(error, "start it with file:");
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
+    let error = Connection::open(format!("file:{path}?dir=data&role=primary")).unwrap_err();
+    assert_contains(error, "without vfs=porthold");
+    Connection::open(format!("file:{path}?mode=rwc")).unwrap();
+}
+
+#[test]
 fn refuses_bad_uris_with_a_reason() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();

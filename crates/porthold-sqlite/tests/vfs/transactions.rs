@@ -143,6 +143,21 @@ fn deposed_primary_forgets_its_lost_commit() {
 }
 
 #[test]
+fn primary_that_has_not_heard_from_the_log_reads_no_old_value() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let _writer = old.create_accounts(10);
+    let reader = old.try_connect("&timeout_ms=2000").unwrap();
+    old.log.gates().status.requests.hold_all();
+    // The log reports a writer as inactive after this much silence.
+    thread::sleep(Duration::from_secs(1));
+    cluster.start_primary().connect().execute_batch(DEPOSIT).unwrap();
+    assert_fails(&reader, "SELECT * FROM accounts", SQLITE_IOERR_LOCK);
+    old.log.gates().status.requests.open();
+    assert_eq!(get_total(&reader), 1_001);
+}
+
+#[test]
 fn next_write_builds_on_a_commit_whose_outcome_was_unknown() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
