@@ -1,6 +1,8 @@
 //! In-process hits, beside other caches: look up a resident page and read 64 bytes of it, while a
 //! replay thread applies 30,000 four-page commits a second. Every answer is checked.
 
+mod discards;
+mod lengths;
 mod peers;
 mod porthold;
 mod replay;
@@ -26,8 +28,8 @@ const DISTRIBUTIONS: [&str; 3] = ["uniform", "zipf", "one page"];
 #[derive(Parser)]
 struct Arguments {
     /// Resident pages, in GiB.
-    #[arg(long, default_value_t = 8)]
-    gibibytes: u64,
+    #[arg(long, default_value_t = 8.0)]
+    gibibytes: f64,
     #[arg(long, value_delimiter = ',', default_value = "1,12,31")]
     threads: Vec<usize>,
     /// Timed runs of each cell, alternating between the caches.
@@ -42,6 +44,9 @@ struct Arguments {
     /// Time a fixed number of reads on one thread, without replay.
     #[arg(long, conflicts_with = "threads")]
     single_thread: bool,
+    /// Time this many discards of a million pages each, instead of reads.
+    #[arg(long, conflicts_with_all = ["threads", "single_thread"])]
+    discards: Option<u64>,
 }
 
 /// A page and the index of a slice in it.
@@ -129,7 +134,7 @@ fn measure_reads(subject: &dyn Subject, key_lists: &[Vec<Key>], page_count: u64)
 
 fn main() {
     let arguments = Arguments::parse();
-    let page_count = (arguments.gibibytes << 30) / PAGE_SIZE as u64;
+    let page_count = (arguments.gibibytes * f64::from(1 << 30)) as u64 / PAGE_SIZE as u64;
     let runtime = tokio::runtime::Runtime::new().expect("cannot start the runtime");
     let _context = runtime.enter();
     let mut subjects: Vec<(String, Box<dyn Subject>)> = Vec::new();
@@ -139,7 +144,19 @@ fn main() {
             let cache =
                 runtime.block_on(porthold::create_cache(page_count, name == "porthold-shared"));
             println!("{name}: filled in {:.1?}", start.elapsed());
-            if !arguments.single_thread {
+            if let Some(discard_count) = arguments.discards {
+                return discards::report_discards(&cache, discard_count);
+            }
+            if arguments.single_thread {
+                for distribution in DISTRIBUTIONS {
+                    let keys = generate_keys(distribution, page_count, 0);
+                    lengths::report_lengths(
+                        &format!("{distribution}, {name}"),
+                        &cache.cache,
+                        &keys,
+                    );
+                }
+            } else {
                 replay::report_catch_up(&porthold::SingleReads(cache.clone()), page_count);
                 versions::report_old_reads(&cache, page_count);
             }

@@ -1,6 +1,6 @@
 //! Porthold's cache over a page service that generates its pages.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures::future::{self, BoxFuture};
 use porthold_cache::{Cache, CacheConfig, CacheServices, CacheWriter, SharedMemoryConfig, Slice};
@@ -50,6 +50,12 @@ pub struct CacheHandles {
     writer: Arc<Mutex<CacheWriter>>,
 }
 
+impl CacheHandles {
+    pub fn lock_writer(&self) -> MutexGuard<'_, CacheWriter> {
+        self.writer.lock().expect("replay does not panic")
+    }
+}
+
 pub async fn create_cache(page_count: u64, is_shared: bool) -> CacheHandles {
     let path =
         std::path::PathBuf::from(format!("/dev/shm/porthold-hit-path-{}", std::process::id()));
@@ -71,7 +77,7 @@ pub async fn create_cache(page_count: u64, is_shared: bool) -> CacheHandles {
 
 /// Applies and publishes `commits`. Each writes its LSN to the start of the written slice.
 pub fn apply_commits(handles: &CacheHandles, commits: &[[u64; 4]]) {
-    let mut writer = handles.writer.lock().expect("replay does not panic");
+    let mut writer = handles.lock_writer();
     let start_lsn = handles.cache.visible_lsn().0;
     let lsns = (1..=commits.len() as u64).map(|index| Lsn(start_lsn + index * COMMIT_BYTES));
     let (mut patch, mut records) = (Patch::default(), Vec::new());
