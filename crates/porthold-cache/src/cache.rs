@@ -69,7 +69,7 @@ pub(crate) struct State {
     pub(crate) pool: FramePool,
     pub(crate) history: History,
     pub(crate) flights: FlightTable,
-    /// The LSN of the last change that replay applied, or the last published LSN if that is higher.
+    /// The LSN of the last change that replay applied, or of the last skip if that is higher.
     pub(crate) replayed_lsn: Lsn,
     /// Identifies the catch-up work that belongs to the latest skip.
     pub(crate) skip_count: u64,
@@ -246,6 +246,7 @@ impl Cache {
                 ("cache_uncommitted_bytes", pool.count_uncommitted_bytes() as u64),
                 ("cache_evictions_total", pool.eviction_count()),
                 ("cache_corrupt_frames_total", pool.corrupt_count()),
+                ("cache_discard_visits_total", pool.discard_visit_count),
                 ("cache_frequency_weight", pool.get_frequency_weight() as u64),
             ]
         };

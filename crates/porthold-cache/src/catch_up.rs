@@ -5,8 +5,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use porthold_core::{ChangedPages, Deadline, Error, Lsn};
+use rangemap::RangeInclusiveSet;
 
 use crate::cache::{Shared, State};
+use crate::discard::to_inclusive;
+use crate::frames::FramePool;
 use crate::history::PageSet;
 use crate::metrics::Counter;
 
@@ -16,6 +19,8 @@ const CHUNK_LENGTH: usize = 4096;
 /// The pause after a page set lasts this many times as long as loading it took, so that computes
 /// which start together slow each other and the log little. Misses read the log in the meantime.
 const PAUSE_RATIO: u32 = 1;
+/// Bounds the memory of the discarded ranges that one pass over the frames serves, to about 32 MiB.
+const MAX_DISCARDED_RANGES: usize = 1 << 20;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -69,6 +74,7 @@ impl CatchUp {
         let (Some(surviving_lsn), mut through_lsn) = self.run_step(step).await? else {
             return Some(());
         };
+        let mut discarded = RangeInclusiveSet::new();
         while through_lsn > surviving_lsn {
             let set = match self.read_page_set(surviving_lsn, through_lsn).await? {
                 PageSetReply::Loaded(set) => set,
@@ -80,16 +86,30 @@ impl CatchUp {
             for pages in set.pages.chunks(CHUNK_LENGTH) {
                 self.run_step(|state| state.pool.mark_changed(pages)).await?;
             }
-            for &range in &set.discards {
-                self.run_step(|state| state.pool.remove_surviving_range(range)).await?;
+            for ranges in set.discards.chunks(CHUNK_LENGTH) {
+                discarded.extend(ranges.iter().copied().filter_map(to_inclusive));
+                if discarded.len() >= MAX_DISCARDED_RANGES {
+                    self.discard_survivors(std::mem::take(&mut discarded)).await?;
+                }
+                tokio::task::yield_now().await;
             }
             through_lsn = set.after_lsn;
         }
+        if !discarded.is_empty() {
+            self.discard_survivors(discarded).await?;
+        }
+        self.run_pass(|pool, start| pool.promote_survivors(start, 2 * CHUNK_LENGTH)).await
+    }
+
+    async fn discard_survivors(&self, discarded: RangeInclusiveSet<u64>) -> Option<()> {
+        self.run_pass(|pool, start| pool.discard_survivors(&discarded, start, CHUNK_LENGTH)).await
+    }
+
+    /// Runs `visit` from frame 0, and then from each frame that it returns.
+    async fn run_pass(&self, visit: impl Fn(&mut FramePool, u32) -> Option<u32>) -> Option<()> {
         let mut next_frame = Some(0);
         while let Some(start) = next_frame {
-            next_frame = self
-                .run_step(|state| state.pool.promote_survivors(start, 2 * CHUNK_LENGTH))
-                .await?;
+            next_frame = self.run_step(|state| visit(&mut state.pool, start)).await?;
         }
         Some(())
     }

@@ -15,6 +15,7 @@
 mod cache;
 mod catch_up;
 mod config;
+mod discard;
 mod eviction;
 mod explain;
 mod frames;

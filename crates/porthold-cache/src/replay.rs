@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Release;
 use porthold_core::{Change, Error, Lineage, LogPosition, Lsn, Result};
 
 use crate::Cache;
-use crate::cache::State;
+use crate::cache::{Shared, State};
 use crate::catch_up::CatchUp;
+use crate::discard::Discarder;
 use crate::history::History;
 use crate::metrics::Counter;
 
@@ -29,9 +30,9 @@ const CHUNK_CHANGES: usize = 32;
 ///     writer.clone()
 /// }
 /// ```
-#[derive(Debug)]
 pub struct CacheWriter {
     cache: Cache,
+    discarder: Discarder,
     lineage: Option<Lineage>,
     /// Whether a lineage has omitted the visible position since the last skip.
     has_diverged: bool,
@@ -39,7 +40,7 @@ pub struct CacheWriter {
 
 impl CacheWriter {
     pub(crate) fn new(cache: Cache) -> Self {
-        Self { cache, lineage: None, has_diverged: false }
+        Self { cache, discarder: Discarder::new(), lineage: None, has_diverged: false }
     }
 
     /// Returns the readers' handle to the cache.
@@ -109,39 +110,30 @@ impl CacheWriter {
     pub fn apply(&mut self, changes: &[Change<'_>]) -> Result<()> {
         let shared = &*self.cache.0;
         let Some(first) = changes.first() else { return Ok(()) };
-        let lowest_lsn = shared.state.lock().replayed_lsn.max(Lsn(self.cache.visible_lsn().0 + 1));
-        if first.lsn() < lowest_lsn || !changes.is_sorted_by_key(Change::lsn) {
+        let (replayed_lsn, stale_index) = {
+            let state = shared.state.lock();
+            (state.replayed_lsn, self.discarder.count_changes(&state.pool, changes.len()))
+        };
+        drop(stale_index);
+        let visible_lsn = self.cache.visible_lsn();
+        if first.lsn() <= visible_lsn
+            || first.lsn() < replayed_lsn
+            || !changes.is_sorted_by_key(Change::lsn)
+        {
             return Err(Error::Invalid(format!(
-                "changes from lsn={} must ascend and be at or above lsn={lowest_lsn}",
+                "changes from lsn={} must ascend, and be above visible_lsn={visible_lsn} and at or \
+                 above replayed_lsn={replayed_lsn}",
                 first.lsn()
             )));
         }
         let mut result = Ok(());
         let durable_lsn = shared.services.pages.get_durable_lsn();
-        for chunk in changes.chunks(CHUNK_CHANGES) {
-            chunk
-                .iter()
-                .filter_map(Change::page)
-                .for_each(|page| shared.frames.prefetch_bucket(page));
-            for change in chunk {
-                if let Change::Page { page, record, .. } = *change {
-                    let range = shared.services.redo.predict_range(record);
-                    shared.frames.prefetch_frame(page, range.start, range.len());
-                }
+        for run in changes.chunk_by(|left, right| left.page().and(right.page()).is_some()) {
+            for chunk in run.chunks(CHUNK_CHANGES) {
+                result = result.and(apply_chunk(shared, chunk, durable_lsn));
             }
-            // The history and the frame change under one hold of the lock. So an install either
-            // finds a change in the history, or precedes it and has it applied here.
-            let state = &mut *shared.state.lock();
-            state.history.record_changes(chunk, durable_lsn);
-            for &change in chunk {
-                state.replayed_lsn = change.lsn();
-                match change {
-                    Change::Page { lsn, page, record } => {
-                        result =
-                            result.and(state.pool.apply(page, lsn, record, &*shared.services.redo));
-                    }
-                    Change::Discard { range, .. } => state.pool.remove_range(range),
-                }
+            if let [Change::Discard { range, .. }] = *run {
+                self.discarder.remove_range(shared, range);
             }
         }
         shared.metrics.add(Counter::ReplayedChanges, changes.len());
@@ -193,5 +185,35 @@ impl CacheWriter {
         if lsn > self.cache.horizon() {
             self.cache.0.horizon.set(lsn.0);
         }
+    }
+}
+
+/// Records `chunk` in the history, and applies its page records to the resident pages.
+fn apply_chunk(shared: &Shared, chunk: &[Change<'_>], durable_lsn: Option<Lsn>) -> Result<()> {
+    let redo = &*shared.services.redo;
+    chunk.iter().filter_map(Change::page).for_each(|page| shared.frames.prefetch_bucket(page));
+    for change in chunk {
+        if let Change::Page { page, record, .. } = *change {
+            let range = redo.predict_range(record);
+            shared.frames.prefetch_frame(page, range.start, range.len());
+        }
+    }
+    // The history and the frame change under one hold of the lock. So an install either finds a
+    // change in the history, or precedes it and has it applied here.
+    let state = &mut *shared.state.lock();
+    state.history.record_changes(chunk, durable_lsn);
+    let mut result = Ok(());
+    for &change in chunk {
+        state.replayed_lsn = change.lsn();
+        if let Change::Page { lsn, page, record } = change {
+            result = result.and(state.pool.apply(page, lsn, record, redo));
+        }
+    }
+    result
+}
+
+impl std::fmt::Debug for CacheWriter {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CacheWriter").field("cache", &self.cache).finish()
     }
 }

@@ -23,6 +23,8 @@ const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
 pub(super) const WEIGHT_COUNT: usize = BONUS_TICKS.len();
 /// Bounds the frames refiled for one eviction, and so the time under the cache's lock.
 const MAX_REFILE_COUNT: usize = 512;
+/// The entries that each removal visits while a quarter of the frames have an obsolete one.
+const COMPACTION_STEPS: usize = 16;
 const GHOST_FREQUENCY_MASK: u32 = 7;
 
 /// How a loaded page enters the cache.
@@ -63,12 +65,21 @@ struct Entry {
     ticket: u32,
 }
 
+/// The queue that is being cleared of obsolete entries.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    frequency: usize,
+    tick: i64,
+    remaining_count: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct EvictionPolicy {
     /// By frequency, then by tick. No queue is empty.
     queues: [BTreeMap<i64, VecDeque<Entry>>; FREQUENCY_COUNT],
     tickets: Vec<u32>,
     obsolete_count: usize,
+    cursor: Cursor,
     /// The fingerprint and frequency of recently evicted pages, direct-mapped.
     ghosts: Vec<u32>,
     tick: i64,
@@ -139,13 +150,34 @@ impl EvictionPolicy {
         *ticket = ticket.wrapping_add(1);
         self.obsolete_count += 1;
         if self.obsolete_count > self.tickets.len() / 4 {
-            for queues in &mut self.queues {
-                queues.retain(|_, queue| {
-                    queue.retain(|entry| self.tickets[entry.frame.0 as usize] == entry.ticket);
-                    !queue.is_empty()
-                });
+            (0..COMPACTION_STEPS).for_each(|_| self.compact_entry());
+        }
+    }
+
+    /// Drops the next entry if it is obsolete, and otherwise moves it to the back of its queue. Once
+    /// each entry of a queue has been visited, the queue is in its original order.
+    fn compact_entry(&mut self) {
+        let Cursor { frequency, tick, remaining_count } = self.cursor;
+        let queues = &mut self.queues[frequency];
+        let Some(queue) = queues.get_mut(&tick).filter(|_| remaining_count > 0) else {
+            self.cursor = match queues.range(tick + 1..).next() {
+                Some((&tick, queue)) => Cursor { frequency, tick, remaining_count: queue.len() },
+                None => {
+                    let frequency = (frequency + 1) % FREQUENCY_COUNT;
+                    Cursor { frequency, tick: i64::MIN, remaining_count: 0 }
+                }
+            };
+            return;
+        };
+        self.cursor.remaining_count -= 1;
+        let entry = queue.pop_front().expect("no queue is empty");
+        if self.tickets[entry.frame.0 as usize] == entry.ticket {
+            queue.push_back(entry);
+        } else {
+            self.obsolete_count -= 1;
+            if queue.is_empty() {
+                queues.remove(&tick);
             }
-            self.obsolete_count = 0;
         }
     }
 
@@ -190,5 +222,35 @@ impl EvictionPolicy {
             *ghost = fingerprint | frequency.min(2) as u32;
             return Some(entry.frame);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME_COUNT: u32 = 4096;
+
+    fn list_entries(policy: &EvictionPolicy) -> impl Iterator<Item = &Entry> {
+        policy.queues.iter().flat_map(BTreeMap::values).flatten()
+    }
+
+    #[test]
+    fn removal_drops_a_bounded_number_of_entries_and_keeps_their_total_bounded() {
+        let mut policy = EvictionPolicy::default();
+        policy.set_capacity(FRAME_COUNT as usize);
+        for index in 0..FRAME_COUNT {
+            policy.insert(FrameId(index), PageId(index.into()), Placement::Ordinary);
+        }
+        for index in 0..8 * FRAME_COUNT {
+            let (frame, previous_count) = (FrameId(index * index % 997), policy.obsolete_count);
+            policy.remove(frame);
+            assert!(policy.obsolete_count + COMPACTION_STEPS > previous_count);
+            assert!(policy.obsolete_count < FRAME_COUNT as usize / 2);
+            policy.insert(frame, PageId(frame.0.into()), Placement::Hot);
+        }
+        assert_eq!(list_entries(&policy).count(), FRAME_COUNT as usize + policy.obsolete_count);
+        let is_live = |entry: &&Entry| policy.tickets[entry.frame.0 as usize] == entry.ticket;
+        assert_eq!(list_entries(&policy).filter(is_live).count(), FRAME_COUNT as usize);
     }
 }

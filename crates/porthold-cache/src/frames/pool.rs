@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use porthold_core::{Error, LogPosition, PageId, PageRange, Result};
+use porthold_core::{Error, LogPosition, PageId, Result};
 
 use super::prefault::Prefaulter;
 use super::shared_file::{Marker, SharedFile};
@@ -22,6 +22,8 @@ const UNDO_DIVISOR: u64 = 16;
 const MAX_FRAME_COUNT: u64 = 1 << 30;
 /// Frames for which space is reserved in the shared file at a time.
 const FILE_CHUNK_FRAMES: u32 = 256;
+/// A pass visits and sorts this many frames in the time that indexing one logged link takes.
+const FRAMES_PER_LOGGED_LINK: u32 = 4;
 
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
 /// policy), `free`, `retired`, or, at or above `frame_limit`, none.
@@ -33,7 +35,13 @@ pub(crate) struct FramePool {
     pub(super) retired: VecDeque<FrameId>,
     allocated_count: u32,
     frame_limit: u32,
-    pub(super) resident_count: u64,
+    resident_count: u64,
+    /// See [`Self::drain_link_log`].
+    link_log: Option<Vec<PageId>>,
+    /// The links that may be logged before the log is dropped.
+    link_log_budget: u32,
+    /// The pages and frames examined for discards.
+    pub(crate) discard_visit_count: u64,
     eviction_count: u64,
     prefaulter: Prefaulter,
     pub(super) corrupt_count: u64,
@@ -70,6 +78,9 @@ impl FramePool {
             allocated_count: 0,
             frame_limit: 0,
             resident_count: 0,
+            link_log: None,
+            link_log_budget: 0,
+            discard_visit_count: 0,
             eviction_count: 0,
             prefaulter: Prefaulter::new(inherited_count as usize * page_size, config.preallocate),
             corrupt_count: 0,
@@ -186,7 +197,11 @@ impl FramePool {
         self.remove_frames_if(frames, |_, _| true);
     }
 
-    fn remove_frames_if(&mut self, frames: Range<u32>, predicate: impl Fn(&Self, FrameId) -> bool) {
+    pub(super) fn remove_frames_if(
+        &mut self,
+        frames: Range<u32>,
+        predicate: impl Fn(&Self, FrameId) -> bool,
+    ) {
         for frame in frames.map(FrameId) {
             if self.table().get_header(frame).stamp.get() != UNLINKED && predicate(self, frame) {
                 self.remove(frame);
@@ -201,27 +216,37 @@ impl FramePool {
         self.writer.release_images(frames);
     }
 
-    /// Removes the pages of `range`, in time bounded by the number of frames.
-    pub(crate) fn remove_range(&mut self, range: PageRange) {
-        self.remove_range_if(range, |_, _| true);
+    /// Removes `page` if it is resident.
+    pub(crate) fn discard_page(&mut self, page: PageId) {
+        self.discard_visit_count += 1;
+        if let Some(frame) = self.writer.find_frame(page) {
+            self.remove(frame);
+        }
     }
 
-    pub(super) fn remove_range_if(
-        &mut self,
-        range: PageRange,
-        predicate: impl Fn(&Self, FrameId) -> bool,
-    ) {
-        if range.count > u64::from(self.allocated_count / 8) {
-            return self.remove_frames_if(0..self.allocated_count, |pool, frame| {
-                range.contains(pool.table().get_page(frame)) && predicate(pool, frame)
-            });
+    /// Returns the pages linked since the last call, or begins a log and returns `None`. A log ends
+    /// once its links have cost as much as a pass over the frames.
+    pub(crate) fn drain_link_log(&mut self) -> Option<Vec<PageId>> {
+        if self.link_log.is_none() {
+            self.link_log_budget = self.allocated_count / FRAMES_PER_LOGGED_LINK;
         }
-        for page in (0..range.count).map_while(|index| range.first.0.checked_add(index)) {
-            if let Some(frame) =
-                self.writer.find_frame(PageId(page)).filter(|&frame| predicate(self, frame))
-            {
-                self.remove(frame);
+        self.link_log.replace(Vec::new())
+    }
+
+    pub(crate) fn is_logging_links(&self) -> bool {
+        self.link_log.is_some()
+    }
+
+    /// Makes resident a frame whose header names its page.
+    pub(super) fn link(&mut self, frame: FrameId) {
+        self.writer.link(frame);
+        self.resident_count += 1;
+        match &mut self.link_log {
+            Some(pages) if self.link_log_budget > 0 => {
+                self.link_log_budget -= 1;
+                pages.push(self.writer.table().get_page(frame));
             }
+            link_log => *link_log = None,
         }
     }
 
@@ -274,8 +299,7 @@ impl FramePool {
         header.stamp.set(stamp);
         let usage = Usage { tick: self.policy.get_tick(), ..header.load_usage() };
         header.store_usage(usage);
-        self.writer.link(frame);
-        self.resident_count += 1;
+        self.link(frame);
         self.policy.track(frame, usage);
     }
 

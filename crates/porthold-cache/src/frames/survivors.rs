@@ -4,7 +4,8 @@
 //! the log's page sets prove it current, it can only be the base of a roll-forward.
 
 use bytes::Bytes;
-use porthold_core::{Lineage, Lsn, PageId, PageImage, PageRange};
+use porthold_core::{Lineage, Lsn, PageId, PageImage};
+use rangemap::RangeInclusiveSet;
 
 use super::pool::FramePool;
 use super::shared_file::Marker;
@@ -114,8 +115,20 @@ impl FramePool {
         }
     }
 
-    pub(crate) fn remove_surviving_range(&mut self, range: PageRange) {
-        self.remove_range_if(range, Self::is_survivor);
+    /// Removes the survivors of `discarded` pages among `count` frames from `start`. Returns the
+    /// next frame to visit, if any.
+    pub(crate) fn discard_survivors(
+        &mut self,
+        discarded: &RangeInclusiveSet<u64>,
+        start: u32,
+        count: usize,
+    ) -> Option<u32> {
+        let end = (start + count as u32).min(self.allocated_count());
+        self.discard_visit_count += u64::from(end - start);
+        self.remove_frames_if(start..end, |pool, frame| {
+            pool.is_survivor(frame) && discarded.contains(&pool.table().get_page(frame).0)
+        });
+        (end < self.allocated_count()).then_some(end)
     }
 
     /// Makes current the unchanged survivors among `count` frames from `start`. Every change above

@@ -30,8 +30,7 @@ impl FramePool {
         });
         let Some((frame, result)) = allocation else { return Ok(None) };
         result.inspect_err(|_| self.recycle(frame))?;
-        self.writer.link(frame);
-        self.resident_count += 1;
+        self.link(frame);
         Ok(Some(frame))
     }
 

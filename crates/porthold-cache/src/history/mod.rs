@@ -80,7 +80,7 @@ impl History {
         let mut evicted = SmallVec::<[(PageId, Lsn); 64]>::new();
         for &change in changes {
             match change {
-                Change::Discard { lsn, range } => self.discards.insert(range, lsn),
+                Change::Discard { lsn, range } => self.discards.insert_newest(range, lsn),
                 Change::Page { lsn, page, record } => {
                     if let LastWrittenIndex::GlobalFloor(map) = &mut self.index {
                         map.insert(page, lsn);
@@ -120,7 +120,7 @@ impl History {
         for chunk in pages.chunks(16) {
             window.insert_batch(chunk.iter().map(|&page| (page, self.start_lsn)));
         }
-        discards.iter().for_each(|&range| self.discards.insert(range, self.start_lsn));
+        discards.iter().for_each(|&range| self.discards.insert_oldest(range, self.start_lsn));
     }
 
     /// Extends the history over `interval`, whose whole page set has been recorded.

@@ -1,5 +1,6 @@
 //! Tests of the cache's public API against the in-memory services.
 
+mod discards;
 mod fetch_ordering;
 mod fetch_sharing;
 mod fixture;
