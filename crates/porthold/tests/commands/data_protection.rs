@@ -149,6 +149,19 @@ fn refuses_to_wipe_the_only_copy_of_a_shard_without_force() {
 }
 
 #[test]
+fn refuses_to_wipe_a_disk_while_the_other_copy_has_failed() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    // A regular file at the path of its directory fails the node's next flush.
+    let path = workspace.locate("porthold-data/page-1/data");
+    fs::rename(&path, workspace.locate("moved")).unwrap();
+    fs::write(&path, "").unwrap();
+    workspace.commit_addition("primary", 7, 100);
+    wait_until(|| workspace.get_node("page-1")["state"] == "failed");
+    workspace.run("fault kill page-0");
+    workspace.assert_refused("fault wipe-disk page-0", "page-1 is lost or rebuilding");
+}
+
+#[test]
 fn refuses_to_replace_a_certificate_of_another_issuer() {
     // Each case lists the files that come from the other issuer, and those that are absent.
     let cases: [(&[&str], &[&str]); 6] = [
