@@ -35,6 +35,8 @@ pub(crate) struct ConnectionOptions {
     /// call to the VFS. Turn it on only if the connection never runs an unqualified
     /// `PRAGMA locking_mode=EXCLUSIVE` (journal/sqlite-vfs.md).
     pub allows_attach: bool,
+    /// Lets a connection that cannot write the database write local files with `porthold_export`.
+    pub allows_export: bool,
 }
 
 pub(crate) struct UriOptions {
@@ -60,6 +62,7 @@ impl UriOptions {
             is_read_only: false,
             allows_autocommit_returning: false,
             allows_attach: false,
+            allows_export: false,
         };
         for (index, (key, value)) in parameters.iter().enumerate() {
             if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) {
@@ -94,6 +97,7 @@ impl UriOptions {
                     connection.allows_autocommit_returning = parameter.parse_flag()?;
                 }
                 "allow_attach" => connection.allows_attach = parameter.parse_flag()?,
+                "allow_export" => connection.allows_export = parameter.parse_flag()?,
                 // SQLite would skip the lock calls that begin and end a snapshot.
                 "nolock" | "immutable" if parameter.parse_flag()? => {
                     return refuse(&format!("{key}={value} is not supported"));

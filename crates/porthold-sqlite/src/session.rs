@@ -40,6 +40,8 @@ pub(crate) struct Session<'a> {
     writer: Option<Writer>,
     /// Kept from a failed attempt at the write lock until one succeeds.
     ticket: Option<Ticket>,
+    /// The write lock, if it was taken ahead of the next write transaction.
+    pub reserved_guard: Option<WriteGuard>,
     /// Whether a write transaction is refused if the file has any content, as an import is.
     pub requires_empty_file: bool,
     /// Present while a writer queue holds the write lock for this connection.
@@ -63,6 +65,8 @@ pub(crate) struct Pipeline {
     pub may_commit: bool,
     /// Whether a miss blocks. Otherwise it fails the statement.
     pub may_fetch: bool,
+    /// Whether SQLite has ended a write transaction since the function began.
+    pub has_discarded_changes: bool,
     /// The first failure of a file operation in the current transaction.
     pub failure: Option<VfsError>,
 }
@@ -80,6 +84,7 @@ impl<'a> Session<'a> {
             changes: None,
             writer: None,
             ticket: None,
+            reserved_guard: None,
             requires_empty_file: false,
             pipeline: None,
         }
@@ -188,7 +193,8 @@ impl<'a> Session<'a> {
         if self.pipeline.is_none() {
             let lock = &self.store.write_lock;
             let ticket = *self.ticket.get_or_insert_with(|| lock.issue_ticket());
-            let guard = lock.try_acquire(ticket).ok_or(VfsError::Locked)?;
+            let guard = self.reserved_guard.take().or_else(|| lock.try_acquire(ticket));
+            let guard = guard.ok_or(VfsError::Locked)?;
             let (chain, version) = self.store.begin_chain(self.options.timeout)?;
             if self.commit_lsn != Some(version.commit_lsn) {
                 return Err(VfsError::StaleSnapshot);
@@ -211,7 +217,9 @@ impl<'a> Session<'a> {
 
     /// Discards whatever is not committed, and releases the write lock.
     pub fn end_write(&mut self) {
-        self.changes = None;
+        if let (Some(_), Some(pipeline)) = (self.changes.take(), &mut self.pipeline) {
+            pipeline.has_discarded_changes = true;
+        }
         if let Some(writer) = self.writer.take() {
             self.view.file_size = writer.committed_size;
         }

@@ -7,15 +7,16 @@ use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, Lsn, PageId, Result};
 use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOptions, Snapshot};
 
-use crate::WriterQueue;
 use crate::error::{VfsError, VfsResult};
-use crate::ffi::ForkGuard;
+use crate::ffi::{ForkGuard, SharedQueue};
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock};
 use crate::lease::Lease;
 use crate::view::View;
-use crate::write_lock::WriteLock;
+use crate::write_lock::{WriteGuard, WriteLock};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The longest wait for the write lock before checking whether a reservation has expired.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A commit may take one second longer for each this many bytes.
 const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
 
@@ -27,7 +28,7 @@ pub(crate) struct Store {
     pub primary_count: Mutex<usize>,
     pub lease: Lease,
     /// The queue of `porthold_execute`. Held while one is started.
-    pub script_queue: Mutex<Weak<WriterQueue>>,
+    pub script_queue: Mutex<Weak<SharedQueue>>,
     _fork_guard: ForkGuard,
 }
 
@@ -138,6 +139,24 @@ impl Store {
             self.read_page(snapshot, (SUPERBLOCK_PAGE, 0), &mut superblock, timeout)?;
         let file_size = decode_superblock(&superblock, &self.name)?;
         Ok(Version { view: View { lsn: snapshot.lsn(), file_size, ..View::default() }, commit_lsn })
+    }
+
+    pub fn acquire_write_lock(&self, deadline: Deadline) -> Result<WriteGuard> {
+        let ticket = self.write_lock.issue_ticket();
+        loop {
+            let timeout = deadline.saturating_duration_since(Deadline::now());
+            if timeout.is_zero() {
+                return Err(self.create_timeout_error("write-lock"));
+            } else if let Some(guard) = self.write_lock.try_acquire(ticket) {
+                return Ok(guard);
+            }
+            self.write_lock.wait_for_turn(ticket, timeout.min(LOCK_POLL_INTERVAL));
+        }
+    }
+
+    pub fn create_timeout_error(&self, waiting_on: &str) -> Error {
+        let have_lsn = self.compute().cache().visible_lsn();
+        Error::Timeout { waiting_on: waiting_on.into(), need_lsn: Lsn(0), have_lsn }
     }
 
     /// Returns a chain and the version that it builds on. The caller holds the write lock.

@@ -45,7 +45,7 @@ pub fn run_payments(arguments: &Arguments) -> Result<()> {
     );
     let get_uri = |role: &str| cluster.get_uri(&format!("cache_size={cache_bytes}&role={role}"));
     let start_primary = |role| spawn_primary(get_uri(role), arguments.accounts, arguments.rate);
-    let start_replica = || spawn_replica(get_uri("replica"), arguments.accounts);
+    let start_replica = || spawn_replica(get_uri("replica&allow_export=1"), arguments.accounts);
     let mut replicas: Vec<_> =
         (0..arguments.replicas).map(|_| start_replica()).collect::<Result<_>>()?;
     let mut primaries = vec![start_primary("primary")?];
@@ -82,7 +82,7 @@ pub fn run_payments(arguments: &Arguments) -> Result<()> {
         reports.extend(worker.kill()?);
     }
     print_figures(arguments, &reports, started_at)?;
-    audit_database(&cluster, &get_uri("replica"), arguments.accounts, &reports)
+    audit_database(&cluster, &get_uri("replica&allow_export=1"), arguments.accounts, &reports)
 }
 
 fn select_reports<'a>(reports: &'a [Report], kind: &'a str) -> impl Iterator<Item = &'a Report> {

@@ -41,7 +41,7 @@ macro_rules! declare_api {
         #[test]
         fn indexes_match_the_linked_functions() {
             super::register_vfs().unwrap();
-            $(assert_eq!(get_api().$name as *const (), rusqlite::ffi::$linked as *const ());)*
+            $(assert_eq!(get_api().$name as *const (), rusqlite::ffi::$linked as *const (), stringify!($name));)*
         }
     };
 }
@@ -52,11 +52,14 @@ declare_api! {
     14 busy_timeout / sqlite3_busy_timeout (*mut sqlite3, c_int) -> c_int;
     16 close / sqlite3_close (*mut sqlite3) -> c_int;
     22 column_count / sqlite3_column_count (*mut sqlite3_stmt) -> c_int;
+    29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
+    36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
     55 exec / sqlite3_exec
         (*mut sqlite3, *const c_char, *const c_void, *mut c_void, *mut *mut c_char) -> c_int;
     57 finalize / sqlite3_finalize (*mut sqlite3_stmt) -> c_int;
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
+    65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
     77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
     83 result_int64 / sqlite3_result_int64 (*mut sqlite3_context, i64);
@@ -74,6 +77,7 @@ declare_api! {
     142 vfs_register / sqlite3_vfs_register (*mut sqlite3_vfs, c_int) -> c_int;
     146 result_error_code / sqlite3_result_error_code (*mut sqlite3_context, c_int);
     149 context_db_handle / sqlite3_context_db_handle (*mut sqlite3_context) -> *mut sqlite3;
+    151 limit / sqlite3_limit (*mut sqlite3, c_int, c_int) -> c_int;
     152 next_stmt / sqlite3_next_stmt (*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;
     153 sql / sqlite3_sql (*mut sqlite3_stmt) -> *const c_char;
     155 backup_finish / sqlite3_backup_finish (*mut sqlite3_backup) -> c_int;
@@ -89,6 +93,7 @@ declare_api! {
     164 db_mutex / sqlite3_db_mutex (*mut sqlite3) -> *mut c_void;
     166 extended_errcode / sqlite3_extended_errcode (*mut sqlite3) -> c_int;
     167 log / sqlite3_log (c_int, *const c_char, ...);
+    170 stmt_status / sqlite3_stmt_status (*mut sqlite3_stmt, c_int, c_int) -> c_int;
     180 db_filename / sqlite3_db_filename (*mut sqlite3, *const c_char) -> *const c_char;
     183 errstr / sqlite3_errstr (c_int) -> *const c_char;
     184 stmt_busy / sqlite3_stmt_busy (*mut sqlite3_stmt) -> c_int;
@@ -97,6 +102,7 @@ declare_api! {
     192 auto_extension / sqlite3_auto_extension (EntryPoint) -> c_int;
     204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
     205 value_free / sqlite3_value_free (*mut sqlite3_value);
+    216 set_last_insert_rowid / sqlite3_set_last_insert_rowid (*mut sqlite3, i64);
     245 uri_key / sqlite3_uri_key (*const c_char, c_int) -> *const c_char;
     252 txn_state / sqlite3_txn_state (*mut sqlite3, *const c_char) -> c_int;
     264 db_name / sqlite3_db_name (*mut sqlite3, c_int) -> *const c_char;

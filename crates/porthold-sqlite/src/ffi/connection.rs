@@ -5,6 +5,7 @@ use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
     SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_FCNTL_FILE_POINTER, SQLITE_OK, sqlite3, sqlite3_file,
+    sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
@@ -56,6 +57,33 @@ impl RawConnection {
     pub fn is_autocommit(self) -> bool {
         // SAFETY: see `new`.
         unsafe { (get_api().get_autocommit)(self.0) != 0 }
+    }
+
+    pub fn get_limit(self, category: c_int) -> c_int {
+        // SAFETY: see `new`. A negative value changes nothing.
+        unsafe { (get_api().limit)(self.0, category, -1) }
+    }
+
+    pub fn get_last_rowid(self) -> i64 {
+        // SAFETY: see `new`.
+        unsafe { (get_api().last_insert_rowid)(self.0) }
+    }
+
+    pub fn set_last_rowid(self, rowid: i64) {
+        // SAFETY: see `new`.
+        unsafe { (get_api().set_last_insert_rowid)(self.0, rowid) }
+    }
+
+    /// Returns the statements that have started and are not reset. None may be finalized meanwhile.
+    pub fn list_running_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        let api = get_api();
+        // SAFETY: see `new`. Null asks for the first statement.
+        let get_next = move |statement| unsafe {
+            Some((api.next_stmt)(self.0, statement)).filter(|next| !next.is_null())
+        };
+        std::iter::successors(get_next(null_mut()), move |&statement| get_next(statement))
+            // SAFETY: SQLite has just listed the statement.
+            .filter(|&statement| unsafe { (api.stmt_busy)(statement) } != 0)
     }
 
     pub fn has_mutex(self) -> bool {

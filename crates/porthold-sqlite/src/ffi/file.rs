@@ -59,7 +59,7 @@ pub(super) unsafe fn open_database_file(
     parameters: &[(String, String)],
     flags: c_int,
 ) -> c_int {
-    let state = OpenFile::new(file, name, parameters);
+    let state = OpenFile::new(file, name, parameters, flags & SQLITE_OPEN_READONLY != 0);
     let is_read_only = state.as_ref().is_ok_and(|file| file.session.options.is_read_only);
     let (base, state) = (sqlite3_file { pMethods: &METHODS }, Box::into_raw(Box::new(state)));
     // SAFETY: guaranteed by the caller.
@@ -252,6 +252,9 @@ unsafe extern "C" fn control_file(
             SQLITE_FCNTL_PRAGMA => {
                 let [message, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
                 let pragma = borrow_text(*name).zip(borrow_text(*value));
+                if let (Some((name, _)), Ok(file)) = (pragma, get_state(file)) {
+                    file.verified_scripts.record_pragma(name);
+                }
                 let refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
                 let Some(reason) = refusal else { return SQLITE_NOTFOUND };
                 *message = allocate_message(get_table(), &format_message(reason));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use porthold_core::Lsn;
 use porthold_embed::Position;
 use rusqlite::ffi::{
-    SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK,
+    SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK, SQLITE_PERM,
     SQLITE_READONLY, SQLITE_UTF8, sqlite3_context, sqlite3_value,
 };
 
@@ -19,8 +19,9 @@ use super::file::find_file;
 use super::fork::check_process;
 use super::import::import_file;
 use super::open_file::OpenFile;
+use super::permissions::{check_file_permission, check_write_permission};
 use super::report::{format_message, get_last_error, report_error};
-use super::script::execute_script;
+use super::script::{execute_script, explain_script};
 use crate::error::{VfsError, VfsResult};
 use crate::export::export_file;
 use crate::options::ConnectionOptions;
@@ -29,7 +30,7 @@ use crate::{Database, Error, Result};
 /// `SQLITE_TRANSIENT`: SQLite copies the text.
 const COPY_TEXT: isize = -1;
 
-/// Wraps a function that returns an LSN in a callback.
+/// Wraps a function that returns an [`Output`] in a callback.
 macro_rules! create_callback {
     ($function:ident) => {{
         unsafe extern "C" fn callback(
@@ -45,10 +46,11 @@ macro_rules! create_callback {
 }
 
 pub(super) fn register_functions(connection: RawConnection) -> c_int {
-    let functions: [(&CStr, &[c_int], SqlFunction); 6] = [
+    let functions: [(&CStr, &[c_int], SqlFunction); 7] = [
         (c"porthold_token", &[0], create_callback!(get_token)),
         (c"porthold_wait", &[1, 2], create_callback!(wait_for_token)),
         (c"porthold_execute", &[-1], create_callback!(execute_script)),
+        (c"porthold_explain", &[1], create_callback!(explain_script)),
         (c"porthold_import", &[1], create_callback!(import_database)),
         (c"porthold_export", &[1, 2], create_callback!(export_database)),
         (c"porthold_last_error", &[0], return_last_error),
@@ -122,7 +124,7 @@ impl Call<'_> {
             .ok_or_else(|| VfsError::Refused(format!("the {name} is NULL or empty")))
     }
 
-    fn get_visible_lsn(&self) -> Lsn {
+    pub fn get_visible_lsn(&self) -> Lsn {
         self.database.compute().cache().visible_lsn()
     }
 }
@@ -149,29 +151,61 @@ fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {
 }
 
 fn import_database(call: &Call<'_>) -> Result<Lsn> {
-    import_file(call, call.get_text("path")?)?;
+    let path = call.get_text("path")?;
+    check_write_permission(call)?;
+    check_file_permission(call, path)?;
+    import_file(call, path)?;
     Ok(call.get_visible_lsn())
 }
 
 fn export_database(call: &Call<'_>) -> Result<Lsn> {
-    let (store, path) =
-        (call.database.store(), OsStr::from_bytes(call.get_text("path")?.to_bytes()));
+    let (store, path) = (call.database.store(), call.get_text("path")?);
+    if !call.options.allows_export
+        && let Err(error) = check_write_permission(call)
+    {
+        let text = format!("porthold_export needs allow_export=1 in the URI, because {error}");
+        return Err(create_sql_error(SQLITE_PERM, text).into());
+    }
+    check_file_permission(call, path)?;
     let lsn = match call.get_number(1, "lsn")?.map(Lsn).or(call.snapshot_lsn) {
         Some(lsn) => lsn,
         None => store.take_snapshot(Position::Latest, call.options.timeout)?.lsn(),
     };
-    export_file(store, lsn, Path::new(path), call.options.timeout)?;
+    export_file(store, lsn, Path::new(OsStr::from_bytes(path.to_bytes())), call.options.timeout)?;
     Ok(lsn)
+}
+
+/// What a function returns to SQL.
+trait Output {
+    /// # Safety
+    ///
+    /// `context` is that of a running callback.
+    unsafe fn set_result(self, context: *mut sqlite3_context);
+}
+
+impl Output for Lsn {
+    unsafe fn set_result(self, context: *mut sqlite3_context) {
+        // SAFETY: guaranteed by the caller.
+        unsafe { (get_api().result_int64)(context, self.0 as i64) }
+    }
+}
+
+impl Output for String {
+    unsafe fn set_result(self, context: *mut sqlite3_context) {
+        let length = self.len() as c_int;
+        // SAFETY: guaranteed by the caller, and SQLite copies the text.
+        unsafe { (get_api().result_text)(context, self.as_ptr().cast(), length, COPY_TEXT) }
+    }
 }
 
 /// # Safety
 ///
 /// The first three arguments are those of a running callback.
-unsafe fn run_function(
+unsafe fn run_function<T: Output>(
     context: *mut sqlite3_context,
     count: c_int,
     values: *mut *mut sqlite3_value,
-    function: fn(&Call<'_>) -> Result<Lsn>,
+    function: fn(&Call<'_>) -> Result<T>,
 ) {
     let api = get_api();
     // SAFETY: guaranteed by the caller. SQLite copies the message.
@@ -182,7 +216,7 @@ unsafe fn run_function(
             _ => std::slice::from_raw_parts(values, count as usize),
         };
         match create_call(connection, values).and_then(|call| function(&call)) {
-            Ok(lsn) => (api.result_int64)(context, lsn.0 as i64),
+            Ok(output) => output.set_result(context),
             Err(error) => {
                 (api.result_error)(context, format_message(&error).as_ptr(), -1);
                 (api.result_error_code)(context, get_result_code(&error));
@@ -239,8 +273,7 @@ unsafe extern "C" fn return_last_error(
     _: *mut *mut sqlite3_value,
 ) {
     if let Some(text) = get_last_error() {
-        let length = text.len() as c_int;
-        // SAFETY: the call is running, and SQLite copies the text.
-        unsafe { (get_api().result_text)(context, text.as_ptr().cast(), length, COPY_TEXT) };
+        // SAFETY: the call is running.
+        unsafe { text.set_result(context) };
     }
 }

@@ -8,12 +8,13 @@ use rusqlite::ffi::{sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
 use super::refusals::{RETURNING_REASON, is_exclusive_locking_compiled_in};
+use super::script::{SharedQueue, VerifiedScripts};
 use super::vfs::set_contended_lock;
+use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
 use crate::options::UriOptions;
 use crate::session::Session;
-use crate::{Database, WriterQueue};
 
 /// The header fields that SQLite compares after each shared lock, to validate its page cache.
 const VERSION_FIELDS: (u64, usize) = (24, 16);
@@ -26,7 +27,8 @@ pub(super) struct OpenFile {
     guards: Vec<PageGuard<'static>>,
     pub session: Session<'static>,
     /// Present once the connection has called `porthold_execute`.
-    pub script_queue: Option<Arc<WriterQueue>>,
+    pub script_queue: Option<Arc<SharedQueue>>,
+    pub verified_scripts: VerifiedScripts,
     pub database: Database,
     /// The object that SQLite knows this file by.
     object: *mut sqlite3_file,
@@ -53,17 +55,22 @@ impl OpenFile {
         object: *mut sqlite3_file,
         name: &str,
         parameters: &[(String, String)],
+        is_read_only: bool,
     ) -> VfsResult<Self> {
         let uri_options = UriOptions::parse(parameters)?;
+        if is_read_only && uri_options.mode == OpenMode::TakeOver {
+            return Err(VfsError::Refused("takeover=1 requires a writable connection".into()));
+        }
         let database = Database::resolve_uri(name, &uri_options)?;
         let mut options = uri_options.connection;
-        options.is_read_only |= database.is_read_only();
+        options.is_read_only |= is_read_only || database.is_read_only();
         // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
         let store = unsafe { &*Arc::as_ptr(database.store()) };
         Ok(Self {
             guards: Vec::new(),
             session: Session::new(store, options),
             script_queue: None,
+            verified_scripts: VerifiedScripts::default(),
             database,
             object,
             connection: std::ptr::null(),

@@ -3,16 +3,15 @@
 use std::any::Any;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString};
+use std::rc::Rc;
 
 use rusqlite::Connection;
-use rusqlite::ffi::{
-    SQLITE_MISUSE, SQLITE_OPEN_FULLMUTEX, SQLITE_OPEN_READWRITE, SQLITE_OPEN_URI, SQLITE_RANGE,
-};
+use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OPEN_FULLMUTEX, SQLITE_OPEN_READWRITE, SQLITE_OPEN_URI};
 use rustc_hash::FxHashMap;
 
 use super::connection::{OwnedConnection, RawConnection, create_sql_error};
 use super::library::{get_raw_connection, with_file};
-use super::statement::{OwnedValue, Statement};
+use super::statement::{OwnedValue, Statement, execute_statements};
 use crate::session::Session;
 use crate::{Database, Result};
 
@@ -21,7 +20,7 @@ const MAX_STATEMENT_COUNT: usize = 256;
 
 pub(crate) struct QueueConnection {
     /// By the rest of the script that each one begins. Dropped before `owner`.
-    statements: RefCell<FxHashMap<CString, Statement>>,
+    statements: RefCell<FxHashMap<CString, Rc<Statement>>>,
     raw: RawConnection,
     /// Keeps `raw` open. Its type is erased, so that the extension does not link `rusqlite`'s SQLite.
     owner: Box<dyn Any>,
@@ -69,43 +68,36 @@ impl QueueConnection {
         self.raw.configure_foreign_keys(Some(is_enforced));
     }
 
+    pub(super) fn get_raw(&self) -> RawConnection {
+        self.raw
+    }
+
     /// Runs each statement of `script` with as many of the next `arguments` as it has parameters.
-    pub fn execute_script(
-        &self,
-        mut script: &CStr,
-        arguments: &[OwnedValue],
-    ) -> rusqlite::Result<()> {
+    pub fn execute_script(&self, script: &CStr, arguments: &[OwnedValue]) -> rusqlite::Result<()> {
+        execute_statements(script, arguments, |rest| self.prepare_cached(rest))
+    }
+
+    pub fn read_schema_version(&self) -> rusqlite::Result<Option<i64>> {
+        let (statement, mut version) = (self.prepare_cached(c"PRAGMA schema_version")?, None);
+        statement.execute(&[], |row| version = Some(row.get_integer(0)))?;
+        Ok(version)
+    }
+
+    /// Makes the next statement read the schema and the statistics again.
+    pub fn reload_schema(&self) -> rusqlite::Result<()> {
+        self.execute_script(c"PRAGMA writable_schema=RESET", &[])
+    }
+
+    fn prepare_cached(&self, script: &CStr) -> rusqlite::Result<Rc<Statement>> {
         let mut statements = self.statements.borrow_mut();
-        let mut parameter_count = 0;
-        while !script.is_empty() && parameter_count <= arguments.len() {
-            let statement = match statements.get(script) {
-                Some(statement) => statement,
-                None => {
-                    if statements.len() == MAX_STATEMENT_COUNT {
-                        statements.clear();
-                    }
-                    // SAFETY: `statements` is dropped first, and is not shared between threads.
-                    let statement = unsafe { Statement::prepare(self.raw, script) }?;
-                    statements.entry(script.into()).or_insert(statement)
-                }
-            };
-            let first_index = parameter_count;
-            parameter_count += statement.get_parameter_count();
-            if let Some(arguments) = arguments.get(first_index..parameter_count) {
-                statement.execute(arguments)?;
-            }
-            script =
-                CStr::from_bytes_with_nul(&script.to_bytes_with_nul()[statement.text_length..])
-                    .expect("the terminator is not part of a statement");
+        if let Some(statement) = statements.get(script) {
+            return Ok(statement.clone());
         }
-        if parameter_count != arguments.len() {
-            let bound = if script.is_empty() { "" } else { "at least " };
-            let text = format!(
-                "the script has {bound}{parameter_count} parameters, but {} arguments were given",
-                arguments.len()
-            );
-            return Err(create_sql_error(SQLITE_RANGE, text));
+        if statements.len() == MAX_STATEMENT_COUNT {
+            statements.clear();
         }
-        Ok(())
+        // SAFETY: `statements` is dropped first, and no clone outlives a method's call.
+        let statement = Rc::new(unsafe { Statement::prepare(self.raw, script) }?);
+        Ok(statements.entry(script.into()).or_insert(statement).clone())
     }
 }

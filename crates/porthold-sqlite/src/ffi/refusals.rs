@@ -3,10 +3,9 @@
 //! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
 //! inherited by attached databases.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
-use std::ptr::null_mut;
+use std::ffi::CStr;
 
-use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_OK, SQLITE_TXN_WRITE, sqlite3_file};
+use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
@@ -17,23 +16,17 @@ impl RawConnection {
     /// locking mode is exclusive. SQLite has no C function for the mode, and rejects a schema's name
     /// while it loads a schema.
     pub fn check_locking_mode(self) -> VfsResult<()> {
-        unsafe extern "C" fn read_row(
-            is_exclusive: *mut c_void,
-            _: c_int,
-            values: *const *const c_char,
-            _: *const *const c_char,
-        ) -> c_int {
-            // SAFETY: the row has one column, and `is_exclusive` is the caller's variable.
-            unsafe { *is_exclusive.cast() = borrow_text(*values) == Some(c"exclusive") };
-            SQLITE_OK
-        }
         let mut is_exclusive = false;
-        let (sql, output) = (c"PRAGMA locking_mode".as_ptr(), (&raw mut is_exclusive).cast());
-        // SAFETY: see `RawConnection::new`. The statement starts no transaction, so it locks no file.
-        match unsafe { (get_api().exec)(self.as_ptr(), sql, read_row as _, output, null_mut()) } {
-            SQLITE_OK if is_exclusive => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
-            SQLITE_OK => Ok(()),
-            code => Err(VfsError::Refused(format!("cannot run PRAGMA locking_mode: code={code}"))),
+        // The statement starts no transaction, so it locks no file.
+        let result = self.query_rows(c"PRAGMA locking_mode", |row| {
+            is_exclusive = row.get_text(0) == "exclusive";
+        });
+        match result {
+            Ok(()) if is_exclusive => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
+            Ok(()) => Ok(()),
+            Err(error) => {
+                Err(VfsError::Refused(format!("cannot run PRAGMA locking_mode: {error}")))
+            }
         }
     }
 
@@ -90,19 +83,11 @@ impl RawConnection {
             sql.to_bytes().windows(keyword.len()).any(|word| word.eq_ignore_ascii_case(keyword))
         };
         // SAFETY: see `RawConnection::new`. Statements are only inspected, and none is finalized meanwhile.
-        unsafe {
-            let get_next = |statement| {
-                Some((api.next_stmt)(self.as_ptr(), statement)).filter(|next| !next.is_null())
-            };
-            std::iter::successors(get_next(null_mut()), |&statement| get_next(statement)).any(
-                |statement| {
-                    (api.stmt_busy)(statement) != 0
-                        && (api.stmt_readonly)(statement) == 0
-                        && ((api.column_count)(statement) > 0) == returns_rows
-                        && borrow_text((api.sql)(statement)).is_some_and(contains_keyword)
-                },
-            )
-        }
+        self.list_running_statements().any(|statement| unsafe {
+            (api.stmt_readonly)(statement) == 0
+                && ((api.column_count)(statement) > 0) == returns_rows
+                && borrow_text((api.sql)(statement)).is_some_and(contains_keyword)
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use porthold_core::Error;
-use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL};
+use rusqlite::ffi::{ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL};
 
 use super::api::get_api;
 use crate::error::VfsError;
@@ -23,6 +23,18 @@ thread_local! {
 /// `SQLITE_BUSY`. The SQL function `porthold_last_error()` returns the same.
 pub fn get_last_error() -> Option<String> {
     LAST_ERROR.with_borrow(Clone::clone)
+}
+
+/// Adds the VFS's reason to the message of an error that it can cause.
+pub(super) fn add_vfs_reason(error: rusqlite::Error) -> rusqlite::Error {
+    match (error, get_last_error()) {
+        (rusqlite::Error::SqliteFailure(error, Some(message)), Some(reason))
+            if matches!(error.code, ErrorCode::SystemIoFailure | ErrorCode::PermissionDenied) =>
+        {
+            rusqlite::Error::SqliteFailure(error, Some(format!("{message}: {reason}")))
+        }
+        (error, _) => error,
+    }
 }
 
 pub(super) fn format_message(reason: impl std::fmt::Display) -> CString {

@@ -1,13 +1,15 @@
 //! Prepared statements and their arguments, in whichever SQLite loaded the VFS.
 
-use std::ffi::{CStr, c_int};
+use std::borrow::Cow;
+use std::ffi::{CStr, CString, c_int};
 use std::ptr::{NonNull, null, null_mut};
+use std::rc::Rc;
 
 use rusqlite::ffi::{
-    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_ROW, sqlite3_stmt, sqlite3_value,
+    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_RANGE, SQLITE_ROW, sqlite3_stmt, sqlite3_value,
 };
 
-use super::api::get_api;
+use super::api::{borrow_text, get_api};
 use super::connection::{RawConnection, create_sql_error};
 
 /// A copy of an SQL value.
@@ -40,7 +42,7 @@ pub(super) struct Statement {
     /// Null for text that has only spaces and comments.
     handle: *mut sqlite3_stmt,
     /// The length of its text in the script.
-    pub text_length: usize,
+    text_length: usize,
 }
 
 impl Statement {
@@ -60,13 +62,17 @@ impl Statement {
         }
     }
 
-    pub fn get_parameter_count(&self) -> usize {
+    fn get_parameter_count(&self) -> usize {
         // SAFETY: the statement is prepared or null.
         unsafe { (get_api().bind_parameter_count)(self.handle) as usize }
     }
 
-    /// Runs the statement to its end and discards its rows.
-    pub fn execute(&self, arguments: &[OwnedValue]) -> rusqlite::Result<()> {
+    /// Runs the statement to its end.
+    pub fn execute(
+        &self,
+        arguments: &[OwnedValue],
+        mut read_row: impl FnMut(&Row),
+    ) -> rusqlite::Result<()> {
         if self.handle.is_null() {
             return Ok(());
         }
@@ -78,12 +84,13 @@ impl Statement {
                     return Err(self.connection.get_error());
                 }
             }
-            let mut code = SQLITE_ROW;
-            while code == SQLITE_ROW {
-                code = (api.step)(self.handle);
-            }
-            let result =
-                if code == SQLITE_DONE { Ok(()) } else { Err(self.connection.get_error()) };
+            let result = loop {
+                match (api.step)(self.handle) {
+                    SQLITE_ROW => read_row(&Row(self.handle)),
+                    SQLITE_DONE => break Ok(()),
+                    _ => break Err(self.connection.get_error()),
+                }
+            };
             (api.reset)(self.handle);
             result
         }
@@ -95,4 +102,84 @@ impl Drop for Statement {
         // SAFETY: the statement is prepared or null, and its connection is open.
         unsafe { (get_api().finalize)(self.handle) };
     }
+}
+
+/// The current row of a running statement.
+pub(super) struct Row(*mut sqlite3_stmt);
+
+impl Row {
+    pub fn get_integer(&self, column: c_int) -> i64 {
+        // SAFETY: the statement is at a row. A column that it lacks is NULL.
+        unsafe { (get_api().column_int64)(self.0, column) }
+    }
+
+    /// Returns an empty text for NULL.
+    pub fn get_text(&self, column: c_int) -> Cow<'_, str> {
+        // SAFETY: the statement is at a row, whose text lasts until the next step.
+        let text = unsafe { borrow_text((get_api().column_text)(self.0, column)) };
+        text.unwrap_or_default().to_string_lossy()
+    }
+}
+
+/// One row of `EXPLAIN`.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Instruction {
+    pub opcode: String,
+    /// P1, P2, P3 and P5.
+    pub operands: [i64; 4],
+    pub p4: String,
+}
+
+impl RawConnection {
+    /// Runs the first statement of `sql`.
+    pub fn query_rows(self, sql: &CStr, read_row: impl FnMut(&Row)) -> rusqlite::Result<()> {
+        // SAFETY: the statement is dropped here.
+        unsafe { Statement::prepare(self, sql) }?.execute(&[], read_row)
+    }
+
+    /// Compiles the first statement of `sql`, which has no NUL, and returns its bytecode, with that
+    /// of its triggers, and the length of its text.
+    pub fn list_instructions(self, sql: &[u8]) -> rusqlite::Result<(Vec<Instruction>, usize)> {
+        const PREFIX: &[u8] = b"EXPLAIN ";
+        let sql = CString::new([PREFIX, sql].concat()).expect("the text has no NUL");
+        // SAFETY: the statement is dropped here.
+        let statement = unsafe { Statement::prepare(self, &sql) }?;
+        let mut instructions = Vec::new();
+        statement.execute(&[], |row| {
+            instructions.push(Instruction {
+                opcode: row.get_text(1).into(),
+                operands: [2, 3, 4, 6].map(|column| row.get_integer(column)),
+                p4: row.get_text(5).into(),
+            });
+        })?;
+        Ok((instructions, statement.text_length - PREFIX.len()))
+    }
+}
+
+/// Runs each statement of `script` with as many of the next `arguments` as it has parameters, and
+/// discards the rows. `prepare` returns the first statement of the rest of the script.
+pub(super) fn execute_statements(
+    mut script: &CStr,
+    arguments: &[OwnedValue],
+    mut prepare: impl FnMut(&CStr) -> rusqlite::Result<Rc<Statement>>,
+) -> rusqlite::Result<()> {
+    let mut parameter_count = 0;
+    while !script.is_empty() && parameter_count <= arguments.len() {
+        let statement = prepare(script)?;
+        let first_index = parameter_count;
+        parameter_count += statement.get_parameter_count();
+        if let Some(arguments) = arguments.get(first_index..parameter_count) {
+            statement.execute(arguments, |_| {})?;
+        }
+        script = &script[statement.text_length..];
+    }
+    if parameter_count != arguments.len() {
+        let bound = if script.is_empty() { "" } else { "at least " };
+        let text = format!(
+            "the script has {bound}{parameter_count} parameters, but {} arguments were given",
+            arguments.len()
+        );
+        return Err(create_sql_error(SQLITE_RANGE, text));
+    }
+    Ok(())
 }

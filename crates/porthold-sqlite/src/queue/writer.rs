@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::{Deadline, Error, Lsn, PageId};
+use porthold_core::{Deadline, Error, PageId};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Counters;
@@ -27,8 +27,6 @@ const MAX_GROUPS_IN_FLIGHT: usize = 8;
 /// After this many misses, a transaction runs with blocking fetches: restarts cost quadratic time,
 /// and would never end for one that reads more than the cache holds.
 const MAX_RESTART_COUNT: u32 = 64;
-/// The longest wait for the write lock before checking whether a reservation has expired.
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) enum Message {
     Run(Job),
@@ -93,17 +91,8 @@ impl Writer<'_> {
                 "a statement of the queue's connection is not reset".into(),
             ));
         }
-        let lock = &self.store.write_lock;
-        let ticket = lock.issue_ticket();
-        let (guard, timeout) = loop {
-            let timeout = deadline.saturating_duration_since(Deadline::now());
-            if timeout.is_zero() {
-                return Err(self.create_timeout_error("write-lock"));
-            } else if let Some(guard) = lock.try_acquire(ticket) {
-                break (guard, timeout);
-            }
-            lock.wait_for_turn(ticket, timeout.min(LOCK_POLL_INTERVAL));
-        };
+        let guard = self.store.acquire_write_lock(deadline)?;
+        let timeout = deadline.saturating_duration_since(Deadline::now());
         let (chain, version) = self.store.begin_chain(timeout)?;
         let progress = Arc::<Mutex<Progress>>::default();
         let committer = Committer {
@@ -117,8 +106,13 @@ impl Writer<'_> {
         self.connection.with_session(|session| {
             let group = WriteSet::new(version.view.file_size);
             session.set_version(version);
-            session.pipeline =
-                Some(Pipeline { group, may_commit: false, may_fetch: false, failure: None });
+            session.pipeline = Some(Pipeline {
+                group,
+                may_commit: false,
+                may_fetch: false,
+                has_discarded_changes: false,
+                failure: None,
+            });
         });
         // One more for the group that `release_lock` sends.
         let (groups, receiver) = tokio::sync::mpsc::channel(MAX_GROUPS_IN_FLIGHT + 1);
@@ -221,7 +215,7 @@ impl Writer<'_> {
         drop(hold.guard);
         if hold.progress.lock().failure.is_some() {
             // SQLite validates its cached schema by a counter, which a lost commit may have used.
-            let result = self.execute_statement(c"PRAGMA writable_schema=RESET");
+            let result = self.connection.reload_schema();
             result.expect("the queue cannot continue unless its connection allows the pragma");
         }
         hold.replies.append(&mut hold.progress.lock().last_replies);
@@ -230,13 +224,15 @@ impl Writer<'_> {
 
     fn run_job(&self, hold: &mut LockHold, mut job: Job) {
         if Deadline::now() >= job.deadline {
-            return job.send_reply(Err(self.create_timeout_error("writer-queue")));
+            return job.send_reply(Err(self.store.create_timeout_error("writer-queue")));
         }
         let may_fetch = job.restart_count >= MAX_RESTART_COUNT;
         if may_fetch {
             self.counters.blocking_runs.fetch_add(1, Ordering::Relaxed);
         }
-        self.with_pipeline(|pipeline| pipeline.may_fetch = may_fetch);
+        self.with_pipeline(|pipeline| {
+            (pipeline.may_fetch, pipeline.has_discarded_changes) = (may_fetch, false);
+        });
         let result = self.run_transaction(&mut job);
         if !self.connection.is_autocommit() {
             // A failure here has ended the transaction as well, and the VFS has dropped its changes.
@@ -260,6 +256,10 @@ impl Writer<'_> {
         let has_succeeded = job.work.run_function(self.connection);
         // The function may have ignored the error of a failed read.
         let may_commit = self.with_pipeline(|pipeline| {
+            if has_succeeded && pipeline.has_discarded_changes {
+                let text = "a queued transaction must not continue after a rollback";
+                pipeline.failure.get_or_insert(VfsError::Refused(text.into()));
+            }
             pipeline.may_commit = has_succeeded && pipeline.failure.is_none();
             pipeline.may_commit
         });
@@ -283,11 +283,6 @@ impl Writer<'_> {
 
     fn send_message(&self, message: Message) {
         self.sender.send(message).expect("the writer holds the receiver");
-    }
-
-    fn create_timeout_error(&self, waiting_on: &str) -> Error {
-        let have_lsn = self.store.compute().cache().visible_lsn();
-        Error::Timeout { waiting_on: waiting_on.into(), need_lsn: Lsn(0), have_lsn }
     }
 }
 

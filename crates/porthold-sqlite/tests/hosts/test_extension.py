@@ -216,6 +216,41 @@ for name in [URI, URI + "&old"]:
         script = "SELECT porthold_execute('UPDATE t SET x = x - ?', 20) > 0; SELECT x FROM t;"
         self.assertEqual(self.run_shell(self.get_uri("primary"), script), "1\n300")
 
+    def test_scripts_follow_their_own_connection(self):
+        first, second = self.connect("primary"), self.connect("primary")
+        first.executescript("CREATE TABLE t (name, x CHECK (x >= 0)); INSERT INTO t VALUES ('A', 0);")
+
+        def execute_script(connection, script):
+            query_value(connection, "SELECT porthold_execute(?)", script)
+
+        script = "UPDATE t SET x = x + 1 WHERE name LIKE 'a'"
+        execute_script(first, "CREATE TEMP TABLE t (name, x)")
+        with self.assertRaisesRegex(sqlite3.OperationalError, "must not contain PRAGMA"):
+            execute_script(first, "PRAGMA ignore_check_constraints=1")
+        self.assertEqual(query_value(second, "SELECT porthold_explain(?)", script), "group commit")
+        for change_state, undo_change in [
+            (lambda: second.execute("PRAGMA query_only=1"), lambda: second.execute("PRAGMA query_only=0")),
+            (
+                lambda: second.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_UPDATE)),
+                lambda: second.set_authorizer(None),
+            ),
+        ]:
+            for _ in range(3):
+                execute_script(second, script)
+            change_state()
+            with self.assertRaisesRegex(sqlite3.DatabaseError, "readonly|not authorized"):
+                execute_script(second, script)
+            undo_change()
+        second.execute("PRAGMA case_sensitive_like=1")
+        execute_script(second, script)
+        self.assertEqual(query_value(second, "SELECT x FROM t"), 6)
+
+    def test_read_only_connection_fences_nobody(self):
+        primary = self.connect("primary")
+        output = self.run_shell(self.get_uri("primary&takeover=1&mode=ro"), "")
+        self.assertIn("takeover=1 requires a writable connection", output)
+        primary.execute("CREATE TABLE t (x)")
+
     def test_imports_and_exports_a_file(self):
         source_path, export_path = (self.scratch_directory / name for name in ["in.db", "out.db"])
         source = sqlite3.connect(source_path)
@@ -224,7 +259,7 @@ for name in [URI, URI + "&old"]:
         primary = self.connect("primary")
         token = query_value(primary, "SELECT porthold_import(?)", str(source_path))
         primary.executescript("DELETE FROM t; VACUUM;")
-        self.run_shell(self.get_uri("replica"), f"SELECT porthold_export('{export_path}', {token});")
+        self.run_shell(self.get_uri("replica&allow_export=1"), f"SELECT porthold_export('{export_path}', {token});")
         exported = sqlite3.connect(export_path)
         self.addCleanup(exported.close)
         self.assertTrue(query_value(exported, "SELECT x FROM t") == query_value(source, "SELECT x FROM t"))

@@ -73,7 +73,8 @@ fn exports_and_opens_any_retained_lsn() {
     let token = get_token(&writer);
     writer.execute_batch("DELETE FROM accounts WHERE id >= 3; VACUUM").unwrap();
 
-    let (reader, call) = (replica.connect(), format!("porthold_export(?, {token})"));
+    let (reader, call) =
+        (replica.try_connect("&allow_export=1").unwrap(), format!("porthold_export(?, {token})"));
     assert_eq!(call_function(&reader, &call, &path), Ok(token.0 as i64));
     assert_contains(call_function(&reader, &call, &path).unwrap_err(), "already exists");
     let historical = replica.try_connect(&format!("&lsn={token}")).unwrap();

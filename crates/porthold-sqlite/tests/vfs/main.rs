@@ -5,5 +5,6 @@ mod files;
 mod fixture;
 mod queue;
 mod refusals;
+mod script_state;
 mod scripts;
 mod transactions;

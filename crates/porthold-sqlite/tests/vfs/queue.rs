@@ -102,6 +102,7 @@ fn failed_transaction_affects_no_other() {
         ("INSERT INTO cards VALUES (99)", false),
         ("COMMIT", false),
         ("ROLLBACK; DELETE FROM accounts", false),
+        ("ROLLBACK; BEGIN; DELETE FROM accounts", false),
         ("INSERT INTO cards VALUES (1)", true),
     ];
     let results = primary.block_on(join_all(statements.map(|(sql, _)| {

@@ -1,0 +1,35 @@
+//! Tells the kind of a statement before it is compiled, which is when a pragma takes effect.
+
+/// Returns the first keyword of `sql` in upper case, which is empty if there is no statement, and
+/// the text after it. Whatever else precedes the keyword is white space or a syntax error.
+pub(super) fn split_keyword(mut sql: &[u8]) -> (String, &[u8]) {
+    loop {
+        sql = match sql {
+            [b'-', b'-', rest @ ..] => skip_past(rest, b"\n"),
+            [b'/', b'*', rest @ ..] => skip_past(rest, b"*/"),
+            [byte, rest @ ..] if !byte.is_ascii_alphabetic() => rest,
+            _ => break,
+        };
+    }
+    let is_in_word = |byte: &&u8| byte.is_ascii_alphanumeric() || **byte == b'_';
+    let (word, rest) = sql.split_at(sql.iter().take_while(is_in_word).count());
+    (String::from_utf8_lossy(word).to_ascii_uppercase(), rest)
+}
+
+fn skip_past<'a>(text: &'a [u8], terminator: &[u8]) -> &'a [u8] {
+    let index = text.windows(terminator.len()).position(|window| window == terminator);
+    index.map_or(&[], |index| &text[index + terminator.len()..])
+}
+
+#[test]
+fn skips_what_sqlite_skips_before_a_statement() {
+    for (sql, expected) in [
+        ("commit", "COMMIT"),
+        ("\u{feff} ;\x0c; -- SELECT\n/* SELECT **/End;", "END"),
+        ("/*/ SELECT */ PRAGMA x", "PRAGMA"),
+        ("-- SELECT", ""),
+        ("; /* SELECT", ""),
+    ] {
+        assert_eq!(split_keyword(sql.as_bytes()).0, expected, "{sql:?}");
+    }
+}

@@ -1,0 +1,95 @@
+//! `porthold_execute`: runs a script as one transaction, with the meaning that it has on the
+//! caller's connection.
+//!
+//! A script goes to the process's writer queue (`shared_queue`) only if the caller's connection
+//! compiles it to the same program as the queue's (`program`, remembered by `verified`). Any other
+//! runs on the caller's connection, with a commit of its own (`direct`). So the queue's connection
+//! runs nothing that changes its own state. See journal/sqlite-script-isolation.md.
+
+mod direct;
+mod keyword;
+mod program;
+mod shared_queue;
+mod verified;
+
+use std::ffi::CStr;
+use std::sync::Arc;
+
+use porthold_core::{Error, Lsn};
+
+use self::direct::execute_directly;
+use self::program::{Mismatch, Program};
+pub(crate) use self::shared_queue::SharedQueue;
+pub(super) use self::verified::VerifiedScripts;
+use super::functions::Call;
+use super::statement::OwnedValue;
+use crate::Result;
+use crate::error::VfsError;
+
+/// How often a script is checked and queued, if the schema keeps changing in between.
+const MAX_ATTEMPT_COUNT: usize = 2;
+
+/// Returns the transaction's token once it is durable.
+pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
+    // This comes first, so that every run of the calling statement is counted.
+    VerifiedScripts::track_statement(call);
+    let (script, queue) = begin_call(call)?;
+    // SAFETY: the values are arguments of the running call.
+    let arguments = call.values[1..].iter().map(|&value| unsafe { OwnedValue::new(value) });
+    let copy_arguments = || arguments.clone().collect::<rusqlite::Result<Vec<_>>>();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let schema_version = match call.with_file(|file| file.verified_scripts.find(script)) {
+            Some(schema_version) => schema_version,
+            None => {
+                let Ok(program) = verify_script(call, &queue, script)? else { break };
+                VerifiedScripts::insert(call, script, program.schema_version);
+                program.schema_version
+            }
+        };
+        match queue.execute_script(call, script, copy_arguments()?, schema_version)? {
+            Some(token) => return Ok(token),
+            None => call.with_file(|file| file.verified_scripts.clear()),
+        }
+    }
+    execute_directly(call, script, &copy_arguments()?)
+}
+
+/// Says whether a script would share a commit, and if not, why.
+pub(super) fn explain_script(call: &Call<'_>) -> Result<String> {
+    let (script, queue) = begin_call(call)?;
+    Ok(match verify_script(call, &queue, script)? {
+        Ok(_) => "group commit".into(),
+        Err(Mismatch(reason)) => format!("own commit: {reason}"),
+    })
+}
+
+fn begin_call<'a>(call: &'a Call<'_>) -> Result<(&'a CStr, Arc<SharedQueue>)> {
+    if call.options.is_read_only {
+        return Err(Error::ReadOnly { primary: None }.into());
+    }
+    // The caller could not see the commit, and might hold the write lock that the queue needs.
+    if call.snapshot_lsn.is_some()
+        || call.with_file(|file| file.session.pipeline.is_some())
+        || !call.connection.is_autocommit()
+    {
+        let text = "porthold_execute must be a statement of its own, outside a transaction";
+        return Err(VfsError::Refused(text.into()).into());
+    }
+    Ok((call.get_text("script")?, SharedQueue::open(call)?))
+}
+
+/// Returns the script's program if the queue would run the same one.
+fn verify_script(
+    call: &Call<'_>,
+    queue: &SharedQueue,
+    script: &CStr,
+) -> Result<Result<Program, Mismatch>> {
+    if call.schema != c"main" {
+        return Ok(Err(Mismatch("the database is attached".into())));
+    }
+    let program = match Program::compile(call.connection, script)? {
+        Ok(program) => program,
+        mismatch => return Ok(mismatch),
+    };
+    Ok(queue.check_program(script, &program)?.map(|()| program))
+}

@@ -1,0 +1,111 @@
+//! The writer queue that a process's connections share for their scripts.
+
+use std::ffi::{CStr, CString};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use porthold_core::Lsn;
+use rustc_hash::FxHashSet;
+
+use super::program::{Mismatch, Program};
+use crate::ffi::QueueConnection;
+use crate::ffi::functions::Call;
+use crate::ffi::statement::OwnedValue;
+use crate::{Result, WriterQueue};
+
+/// The set of programs is emptied at this size.
+const MAX_PROGRAM_COUNT: usize = 256;
+
+pub(crate) struct SharedQueue {
+    uri: CString,
+    /// Scripts, and what the queue's connection compiles them to.
+    programs: RwLock<FxHashSet<(CString, Program)>>,
+    /// Idle connections in the same state as the queue's, at most one for each concurrent caller.
+    /// Callers compile on these, because the queue's thread is the bottleneck.
+    references: Mutex<Vec<QueueConnection>>,
+    queue: WriterQueue,
+}
+
+impl SharedQueue {
+    /// Returns the process's queue, which runs until every connection that has used it is closed.
+    pub(super) fn open(call: &Call<'_>) -> Result<Arc<Self>> {
+        if let Some(queue) = call.with_file(|file| file.script_queue.clone()) {
+            return Ok(queue);
+        }
+        let mut shared_queue = call.database.store().script_queue.lock();
+        let queue = match shared_queue.upgrade() {
+            Some(queue) => queue,
+            None => {
+                let timeout_ms = call.options.timeout.as_millis();
+                let uri = format!("{}&timeout_ms={timeout_ms}", call.database.get_uri());
+                let uri = CString::new(uri).expect("the name is percent-encoded");
+                let queue = WriterQueue::start_thread(QueueConnection::open(&uri)?)?;
+                let (programs, references) = Default::default();
+                Arc::new(Self { uri, programs, references, queue })
+            }
+        };
+        *shared_queue = Arc::downgrade(&queue);
+        Ok(call.with_file(|file| file.script_queue.insert(queue).clone()))
+    }
+
+    /// Requires that the queue's connection compiles `script` to `program`.
+    pub(super) fn check_program(
+        &self,
+        script: &CStr,
+        program: &Program,
+    ) -> Result<Result<(), Mismatch>> {
+        if self.programs.read().contains(&(script.into(), program.clone())) {
+            return Ok(Ok(()));
+        }
+        let reference = self.references.lock().pop();
+        let reference = reference.map_or_else(|| QueueConnection::open(&self.uri), Ok)?;
+        reference.set_foreign_keys(program.enforces_foreign_keys);
+        let compare = || -> Result<_> {
+            let expected = Program::compile(reference.get_raw(), script)?;
+            Ok(expected.and_then(|expected| program.compare(&expected)))
+        };
+        let mut result = compare()?;
+        if result.is_err() {
+            // `ANALYZE` changes query plans, and only the connections that reload their schema.
+            reference.reload_schema()?;
+            result = compare()?;
+        }
+        self.references.lock().push(reference);
+        if result.is_ok() {
+            let mut programs = self.programs.write();
+            if programs.len() == MAX_PROGRAM_COUNT {
+                programs.clear();
+            }
+            programs.insert((script.into(), program.clone()));
+        }
+        Ok(result)
+    }
+
+    /// Returns the token of a verified script, or `None`, without running it, if the schema is no
+    /// longer at `schema_version`.
+    pub(super) fn execute_script(
+        &self,
+        call: &Call<'_>,
+        script: &CStr,
+        arguments: Vec<OwnedValue>,
+        schema_version: Option<i64>,
+    ) -> Result<Option<Lsn>> {
+        let script = CString::from(script);
+        let enforces_foreign_keys = call.connection.configure_foreign_keys(None);
+        let last_rowid = call.connection.get_last_rowid();
+        let transaction = self.queue.submit_job(call.options.timeout, move |connection| {
+            connection.set_foreign_keys(enforces_foreign_keys);
+            if schema_version.is_some() && connection.read_schema_version()? != schema_version {
+                return Ok(None);
+            }
+            connection.get_raw().set_last_rowid(last_rowid);
+            connection.execute_script(&script, &arguments)?;
+            Ok(Some(connection.get_raw().get_last_rowid()))
+        });
+        let committed = call.database.store().block_on(transaction)?;
+        Ok(committed.value.map(|last_rowid| {
+            call.connection.set_last_rowid(last_rowid);
+            committed.token
+        }))
+    }
+}
