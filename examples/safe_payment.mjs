@@ -1,16 +1,27 @@
 // Moves money between two accounts at most once, whatever fails.
 //
-// usage: node safe_payment.mjs HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
+// usage: node safe_payment.mjs --new-id
+//        node safe_payment.mjs HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
 //
 // An account's balance is the i64 at offset 0 of its page. HOST:PORT may be any compute.
 
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 
 const RETRY_MS = 30_000;
 
-/** The payment did not commit. */
+/** The payment did not commit, and its id never will. */
 class InsufficientFunds extends Error {}
+
+/** The id is too old to check. Only the accounts' records can tell whether it committed. */
+class PaymentExpired extends Error {}
+
+/** Returns a UUIDv7, which carries its own age. */
+function createPaymentId() {
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
+}
 
 /**
  * Returns the commit's LSN, which is the session token for later reads. `amount` is a BigInt.
@@ -22,15 +33,13 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
   if (amount <= 0n) throw new RangeError(`amount=${amount} is not positive`);
   const deadline = Date.now() + RETRY_MS;
   let target = address;
-  let since;
   while (Date.now() < deadline) {
     // With one retry of its own, the client returns in time to look for a new primary.
     const client = new Redis(`redis://${target}`, { maxRetriesPerRequest: 1, commandTimeout: 5000 });
     client.on("error", () => {}); // The pending command fails too, and is handled below.
     try {
-      since ??= (await client.call("PAGE.READ", "MIN", 0, payer, 0, 0))[0];
       return await client.call(
-        "TXN.COMMIT", paymentId, "SINCE", since,
+        "TXN.COMMIT", paymentId,
         "CHECKMIN", payer, 0, amount,
         "ADD", payer, 0, -amount,
         "ADD", payee, 0, amount,
@@ -40,6 +49,7 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
       if (primary) target = primary === "none" ? address : primary;
       else if (error.name !== "ReplyError") target = address;
       else if (error.message.startsWith("CONFLICT operation=0 ")) throw new InsufficientFunds();
+      else if (error.message.startsWith("EXPIRED ")) throw new PaymentExpired();
       else if (!/^(UNKNOWN|TIMEOUT|OVERLOADED|LOADING) /.test(error.message)) throw error;
     } finally {
       client.disconnect();
@@ -51,9 +61,11 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
 
 const [address, paymentId, payer, payee, amount] = process.argv.slice(2);
 try {
-  console.log(await transferFunds(address, paymentId, payer, payee, BigInt(amount)));
+  if (address === "--new-id") console.log(createPaymentId());
+  else console.log(await transferFunds(address, paymentId, payer, payee, BigInt(amount)));
 } catch (error) {
-  if (!(error instanceof InsufficientFunds)) throw error;
-  console.error("insufficient funds");
+  if (error instanceof InsufficientFunds) console.error("insufficient funds");
+  else if (error instanceof PaymentExpired) console.error("expired: the outcome is unknown");
+  else throw error;
   process.exitCode = 1;
 }

@@ -1,13 +1,16 @@
 """Moves money between two accounts at most once, whatever fails.
 
-usage: python safe_payment.py HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
+usage: python safe_payment.py --new-id
+       python safe_payment.py HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
 
 An account's balance is the i64 at offset 0 of its page. HOST:PORT may be any compute.
 """
 
 import re
+import secrets
 import sys
 import time
+import uuid
 
 import redis
 
@@ -15,7 +18,18 @@ RETRY_SECONDS = 30
 
 
 class InsufficientFunds(Exception):
-    """The payment did not commit."""
+    """The payment did not commit, and its id never will."""
+
+
+class PaymentExpired(Exception):
+    """The id is too old to check. Only the accounts' records can tell whether it committed."""
+
+
+def create_payment_id():
+    """Returns a UUIDv7, as uuid.uuid7() does from Python 3.14. It carries its own age."""
+    unix_ms = time.time_ns() // 1_000_000
+    value = unix_ms << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=value))
 
 
 def transfer_funds(address, payment_id, payer, payee, amount):
@@ -27,14 +41,12 @@ def transfer_funds(address, payment_id, payer, payee, amount):
     if amount <= 0:
         raise ValueError(f"amount={amount} is not positive")
     deadline = time.monotonic() + RETRY_SECONDS
-    target, since = address, None
+    target = address
     while True:
         try:
             with redis.Redis.from_url(f"redis://{target}") as client:
-                if since is None:
-                    since = client.execute_command("PAGE.READ", "MIN", 0, payer, 0, 0)[0]
                 return client.execute_command(
-                    "TXN.COMMIT", payment_id, "SINCE", since,
+                    "TXN.COMMIT", payment_id,
                     "CHECKMIN", payer, 0, amount,
                     "ADD", payer, 0, -amount,
                     "ADD", payee, 0, amount,
@@ -50,6 +62,8 @@ def transfer_funds(address, payment_id, payer, payee, amount):
         except redis.ResponseError as error:
             if str(error).startswith("CONFLICT operation=0 "):
                 raise InsufficientFunds(payment_id) from error
+            if str(error).startswith("EXPIRED "):
+                raise PaymentExpired(payment_id) from error
             if not str(error).startswith(("UNKNOWN ", "TIMEOUT ", "OVERLOADED ")):
                 raise
         if time.monotonic() > deadline:
@@ -58,7 +72,12 @@ def transfer_funds(address, payment_id, payer, payee, amount):
 
 
 if __name__ == "__main__":
+    if sys.argv[1] == "--new-id":
+        print(create_payment_id())
+        sys.exit()
     try:
         print(transfer_funds(sys.argv[1], sys.argv[2], *map(int, sys.argv[3:6])))
     except InsufficientFunds:
         sys.exit("insufficient funds")
+    except PaymentExpired:
+        sys.exit("expired: the outcome is unknown")

@@ -4,8 +4,8 @@
 
 use libfuzzer_sys::fuzz_target;
 use porthold_core::{
-    LogBatch, Lsn, PAGE_SIZE, PatchRedo, PatchView, Record, Redo, compute_checksum, encode_commit,
-    encode_epoch, encode_retention,
+    LogBatch, Lsn, PAGE_SIZE, PatchRedo, PatchView, Record, Redo, compute_checksum, encode_epoch,
+    encode_outcome, encode_retention,
 };
 
 fn check_batch(bytes: Vec<u8>) {
@@ -21,7 +21,7 @@ fn check_batch(bytes: Vec<u8>) {
                     PatchRedo.apply(patch, &mut &mut [0; PAGE_SIZE][..]).unwrap();
                     (page, PatchView::parse(patch).unwrap())
                 });
-                encode_commit(&mut encoded, commit.id, commit.digest, &discards, pages)
+                encode_outcome(&mut encoded, commit.outcome, &discards, pages)
             }
         };
         assert_eq!(encoded, batch.bytes[..lsn.0 as usize]);

@@ -230,6 +230,18 @@ impl Cluster {
         Ok(())
     }
 
+    /// Lets the restarted log nodes recover without a report from every shard.
+    ///
+    /// # Errors
+    ///
+    /// The error of a running log node that cannot be reached.
+    pub async fn skip_page_nodes(&self) -> Result<()> {
+        for node in self.config.list_nodes(Role::Log) {
+            self.send_command(node, "/command", &json!(AdminCommand::SkipPageNodes)).await?;
+        }
+        Ok(())
+    }
+
     /// Returns how compute `name` would serve a read now.
     ///
     /// # Errors

@@ -39,10 +39,14 @@ impl Operations {
     }
 
     /// Appends the `TXN.COMMIT` command to `output`.
-    pub(crate) fn encode_commit(&self, id: &[u8], output: &mut Vec<u8>) {
-        encode_array_header(output, 4 + self.argument_count);
+    pub(crate) fn encode_commit(&self, id: &[u8], since: Option<Lsn>, output: &mut Vec<u8>) {
+        encode_array_header(output, 4 + 2 * usize::from(since.is_some()) + self.argument_count);
         for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS] {
             encode_bulk(output, argument);
+        }
+        if let Some(Lsn(since)) = since {
+            encode_bulk(output, b"SINCE");
+            encode_number(output, since);
         }
         output.extend_from_slice(&self.bytes);
     }
@@ -70,7 +74,7 @@ impl CommitPool {
         let id = rand::random::<[u8; 16]>();
         self.commits.spawn(async move {
             writer
-                .commit_batch(1, |_, output| operations.encode_commit(&id, output))
+                .commit_batch(1, |_, output| operations.encode_commit(&id, None, output))
                 .await
                 .map(|_| writer)
         });

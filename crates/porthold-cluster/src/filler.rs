@@ -10,7 +10,7 @@ use crate::{Cluster, Result};
 
 const WRITE_BYTES: usize = 64;
 /// The length of a filler commit's log record. It only sizes the last batches.
-const RECORD_BYTES: u64 = 353;
+const RECORD_BYTES: u64 = 361;
 const BATCH_COMMITS: u64 = 1024;
 const CONNECTION_COUNT: usize = 16;
 
@@ -72,11 +72,11 @@ impl Filler {
         FillerCommit { id, writes }
     }
 
-    fn encode_commit(&self, index: u64, output: &mut Vec<u8>) {
+    fn encode_commit(&self, index: u64, since: Lsn, output: &mut Vec<u8>) {
         let FillerCommit { id, writes } = self.get_commit(index);
         let mut operations = Operations::default();
         writes.iter().for_each(|(page, bytes)| operations.push_write(*page, self.offset, bytes));
-        operations.encode_commit(&id, output);
+        operations.encode_commit(&id, Some(since), output);
     }
 
     /// Commits until the log, now at `start_lsn`, reaches `target_lsn`. Returns the highest LSN.
@@ -102,7 +102,7 @@ impl Filler {
                 in_flight_count += count;
                 batches.spawn(async move {
                     let encode = |index, output: &mut _| {
-                        filler.encode_commit(filler.next_index + index as u64, output)
+                        filler.encode_commit(filler.next_index + index as u64, end_lsn, output)
                     };
                     let lsns = writer.commit_batch(count as usize, encode).await;
                     (writer, filler.next_index, lsns)

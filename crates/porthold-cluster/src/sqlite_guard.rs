@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use porthold_config::{NodeConfig, SQLITE_MAGIC};
 use porthold_core::{LogService, PageId, PageRequest, PageService, Priority};
-use porthold_rpc::{LogClient, PageClient, Transport};
+use porthold_rpc::{LogClient, Transport};
 use tokio::time::Instant;
 
 use crate::resp::{Connection, Reply};
@@ -53,8 +53,8 @@ impl Cluster {
 
     async fn detect_sqlite_on_page_service(&self) -> Result<bool> {
         let transport = Transport::new(self.credentials.clone());
-        let log = LogClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
-        let pages = PageClient::new(self.config(), transport, CLIENT_NAME)?;
+        let log = LogClient::new(self.config(), transport, CLIENT_NAME)?;
+        let pages = log.connect_pages()?;
         let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let lsn = log.read_status(deadline).await?.end_lsn;
         let request = PageRequest {

@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use porthold_core::{Deadline, LogBatch, Lsn, PageId};
 use tokio::sync::{SetOnce, oneshot};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::ComputeConfig;
 use crate::inbox::Reply;
+use crate::queue_delay::DrainRate;
 
 /// A batch stops accepting records at this size. One record may exceed it.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// Consecutive records that share one append.
-#[derive(Default)]
 pub(crate) struct Batch {
+    queued_at: Instant,
     end_lsn: Lsn,
     /// The encoded records, until they are sent.
     pub bytes: Vec<u8>,
@@ -79,6 +80,7 @@ pub(crate) struct AppendQueue {
     sent_count: usize,
     max_sent_count: usize,
     max_bytes: usize,
+    drain_rate: DrainRate,
     sent_lsn: Lsn,
     /// The size of the last batch sent, which predicts the next one's.
     last_batch_bytes: usize,
@@ -95,6 +97,7 @@ impl AppendQueue {
             sent_count: 0,
             max_sent_count: config.max_appends_in_flight,
             max_bytes: config.max_bytes_in_flight,
+            drain_rate: DrainRate::default(),
             sent_lsn: start_lsn,
             last_batch_bytes: 0,
             durable_lsn: start_lsn,
@@ -106,9 +109,22 @@ impl AppendQueue {
         (self.end_lsn.0 - self.durable_lsn.0) as usize
     }
 
-    /// A record of any size is admitted below the bound, so that a large commit cannot starve.
     pub fn is_full(&self) -> bool {
         self.get_bytes_in_flight() >= self.max_bytes
+    }
+
+    /// Returns whether a record that is due at `deadline` may join the queue. Its own size does
+    /// not count, so that a large commit cannot starve.
+    pub fn can_admit(&self, now: Instant, deadline: Deadline) -> bool {
+        let queued_bytes = self.get_bytes_in_flight();
+        self.batches.front().is_none_or(|oldest| {
+            !self.is_full()
+                && self.drain_rate.can_drain(
+                    queued_bytes as u64,
+                    now - oldest.queued_at,
+                    deadline - now,
+                )
+        })
     }
 
     /// Returns whether the number of unacknowledged appends allows another.
@@ -129,10 +145,15 @@ impl AppendQueue {
         if !self.has_unsent_batch()
             || self.batches.back().is_some_and(|batch| batch.bytes.len() >= MAX_BATCH_BYTES)
         {
-            let mut batch = Batch::default();
-            batch.bytes.reserve(2 * self.last_batch_bytes);
-            batch.pages.reserve(self.last_batch_bytes.min(1 << 16) / 16);
-            self.batches.push_back(batch);
+            self.batches.push_back(Batch {
+                queued_at: Instant::now(),
+                end_lsn: self.end_lsn,
+                bytes: Vec::with_capacity(2 * self.last_batch_bytes),
+                pages: Vec::with_capacity(self.last_batch_bytes.min(1 << 16) / 16),
+                has_discards: false,
+                replies: Vec::new(),
+                is_durable: Arc::default(),
+            });
         }
         let batch = self.batches.back_mut().expect("an open batch exists");
         self.end_lsn.0 += encode(batch) as u64;
@@ -170,6 +191,8 @@ impl AppendQueue {
     pub fn pop_durable_batch(&mut self) -> Batch {
         self.sent_count = self.sent_count.checked_sub(1).expect("the batch was sent");
         let batch = self.batches.pop_front().expect("a sent batch is queued");
+        let bytes = batch.end_lsn.0 - self.durable_lsn.0;
+        self.drain_rate.record_acknowledgement(bytes, batch.queued_at, Instant::now());
         self.durable_lsn = batch.end_lsn;
         batch
     }

@@ -1,10 +1,14 @@
 //! The commit path: read outside the sequencer, decide inside it, reply once durable.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, SystemTime};
 
+use futures::future::join;
 use porthold_cache::{ReadOptions, Slice};
-use porthold_core::{Deadline, Epoch, Error, Lsn, Priority, Result};
+use porthold_core::{
+    CommitIdSearch, Deadline, Epoch, Error, IdAge, Lsn, Outcome, Priority, Result, measure_commit,
+};
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
@@ -18,6 +22,9 @@ use crate::{Compute, Transaction};
 
 /// How long past its deadline a commit whose read failed waits for the lookup of its id.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(2);
+/// How far an id's time may be ahead of this clock. Forgetting an id expires every older one, so an
+/// id from the future would expire those of the present.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
 
 impl Compute {
     /// Commits `transaction` and returns its LSN once it is durable and visible here.
@@ -27,7 +34,7 @@ impl Compute {
     /// # Errors
     ///
     /// [`Error::Unknown`] leaves the outcome open, and resending the same id settles it. After any
-    /// other error, this attempt did not commit.
+    /// other error, this attempt did not commit. After [`Error::Conflict`], no attempt does.
     pub async fn commit(&self, transaction: Transaction, deadline: Deadline) -> Result<Lsn> {
         let queued = Attempt::prepare(&self.shared, transaction, None, deadline).await?.queue()?;
         queued.wait().await
@@ -48,6 +55,21 @@ impl Compute {
         deadline: Deadline,
     ) -> Result<PendingCommit> {
         Attempt::prepare(&self.shared, transaction, None, deadline).await?.sequence()
+    }
+}
+
+fn check_clock_skew(shared: &Shared, IdAge(id_seconds): IdAge) -> Result<()> {
+    let is_plausible = |now_seconds| u64::from(id_seconds) <= now_seconds + MAX_CLOCK_SKEW_SECONDS;
+    if id_seconds <= IdAge::SINCE.0 || is_plausible(shared.get_unix_ms() / 1000) {
+        return Ok(());
+    }
+    // The wall clock may have been set since the start.
+    match SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() {
+        now_seconds if is_plausible(now_seconds) => Ok(()),
+        now_seconds => Err(Error::Invalid(format!(
+            "id_unix_seconds={id_seconds} is over {MAX_CLOCK_SKEW_SECONDS} s ahead of the primary's \
+             unix_seconds={now_seconds}: synchronize the clocks, or use SINCE with another kind of id"
+        ))),
     }
 }
 
@@ -90,24 +112,36 @@ impl<'a> Attempt<'a> {
             spans.map(|(page, offset, length)| Slice { page, offset, length }).collect();
         // A check usually precedes a change of the same bytes, and a miss is paid for each slice.
         slices.dedup();
+        let Outcome { id, age, .. } = transaction.outcome;
         let commit = PreparedCommit {
             transaction,
             deadline,
             has_capacity: chain_epoch.is_some(),
-            read_error: None,
+            read_error: check_clock_skew(shared, age).err(),
+            search: CommitIdSearch::default(),
             pages: PageList::new(),
             bytes: smallvec![0; slices.iter().map(|slice| slice.length).sum()],
             page_lsns: smallvec![Lsn(0); slices.len()],
         };
         let readers = Readers { shared, epoch: chain_epoch, pages: PageList::new() };
         let mut attempt = Self { readers, commit };
-        if !slices.is_empty() {
+        let search_lsn = Lsn(shared.id_search_lsn.load(Ordering::Relaxed));
+        if age == IdAge::UNDATED && search_lsn > Lsn(0) {
+            // Boxing the rare path keeps a commit's future small.
+            let search = shared.log.find_commit_id(id, search_lsn, deadline);
+            let (search, read) = Box::pin(join(search, attempt.read_slices(&slices))).await;
+            attempt.commit.read_error =
+                search.map(|search| attempt.commit.search = search).and(read).err();
+        } else if attempt.commit.read_error.is_none() {
             attempt.commit.read_error = attempt.read_slices(&slices).await.err();
         }
         Ok(attempt)
     }
 
     async fn read_slices(&mut self, slices: &[Slice]) -> Result<()> {
+        if slices.is_empty() {
+            return Ok(());
+        }
         let (readers, commit) = (&mut self.readers, &mut self.commit);
         let (shared, pages) =
             (readers.shared, PageList::from_iter(slices.iter().map(|slice| slice.page)));
@@ -205,8 +239,8 @@ impl From<Unconfirmed> for Error {
 pub struct PendingCommit {
     durability: Durability,
     deadline: Deadline,
-    /// A rejection, with the compute and epoch that it has to confirm.
-    rejection: Option<(Error, Arc<Shared>, Epoch)>,
+    /// A conflict or rejection, with its compute and the epoch that a rejection has to confirm.
+    rejection: Option<(Error, Arc<Shared>, Option<Epoch>)>,
 }
 
 impl std::fmt::Debug for PendingCommit {
@@ -224,7 +258,14 @@ impl PendingCommit {
     ) -> Self {
         let rejection = match decision.verdict {
             Verdict::Appended | Verdict::Duplicate => None,
-            Verdict::Rejected(error) => Some((error, shared.clone(), epoch)),
+            Verdict::Conflict(operation) => {
+                // The check failed at the start of the record.
+                let outcome = Outcome { conflict: Some(operation), ..Outcome::default() };
+                let lsn = Lsn(decision.durability.lsn.0 - measure_commit(outcome, &[], []) as u64);
+                let operation = operation as usize;
+                Some((Error::Conflict { operation, lsn }, shared.clone(), None))
+            }
+            Verdict::Rejected(error) => Some((error, shared.clone(), Some(epoch))),
         };
         Self { durability: decision.durability, deadline, rejection }
     }
@@ -252,8 +293,8 @@ impl PendingCommit {
             Err(Unconfirmed::Timeout) => return Err(shared.create_timeout_error("log", lsn)),
             Err(Unconfirmed::WriterClosed) => return Err(shared.create_read_only_error()),
         }
-        // A rejection appends nothing, so the log cannot fence it. Without this check, a deposed
-        // primary could report a conflict for an id that its successor has committed.
+        // A rejection appends nothing, so the log cannot fence it.
+        let Some(epoch) = epoch else { return Err(rejection) };
         if shared.confirm_status(self.deadline, |status| status.epoch).await? == epoch {
             Err(rejection)
         } else {

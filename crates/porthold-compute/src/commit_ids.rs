@@ -1,15 +1,14 @@
-//! The ids of the most recent commits.
+//! The outcomes of the most recent commit ids.
 
 use futures::StreamExt;
-use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, LogService, Lsn, Result};
+use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAge, LogService, Lsn, Result};
 
 /// Entries inserted between two yields, which keeps replay running on the same task.
 const LOAD_CHUNK_ENTRIES: usize = 8192;
 
 #[derive(Clone, Copy)]
-#[repr(C, packed(4))]
 struct Slot {
-    entry: CommitIdEntry,
+    entry: [u8; CommitIdEntry::BYTES],
     /// The sequence number of the previous entry in the same bucket.
     previous: u32,
 }
@@ -29,6 +28,12 @@ pub(crate) struct CommitIdTable {
     /// The table holds every commit in `(after_lsn, through_lsn]`.
     after_lsn: Lsn,
     through_lsn: Lsn,
+    /// The greatest age at or below `after_lsn`.
+    forgotten_age: IdAge,
+    /// No undated id in `(forgotten_undated_lsn, after_lsn]` was forgotten.
+    forgotten_undated_lsn: Lsn,
+    /// The same for the ids that the next `capacity / 2` inserts will forget.
+    aging_undated_lsn: Lsn,
 }
 
 impl CommitIdTable {
@@ -45,12 +50,35 @@ impl CommitIdTable {
             next_index: 0,
             after_lsn: Lsn(0),
             through_lsn: Lsn(0),
+            forgotten_age: IdAge::UNDATED,
+            forgotten_undated_lsn: Lsn(0),
+            aging_undated_lsn: Lsn(0),
         }
     }
 
     /// Returns the LSN at or below which commits may have been forgotten.
     pub fn get_forgotten_lsn(&self) -> Lsn {
         self.after_lsn
+    }
+
+    /// Returns the greatest age of a forgotten id. An id of a greater age that is absent never ran.
+    pub fn get_forgotten_age(&self) -> IdAge {
+        self.forgotten_age
+    }
+
+    /// Returns the LSN through which the log must have been searched for an undated id.
+    pub fn get_forgotten_undated_lsn(&self) -> Lsn {
+        self.forgotten_undated_lsn
+    }
+
+    /// Returns the LSN to search through now, so that the search is still enough when it returns.
+    pub fn get_search_lsn(&self) -> Lsn {
+        self.aging_undated_lsn.max(self.forgotten_undated_lsn)
+    }
+
+    fn get_slot(&self, age: usize) -> &Slot {
+        let wrapped_index = self.next_index + self.capacity - age;
+        &self.slots[self.next_index.checked_sub(age).unwrap_or(wrapped_index)]
     }
 
     pub fn find_entry(&self, id: CommitId) -> Option<CommitIdEntry> {
@@ -64,13 +92,11 @@ impl CommitIdTable {
             if age <= previous_age || age > self.slots.len() {
                 return None;
             }
-            let wrapped_index = self.next_index + self.capacity - age;
-            let Slot { entry, previous } =
-                self.slots[self.next_index.checked_sub(age).unwrap_or(wrapped_index)];
-            if entry.id == id {
-                return Some(entry);
+            let Slot { entry, previous } = self.get_slot(age);
+            if entry.starts_with(&id.0) {
+                return Some(CommitIdEntry::decode(entry));
             }
-            (sequence, previous_age) = (previous, age);
+            (sequence, previous_age) = (*previous, age);
         }
     }
 
@@ -89,14 +115,26 @@ impl CommitIdTable {
             self.heads = vec![0; (2 * self.capacity).next_power_of_two()];
             self.slots.reserve_exact(self.capacity);
         }
-        let bucket = self.locate_bucket(entry.id);
+        let bucket = self.locate_bucket(entry.outcome.id);
         let previous = std::mem::replace(&mut self.heads[bucket], self.next_sequence);
+        let middle_age = self.capacity.div_ceil(2);
+        if self.slots.len() >= middle_age
+            && let middle = CommitIdEntry::decode(&self.get_slot(middle_age).entry)
+            && middle.outcome.age == IdAge::UNDATED
+        {
+            self.aging_undated_lsn = middle.lsn;
+        }
+        let slot = Slot { entry: entry.encode(), previous };
         match self.slots.get_mut(self.next_index) {
             Some(oldest) => {
-                self.after_lsn = oldest.entry.lsn;
-                *oldest = Slot { entry, previous };
+                let CommitIdEntry { outcome, lsn } = CommitIdEntry::decode(&oldest.entry);
+                (self.after_lsn, self.forgotten_age) = (lsn, self.forgotten_age.max(outcome.age));
+                if outcome.age == IdAge::UNDATED {
+                    self.forgotten_undated_lsn = lsn;
+                }
+                *oldest = slot;
             }
-            None => self.slots.push(Slot { entry, previous }),
+            None => self.slots.push(slot),
         }
         self.through_lsn = entry.lsn;
         self.next_sequence = self.next_sequence.wrapping_add(1);
@@ -132,6 +170,8 @@ impl CommitIdTable {
                 // The log has forgotten the commits in between.
                 *self = Self::new(self.capacity);
                 (self.after_lsn, self.through_lsn) = (batch.after_lsn, batch.after_lsn);
+                (self.forgotten_undated_lsn, self.forgotten_age) =
+                    (batch.after_lsn, batch.forgotten_age);
             }
             for chunk in batch.entries.chunks(LOAD_CHUNK_ENTRIES) {
                 for &entry in chunk {
@@ -158,7 +198,10 @@ mod tests {
     /// Returns an entry whose bucket repeats every third `number`.
     fn create_entry(number: u64) -> CommitIdEntry {
         let id = CommitId((u128::from(number) << 64 | u128::from(number % 3)).to_le_bytes());
-        CommitIdEntry { id, digest: number * 7, lsn: Lsn(number * 10) }
+        CommitIdEntry {
+            outcome: porthold_core::Outcome::new(id, number * 7),
+            lsn: Lsn(number * 10),
+        }
     }
 
     #[test]
@@ -171,7 +214,11 @@ mod tests {
                 for number in 1..110 {
                     let entry = create_entry(number);
                     let expected = (number <= newest && number + 13 > newest).then_some(entry);
-                    assert_eq!(table.find_entry(entry.id), expected, "{number} after {newest}");
+                    assert_eq!(
+                        table.find_entry(entry.outcome.id),
+                        expected,
+                        "{number} after {newest}"
+                    );
                 }
                 assert_eq!(table.get_forgotten_lsn(), Lsn(newest.saturating_sub(13) * 10));
             }

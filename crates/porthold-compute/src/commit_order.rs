@@ -80,7 +80,7 @@ impl CommitChain {
     }
 
     /// Appends `transaction` to the chain. It waits only for the pages that the operations read,
-    /// and for the log if `max_bytes_in_flight` is reached.
+    /// and for the log while its queue is too long for the deadline.
     ///
     /// [`PendingCommit::get_lsn`] of the result is never `None`. If [`PendingCommit::wait`]
     /// succeeds, every earlier commit of the chain is durable too.
@@ -110,7 +110,8 @@ impl CommitChain {
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
             let queue = &sequencer.queue;
-            Ok(queue.is_full().then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
+            Ok((!queue.can_admit(Deadline::now(), deadline))
+                .then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {
             if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {
                 return Err(self.shared.create_timeout_error("log", oldest.lsn));

@@ -73,9 +73,8 @@ impl Compute {
         let (role_requests, requests) = mpsc::channel(1);
         // The driver goes first, so that it usually joins the monitor's first round.
         let handles = [
-            tokio::spawn(run_driver(StopGuard(shared.clone()), cache_writer, requests))
-                .abort_handle(),
-            tokio::spawn(run_log_monitor(shared.clone())).abort_handle(),
+            spawn_task(&shared, run_driver(StopGuard(shared.clone()), cache_writer, requests)),
+            spawn_task(&shared, run_log_monitor(shared.clone())),
         ];
         Ok(Self {
             tasks: Arc::new(Tasks { shared: shared.clone(), handles, role_requests }),
@@ -94,7 +93,7 @@ impl Compute {
             biased;
             // `check_ready` reports a timeout.
             _ = timeout_at(deadline, self.shared.ready.wait()) => {}
-            Err(error @ (Error::Unauthorized(_) | Error::Invalid(_))) =
+            Err(error @ (Error::Unauthorized(_) | Error::Invalid(_) | Error::Diverged(_))) =
                 self.shared.confirm_status(deadline, |_| ()) => return Err(error),
         }
         self.shared.check_ready()
@@ -121,6 +120,12 @@ impl Compute {
         &self.shared.cache
     }
 
+    /// Returns whether the compute has stopped for good: after [`Self::shut_down`], or because its
+    /// log was replaced by another history. Start a new one, on new handles to the services.
+    pub fn is_stopped(&self) -> bool {
+        self.shared.is_stopped.load(Ordering::Relaxed)
+    }
+
     /// Returns the configuration that the compute was started with.
     pub fn config(&self) -> &ComputeConfig {
         &self.shared.config
@@ -137,6 +142,22 @@ impl Compute {
     }
 }
 
+/// Runs `task` until it is aborted or the compute stops by itself.
+fn spawn_task(
+    shared: &Arc<Shared>,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> AbortHandle {
+    let shared = shared.clone();
+    let run = async move {
+        tokio::select! {
+            biased;
+            () = task => {}
+            _ = shared.stop_reason.wait() => {}
+        }
+    };
+    tokio::spawn(run).abort_handle()
+}
+
 /// Creates a compute's state, with no task running, and the writer of its cache.
 pub(crate) fn create_shared(
     config: ComputeConfig,
@@ -146,13 +167,7 @@ pub(crate) fn create_shared(
     config.validate()?;
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
-    let (cache, mut cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
-    // The log reports no lineage yet, so every history counts as one epoch.
-    cache_writer.set_lineage(
-        [porthold_core::EpochStart { after_lsn: Lsn(0), id: Default::default() }]
-            .into_iter()
-            .collect(),
-    );
+    let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
     let shared = Arc::new(Shared {
         cache,
         config,
@@ -163,6 +178,8 @@ pub(crate) fn create_shared(
         ready: Default::default(),
         driver_exit: Default::default(),
         is_stopped: Default::default(),
+        stop_reason: Default::default(),
+        id_search_lsn: Default::default(),
         is_primary: Default::default(),
         is_promoting: Default::default(),
         is_replay_paused: Default::default(),

@@ -52,13 +52,15 @@ pub struct ComputeConfig {
     pub takeover_delay: Duration,
     /// The wall-clock time of the start, in milliseconds since the Unix epoch, for pin expiry.
     pub start_unix_ms: u64,
-    /// The bytes of unacknowledged records at which new commits get `Overloaded`.
+    /// The bytes of unacknowledged records at which new commits get `Overloaded`. So do those that
+    /// would wait for the log for half of their timeout.
     pub max_bytes_in_flight: usize,
     /// The most unacknowledged appends. Commits that arrive beyond it share the next append.
     pub max_appends_in_flight: usize,
     /// The distance from the log's end beyond which a replica skips ahead instead of replaying.
     pub max_replay_lag_bytes: u64,
-    /// The number of recent commit ids that the primary remembers, at about 44 bytes each.
+    /// The number of recent commit ids that the primary remembers, at about 52 bytes each.
+    /// With under 2 million, undated ids make the log nodes scan their newest records.
     pub remembered_commit_ids: usize,
 }
 

@@ -45,6 +45,7 @@ mod latest;
 mod log_monitor;
 mod metrics;
 mod pins;
+mod queue_delay;
 mod replay;
 mod retention;
 mod sequencer;
@@ -62,4 +63,4 @@ pub use porthold_cache::{
     ReadSource, SharedMemoryConfig, Slice, Snapshot,
 };
 pub use snapshot::Position;
-pub use transaction::{Operation, Transaction, hash_commit_id};
+pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};

@@ -73,9 +73,18 @@ impl Shared {
     ) -> Result<T> {
         loop {
             let round = self.monitor.join_next_round();
-            match timeout_at(deadline, round.wait()).await {
+            let wait = async {
+                tokio::select! {
+                    biased;
+                    result = round.wait() => result.as_ref(),
+                    reason = self.stop_reason.wait() => Err(reason),
+                }
+            };
+            match timeout_at(deadline, wait).await {
                 Ok(Ok(status)) => return Ok(extract(status)),
-                Ok(Err(error @ (Error::Unauthorized(_) | Error::Invalid(_)))) => {
+                Ok(Err(
+                    error @ (Error::Unauthorized(_) | Error::Invalid(_) | Error::Diverged(_)),
+                )) => {
                     return Err(error.clone());
                 }
                 Ok(Err(_)) => {}
@@ -132,6 +141,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 }
             }
             Err(error) => {
+                shared.stop_if_diverged(error);
                 if monitor.last_status.lock().1.replace(error.clone()).is_none() {
                     tracing::warn!(%error, "cannot read the log's status");
                 }

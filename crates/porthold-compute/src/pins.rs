@@ -92,7 +92,7 @@ impl Compute {
     ) -> Result<T> {
         let (pending, result) = self.shared.run_sequenced(None, |sequencer| {
             // An overloaded log still takes these records: removing a pin is what frees space.
-            if sequencer.queue.is_full() {
+            if !sequencer.queue.can_admit(Deadline::now(), deadline) {
                 return Err(OVERLOADED);
             }
             let mut retention = sequencer.retention.clone();

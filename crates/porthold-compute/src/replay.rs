@@ -68,6 +68,7 @@ impl Replayer {
                 self.skip_to_end().await;
             }
             let Err(error) = self.replay_subscription().await else { continue };
+            self.shared.stop_if_diverged(&error);
             let lsn = self.shared.cache.visible_lsn();
             tracing::warn!(%error, %lsn, "replay was interrupted");
             self.shared.counters.replay_errors.fetch_add(1, Ordering::Relaxed);
@@ -119,10 +120,11 @@ impl Replayer {
                 match record {
                     Record::Commit(commit) => {
                         changes.extend(commit.changes(lsn));
-                        (commit_lsn, commit_count) = (lsn, commit_count + 1);
+                        commit_count += u64::from(commit.outcome.conflict.is_none());
+                        commit_lsn = lsn;
                     }
                     Record::Retention(newer) => retention = Some(newer),
-                    Record::Epoch(_) => {}
+                    Record::Epoch(_) => self.update_lineage(),
                 }
             }
             self.apply_changes(&changes, end_lsn).await?;
@@ -189,10 +191,15 @@ impl Replayer {
 
     fn skip_to_status(&mut self, LogStatus { end_lsn, retention, .. }: LogStatus) {
         if end_lsn > self.shared.cache.visible_lsn() {
+            self.update_lineage();
             self.publish(Some(retention), |writer| writer.skip_to(end_lsn));
             (self.applied_lsn, self.commit_lsn) = (end_lsn, end_lsn);
             self.shared.counters.replay_skips.fetch_add(1, Ordering::Relaxed);
         }
+    }
+
+    fn update_lineage(&mut self) {
+        self.cache_writer.set_lineage(self.shared.log.get_lineage());
     }
 
     /// Raises the horizon around `raise_visible_lsn`: as early as possible (invariant 10), but

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use porthold_core::{
-    CommitIdEntry, Deadline, Epoch, Error, LogWriter, Lsn, MAX_RECORD_BYTES, PageId, Result,
-    Retention, encode_commit, encode_retention, measure_commit,
+    CommitIdEntry, CommitIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn, MAX_RECORD_BYTES,
+    Outcome, PageId, Result, Retention, encode_outcome, encode_retention, measure_commit,
 };
 use smallvec::SmallVec;
 
@@ -35,6 +35,10 @@ pub(crate) enum Verdict {
     Appended,
     /// An earlier attempt is the record that ends at `durability.lsn`.
     Duplicate,
+    /// The record that ends at `durability.lsn`, of this attempt or an earlier one, says that the
+    /// operation conflicted.
+    Conflict(u32),
+    /// The request has no record, so it holds only if this compute is still the writer.
     Rejected(Error),
 }
 
@@ -45,9 +49,11 @@ pub(crate) struct PreparedCommit {
     pub deadline: Deadline,
     /// Whether the caller has waited for capacity in the queue, and so is not refused for it.
     pub has_capacity: bool,
-    /// Why the slices could not be read. A resend is still answered, so that it settles its outcome
-    /// while the page service is down.
+    /// Why the commit cannot run, as when its slices could not be read. A resend is still answered,
+    /// so that it settles its outcome while the page service is down.
     pub read_error: Option<Error>,
+    /// What the log has of an undated id.
+    pub search: CommitIdSearch,
     /// The page of each slice. They were added as readers before the LSN was chosen.
     pub pages: PageList,
     pub bytes: SmallVec<[u8; 64]>,
@@ -93,7 +99,7 @@ impl Sequencer {
     pub fn execute_requests(&mut self, mut requests: Vec<Request>, counters: &Counters) {
         for request in &requests {
             if let Request::Commit(commit, _) = request {
-                self.ids.prefetch_entry(commit.transaction.id);
+                self.ids.prefetch_entry(commit.transaction.outcome.id);
             }
         }
         for request in requests.drain(..) {
@@ -119,24 +125,39 @@ impl Sequencer {
         self.request_buffer = requests;
     }
 
-    /// Returns the decision for a transaction whose id is, or may be, in the log already.
-    fn find_earlier_attempt(&self, transaction: &CheckedTransaction) -> Result<Option<Decision>> {
-        if let Some(CommitIdEntry { digest, lsn, .. }) = self.ids.find_entry(transaction.id) {
-            let verdict = if digest == transaction.digest {
-                Verdict::Duplicate
-            } else {
-                let reason = format!("the id was committed at lsn={lsn} with other operations");
-                Verdict::Rejected(Error::Invalid(reason))
-            };
-            return Ok(Some(Decision { durability: self.queue.watch_lsn(lsn), verdict }));
-        }
+    /// Returns the decision for a commit whose id has an outcome already.
+    fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
+        let Outcome { id, digest, .. } = commit.transaction.outcome;
+        let CommitIdEntry { outcome, lsn } = self.ids.find_entry(id).or(commit.search.entry)?;
+        let verdict = if outcome.digest == digest {
+            outcome.conflict.map_or(Verdict::Duplicate, Verdict::Conflict)
+        } else {
+            let event = if outcome.conflict.is_some() { "conflicted" } else { "was committed" };
+            Verdict::Rejected(Error::Invalid(format!(
+                "the id {event} at lsn={lsn} with other operations"
+            )))
+        };
+        Some(Decision { durability: self.queue.watch_lsn(lsn), verdict })
+    }
+
+    /// Fails if an earlier attempt of an id with an age may have been forgotten. No clock decides
+    /// that: the ids that were forgotten do.
+    fn check_id_age(&self, transaction: &CheckedTransaction) -> Result<()> {
+        let (age, forgotten_age) = (transaction.outcome.age, self.ids.get_forgotten_age());
         let forgotten_lsn = self.ids.get_forgotten_lsn();
-        match transaction.since {
-            Some(since) if since < forgotten_lsn => Err(Error::Unknown(format!(
-                "since={since} is too old: ids are remembered only after lsn={forgotten_lsn}"
-            ))),
-            _ => Ok(None),
-        }
+        let reason = match transaction.since {
+            Some(since) if since < forgotten_lsn => {
+                format!(
+                    "since={since} is too old to check: ids are remembered after lsn={forgotten_lsn}"
+                )
+            }
+            _ if age > IdAge::SINCE && age <= forgotten_age => format!(
+                "id_unix_seconds={} is too old to check: ids are remembered after unix_seconds={}",
+                age.0, forgotten_age.0
+            ),
+            _ => return Ok(()),
+        };
+        Err(Error::Expired(format!("{reason}. An earlier attempt may have committed")))
     }
 
     /// Returns a rejection that depends on everything sequenced so far.
@@ -156,10 +177,8 @@ impl Sequencer {
         self.remove_readers(&commit.pages);
         let counter = match &decision {
             Ok(Decision { verdict: Verdict::Duplicate, .. }) => &counters.duplicates,
-            Ok(Decision { verdict: Verdict::Rejected(Error::Conflict { .. }), .. }) => {
-                &counters.conflicts
-            }
-            Err(Error::Overloaded { .. }) => &counters.refusals,
+            Ok(Decision { verdict: Verdict::Conflict(_), .. }) => &counters.conflicts,
+            Err(Error::Overloaded { .. } | Error::IdBudgetFull) => &counters.refusals,
             _ => return decision,
         };
         counter.fetch_add(1, Ordering::Relaxed);
@@ -183,6 +202,11 @@ impl Sequencer {
         batch
     }
 
+    /// Returns the LSN through which a new commit must search the log for an undated id, or 0.
+    pub fn get_search_lsn(&self) -> Lsn {
+        self.ids.get_search_lsn()
+    }
+
     pub fn get_overlay_page_count(&self) -> usize {
         self.overlay.get_page_count()
     }
@@ -195,24 +219,38 @@ impl Sequencer {
 
     fn decide_commit(&mut self, commit: &mut PreparedCommit) -> Result<Decision> {
         // A resend is answered even under overload, since it settles an unknown outcome.
-        if let Some(decision) = self.find_earlier_attempt(&commit.transaction)? {
+        if let Some(decision) = self.find_earlier_attempt(commit) {
             return Ok(decision);
         }
+        self.check_id_age(&commit.transaction)?;
         if let Some(error) = commit.read_error.take() {
             return Err(error);
         }
-        if self.writer.is_overloaded() || (self.queue.is_full() && !commit.has_capacity) {
-            return Err(OVERLOADED);
+        let (outcome, now) = (commit.transaction.outcome, Deadline::now());
+        if outcome.age == IdAge::UNDATED {
+            // Half of the table was replaced during the search.
+            if commit.search.through_lsn < self.ids.get_forgotten_undated_lsn() {
+                return Err(OVERLOADED);
+            } else if self.writer.is_id_budget_full() {
+                return Err(Error::IdBudgetFull);
+            }
         }
-        if Deadline::now() >= commit.deadline {
+        if now >= commit.deadline {
             let (need_lsn, have_lsn) = (self.queue.end_lsn, self.queue.durable_lsn);
             return Err(Error::Timeout { waiting_on: "sequencer".into(), need_lsn, have_lsn });
         }
-        if let Err(operation) = self.evaluate_operations(commit) {
-            return Ok(self.reject_request(Error::Conflict { operation, lsn: self.queue.end_lsn }));
+        if self.writer.is_overloaded()
+            || !(commit.has_capacity || self.queue.can_admit(now, commit.deadline))
+        {
+            return Err(OVERLOADED);
         }
-        let durability = self.append_working_set(&commit.transaction)?;
-        Ok(Decision { durability, verdict: Verdict::Appended })
+        // Invariant 13: a conflict is a record too, with no changes.
+        let conflict = self.evaluate_operations(commit).err().map(|index| index as u32);
+        if conflict.is_some() {
+            self.working_set.clear();
+        }
+        let durability = self.append_working_set(Outcome { conflict, ..outcome })?;
+        Ok(Decision { durability, verdict: conflict.map_or(Verdict::Appended, Verdict::Conflict) })
     }
 
     /// Fills the working set, or returns the index of the operation that conflicts.
@@ -256,11 +294,11 @@ impl Sequencer {
         Ok(())
     }
 
-    fn append_working_set(&mut self, transaction: &CheckedTransaction) -> Result<Durability> {
-        let &CheckedTransaction { id, digest, .. } = transaction;
+    fn append_working_set(&mut self, outcome: Outcome) -> Result<Durability> {
         let discards = self.working_set.resolve_discards();
         let patches: SmallVec<[_; 8]> = self.working_set.list_patches().collect();
-        let record_bytes = measure_commit(&discards, patches.iter().map(|&(_, patch)| patch));
+        let record_bytes =
+            measure_commit(outcome, &discards, patches.iter().map(|&(_, patch)| patch));
         if record_bytes > MAX_RECORD_BYTES {
             return Err(Error::Invalid(format!(
                 "the commit's record has {record_bytes} bytes, over the limit of {MAX_RECORD_BYTES}"
@@ -271,7 +309,7 @@ impl Sequencer {
             batch.has_discards |= !discards.is_empty();
             batch.bytes.reserve(record_bytes);
             let length =
-                encode_commit(&mut batch.bytes, id, digest, &discards, patches.iter().copied());
+                encode_outcome(&mut batch.bytes, outcome, &discards, patches.iter().copied());
             debug_assert_eq!(length, record_bytes);
             length
         });
@@ -282,7 +320,7 @@ impl Sequencer {
         for (page, patch) in patches {
             self.overlay.add_patch(page, patch, lsn.0);
         }
-        self.ids.insert_entry(CommitIdEntry { id, digest, lsn });
+        self.ids.insert_entry(CommitIdEntry { outcome, lsn });
         Ok(durability)
     }
 }

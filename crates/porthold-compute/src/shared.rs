@@ -1,7 +1,7 @@
 //! The state that a compute's callers and background tasks share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     /// Set once the driver has dropped its writer and its subscription for good.
     pub driver_exit: SetOnce<()>,
     pub is_stopped: AtomicBool,
+    /// Why the compute stopped by itself, if it did.
+    pub stop_reason: SetOnce<Error>,
     /// Mirrors `sequencer.is_some()`, for callers that must not block.
     pub is_primary: AtomicBool,
     /// Set from the opening of a writer until it is used or dropped.
@@ -41,6 +43,8 @@ pub(crate) struct Shared {
     pub is_replay_paused: AtomicBool,
     /// Present while this compute is the primary. Never held across an await or a cache call.
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
+    /// Mirrors [`Sequencer::get_search_lsn`].
+    pub id_search_lsn: CachePadded<AtomicU64>,
     pub inbox: CachePadded<Mutex<Inbox>>,
     /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
     pub driver_wakeup: CachePadded<Notify>,
@@ -60,7 +64,11 @@ impl Shared {
     #[cold]
     pub fn create_loading_error(&self) -> Error {
         let name = &self.config.identity.name;
-        Error::Unavailable(if self.is_stopped.load(Ordering::Relaxed) {
+        Error::Unavailable(if let Some(Error::Diverged(reason)) = self.stop_reason.get() {
+            format!(
+                "{name} has stopped, and must be opened again: the log has another history, as after a restore: {reason}"
+            )
+        } else if self.is_stopped.load(Ordering::Relaxed) {
             format!("{name} has stopped")
         } else if let Some(error) = self.monitor.get_last_error() {
             format!("{name} is waiting for the log: {error}")
@@ -96,7 +104,16 @@ impl Shared {
         let buffer = std::mem::take(&mut sequencer.request_buffer);
         let requests = lock_spinning(&self.inbox).take_requests(buffer);
         sequencer.execute_requests(requests, &self.counters);
+        self.publish_search_lsn(&sequencer);
         Some(sequencer)
+    }
+
+    fn publish_search_lsn(&self, sequencer: &Sequencer) {
+        let Lsn(search_lsn) = sequencer.get_search_lsn();
+        // Every commit reads this, and it changes only if ids are undated.
+        if self.id_search_lsn.load(Ordering::Relaxed) != search_lsn {
+            self.id_search_lsn.store(search_lsn, Ordering::Relaxed);
+        }
     }
 
     /// Runs `request` on the caller's thread, if this compute accepts commits (in `epoch`, if
@@ -111,6 +128,7 @@ impl Shared {
         };
         let is_open = lock_spinning(&self.inbox).find_epoch(epoch) == Some(sequencer.epoch);
         let result = is_open.then(|| request(&mut sequencer));
+        self.publish_search_lsn(&sequencer);
         let must_wake = sequencer.queue.can_send_batch();
         drop(sequencer);
         if must_wake {
@@ -140,6 +158,7 @@ impl Shared {
 
     pub fn open_sequencer(&self, sequencer: Sequencer) {
         let mut guard = self.sequencer.lock();
+        self.publish_search_lsn(&sequencer);
         lock_spinning(&self.inbox).open(sequencer.epoch);
         *guard = Some(sequencer);
         self.is_primary.store(true, Ordering::Relaxed);
@@ -165,6 +184,14 @@ impl Shared {
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
         self.close_sequencer();
+    }
+
+    /// Stops for good if `error` says that the log has another history (invariant 12).
+    pub fn stop_if_diverged(&self, error: &Error) {
+        if matches!(error, Error::Diverged(_)) && self.stop_reason.set(error.clone()).is_ok() {
+            tracing::error!(%error, "the compute has stopped, and must be restarted");
+            self.stop();
+        }
     }
 
     /// Returns the wall-clock time in milliseconds since the Unix epoch.

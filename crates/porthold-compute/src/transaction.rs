@@ -1,17 +1,22 @@
 //! A commit's input: its operations, their validation and their hashes.
 
 use bytes::{BufMut, Bytes};
-use porthold_core::{CommitId, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
+use porthold_core::{CommitId, Error, IdAge, Lsn, Outcome, PAGE_SIZE, PageId, PageRange, Result};
+use uuid::fmt::Hyphenated;
+use uuid::{Uuid, Variant, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// One atomic, serializable commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
-    /// A non-empty id that commits at most once, across restarts and failover. Resending it
-    /// returns the original LSN.
+    /// A non-empty id with one final outcome, across restarts and failover: resending it returns
+    /// the original LSN or conflict.
+    ///
+    /// A UUIDv7 in hyphenated text, such as from [`create_commit_id`], carries its own age, and so
+    /// does an id with `since`. Such a commit fails with [`Error::Expired`] once it is too old to
+    /// check. The log keeps the outcome of any other id for 24 hours, on disk.
     pub id: Bytes,
-    /// An LSN from before the first attempt. If the ids committed since then are no longer all
-    /// remembered, the commit fails with [`Error::Unknown`] instead of running.
+    /// An LSN from before the first attempt. Store it with `id`: every attempt must pass it.
     pub since: Option<Lsn>,
     /// At least one operation. Each sees the effect of the earlier ones.
     pub operations: Vec<Operation>,
@@ -131,6 +136,27 @@ impl Transaction {
     pub fn new(id: impl Into<Bytes>, operations: Vec<Operation>) -> Self {
         Self { id: id.into(), since: None, operations }
     }
+
+    /// Creates a transaction that its caller never resends, so its id never expires and takes no
+    /// disk space. After [`Error::Unknown`], only a read tells whether it committed.
+    pub fn without_resend(operations: Vec<Operation>) -> Self {
+        let id = Bytes::copy_from_slice(Uuid::now_v7().as_bytes());
+        Self { id, since: Some(Lsn(u64::MAX)), operations }
+    }
+}
+
+/// Returns a new id that carries the current time.
+pub fn create_commit_id() -> Bytes {
+    Uuid::now_v7().hyphenated().to_string().into()
+}
+
+/// Returns the age of a UUIDv7. Only the hyphenated form counts, since 1 in 64 random or hashed ids
+/// of 16 bytes or 32 digits has the same version bits.
+fn parse_id_age(id: &[u8]) -> Option<IdAge> {
+    let uuid = Uuid::try_parse_ascii(<&[u8; Hyphenated::LENGTH]>::try_from(id).ok()?).ok()?;
+    let is_dated =
+        uuid.get_version() == Some(Version::SortRand) && uuid.get_variant() == Variant::RFC4122;
+    IdAge::from_unix_seconds(uuid.get_timestamp().filter(|_| is_dated)?.to_unix().0)
 }
 
 /// Returns the form of a transaction's `id` that the log stores: 128 bits of its BLAKE3 hash.
@@ -140,8 +166,8 @@ pub fn hash_commit_id(id: &[u8]) -> CommitId {
 
 /// A validated transaction with its hashes.
 pub(crate) struct CheckedTransaction {
-    pub id: CommitId,
-    pub digest: u64,
+    /// The outcome if it commits.
+    pub outcome: Outcome,
     pub since: Option<Lsn>,
     pub operations: Vec<Operation>,
 }
@@ -162,7 +188,9 @@ impl CheckedTransaction {
                 .map_err(|reason| Error::Invalid(format!("operation={index} {reason}")))?;
             digest = operation.compute_digest(digest);
         }
-        Ok(Self { id: hash_commit_id(&id), digest, since, operations })
+        let age = parse_id_age(&id).or(since.map(|_| IdAge::SINCE)).unwrap_or(IdAge::UNDATED);
+        let outcome = Outcome { age, ..Outcome::new(hash_commit_id(&id), digest) };
+        Ok(Self { outcome, since, operations })
     }
 }
 
@@ -178,6 +206,23 @@ mod tests {
             Operation::Write { page: PageId(7), offset: 0, bytes }
         });
         let transaction = CheckedTransaction::new(Transaction::new("id", operations.into()), 8);
-        assert_eq!(transaction.unwrap().digest, 0x51FC37D60CF3702B);
+        assert_eq!(transaction.unwrap().outcome.digest, 0x51FC37D60CF3702B);
+    }
+
+    /// The UUID is RFC 9562's example, of 2022-02-22 19:22:22 UTC.
+    #[test]
+    fn takes_an_age_only_from_a_hyphenated_uuid_v7() {
+        for id in ["017f22e2-79b0-7cc3-98c4-dc0c0c07398f", "017F22E2-79B0-7CC3-98C4-DC0C0C07398F"] {
+            assert_eq!(parse_id_age(id.as_bytes()), Some(IdAge(1_645_557_742)));
+        }
+        for id in [
+            "017f22e279b07cc398c4dc0c0c07398f",
+            "017f22e2-79b0-4cc3-98c4-dc0c0c07398f",
+            "017f22e2-79b0-7cc3-18c4-dc0c0c07398f",
+            "f17f22e2-79b0-7cc3-98c4-dc0c0c07398f",
+            "pay-017f22e2-79b0-7cc3-98c4-dc0c0c07398f",
+        ] {
+            assert_eq!(parse_id_age(id.as_bytes()), None, "{id}");
+        }
     }
 }

@@ -49,6 +49,9 @@ pub struct Settings {
     /// How long the log keeps records that the page service has applied.
     #[serde(with = "serde_duration")]
     pub log_retention: Duration,
+    /// Bounds the disk space of each log node for the undated commit ids of the last 24 hours.
+    #[serde(with = "serde_size")]
+    pub commit_id_budget: ByteSize,
 }
 
 impl Default for Settings {
@@ -65,6 +68,7 @@ impl Default for Settings {
             max_staleness: Duration::from_secs(5),
             retention: Duration::from_secs(60),
             log_retention: Duration::from_secs(120),
+            commit_id_budget: ByteSize::gib(4),
         }
     }
 }

@@ -107,7 +107,7 @@ impl History {
         let views = patches.iter().map(|(&page, patch)| (page, patch.view()));
         let batch = self.add_record(|bytes| encode_commit(bytes, id, digest, &discards, views));
         let lsn = batch.end_lsn();
-        self.ids.push(CommitIdEntry { id, digest, lsn });
+        self.ids.push(CommitIdEntry { outcome: porthold_core::Outcome::new(id, digest), lsn });
         for page in Self::list_tracked_pages() {
             let is_discarded = discards.iter().any(|range| range.contains(page));
             if is_discarded || patches.contains_key(&page) {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use porthold_core::{Epoch, Error, LogBatch, LogService, Lsn, Record, Result, encode_epoch};
+use porthold_core::{
+    CommitId, Epoch, Error, LogBatch, LogService, Lsn, Record, Result, encode_epoch,
+};
 
 use crate::history::{History, create_identity};
 use crate::report::{create_deadline, ensure};
@@ -16,6 +18,7 @@ pub(crate) async fn run_read_checks(report: &mut Report, log: &dyn LogService, h
         .await;
     report.run_check("log: subscriptions have no gaps", check_subscriptions(log, history)).await;
     report.run_check("log: commit ids are complete", check_commit_ids(log, history)).await;
+    report.run_check("log: undated ids are found", check_id_search(log, history)).await;
 }
 
 pub(crate) async fn run_writer_checks(
@@ -69,6 +72,19 @@ async fn check_subscriptions(log: &dyn LogService, history: &History) -> Result<
     for start_lsn in history.batches.iter().map(|batch| batch.start_lsn).chain([Lsn(0)]) {
         let expected = bytes.get(start_lsn.0 as usize..).unwrap_or_default();
         expect_records(&mut log.subscribe(start_lsn), start_lsn, expected).await?;
+    }
+    Ok(())
+}
+
+async fn check_id_search(log: &dyn LogService, history: &History) -> Result<(), Outcome> {
+    let end_lsn = history.get_end_lsn();
+    let present = history.ids.iter().map(|entry| (entry.outcome.id, Some(*entry)));
+    for (id, expected) in present.chain([(CommitId([0xFF; 16]), None)]) {
+        let search = log.find_commit_id(id, end_lsn, create_deadline()).await?;
+        ensure!(
+            search.entry == expected && search.through_lsn >= end_lsn,
+            "got {search:?}, expected {expected:?} through lsn={end_lsn}"
+        );
     }
     Ok(())
 }

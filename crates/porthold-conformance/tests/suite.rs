@@ -23,7 +23,7 @@ async fn passes_the_reference_services_with_every_capability_set() {
         let report = check_services(&log, &MemoryPages::new(&log, Some(7))).await;
         assert!(report.is_conforming(), "{report}");
         let passed = list_checks(&report, |outcome| *outcome == Outcome::Passed);
-        assert_eq!(passed.len(), 11 - unsupported_count, "{report}");
+        assert_eq!(passed.len(), 12 - unsupported_count, "{report}");
     }
 }
 
@@ -101,6 +101,15 @@ impl LogService for BrokenServices {
         self.log.open_writer(previous_epoch, identity, deadline)
     }
 
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        self.log.find_commit_id(id, through_lsn, deadline)
+    }
+
     fn read_commit_ids(
         &self,
         after_lsn: Lsn,
@@ -110,7 +119,7 @@ impl LogService for BrokenServices {
         let is_complete = self.defect != Defect::MissingCommitId;
         Box::pin(self.log.read_commit_ids(after_lsn, through_lsn, deadline).map_ok(
             move |mut batch| {
-                batch.entries.retain(|entry| is_complete || entry.id.0[0] != 5);
+                batch.entries.retain(|entry| is_complete || entry.outcome.id.0[0] != 5);
                 batch
             },
         ))

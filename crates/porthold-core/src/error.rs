@@ -24,6 +24,12 @@ pub enum Error {
         /// The suggested delay.
         retry_after_ms: u32,
     },
+    /// The log has no space for another undated commit id. The attempt did not run.
+    #[error(
+        "OVERLOADED retry_after_ms=60000 the undated commit ids of the last 24 hours fill \
+         commit_id_budget: use UUIDv7 ids or SINCE, or raise that setting"
+    )]
+    IdBudgetFull,
     /// A node is starting, recovering or unreachable. Retry, on another node if there is one.
     #[error("LOADING {0}")]
     Unavailable(String),
@@ -35,7 +41,7 @@ pub enum Error {
         /// The lowest LSN that is still available.
         horizon: Lsn,
     },
-    /// A check of a commit failed, and nothing was committed.
+    /// A check of a commit failed, and nothing was committed. No attempt of the id ever commits.
     #[error("CONFLICT operation={operation} lsn={lsn}")]
     Conflict {
         /// The zero-based index of the operation that failed.
@@ -58,6 +64,14 @@ pub enum Error {
     /// The commit may or may not be durable. Resend the same id to settle it.
     #[error("UNKNOWN {0}")]
     Unknown(String),
+    /// The commit's id is too old to check. This attempt did not run, an earlier one may have
+    /// committed, and resending does not settle it.
+    #[error("EXPIRED {0}")]
+    Expired(String),
+    /// The log is no longer the history that this process has read. Discard everything that was
+    /// read from it, and connect again.
+    #[error("ERR the log has another history, as after a restore: {0}")]
+    Diverged(String),
     /// Credentials are missing, wrong or insufficient.
     #[error("NOAUTH {0}")]
     Unauthorized(String),

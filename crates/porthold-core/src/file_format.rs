@@ -17,6 +17,14 @@ impl FileFormat {
     /// The length of an encoded header.
     pub const HEADER_BYTES: usize = 32;
 
+    /// Returns the format to decode `bytes` with: their own version if it is an earlier one of
+    /// this format, and otherwise this one.
+    pub fn select_version(self, bytes: &[u8]) -> Self {
+        let version = bytes.get(8..12).map(|mut field| field.get_u32_le());
+        let version = version.filter(|version| (1..self.version).contains(version));
+        Self { version: version.unwrap_or(self.version), ..self }
+    }
+
     /// Encodes the header of a file that belongs to `database`.
     pub fn encode_header(self, database: DatabaseId) -> [u8; Self::HEADER_BYTES] {
         let mut header = [0; Self::HEADER_BYTES];

@@ -4,11 +4,13 @@ mod affinity;
 mod counters;
 mod error;
 mod file_format;
+mod filter;
 mod ids;
 mod initial_page;
 mod lineage;
 mod lock;
 mod log_service;
+mod outcome;
 mod page_service;
 mod patch;
 mod record;
@@ -17,19 +19,23 @@ mod redo;
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
 pub use error::{Error, Result};
 pub use file_format::FileFormat;
+pub use filter::BloomFilter;
 pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};
 pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
 pub use lock::lock_spinning;
 pub use log_service::{
-    ChangedPages, CommitIdBatch, CommitIdEntry, LogIndex, LogService, LogStatus, LogWriter,
-    PageChanges, PageChangesRequest, PageRecord, REMEMBERED_COMMIT_IDS, WriterIdentity,
+    ChangedPages, LogIndex, LogService, LogStatus, LogWriter, PageChanges, PageChangesRequest,
+    PageRecord, WriterIdentity,
+};
+pub use outcome::{
+    CommitIdBatch, CommitIdEntry, CommitIdSearch, IdAge, Outcome, REMEMBERED_COMMIT_IDS,
 };
 pub use page_service::{PageImage, PageRequest, PageService, Priority};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,
-    encode_commit, encode_epoch, encode_retention, measure_commit,
+    encode_commit, encode_epoch, encode_outcome, encode_retention, measure_commit,
 };
 pub use redo::{Change, PageMut, Redo};
 

@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
-use crate::Lsn;
+use crate::{Error, Lsn, Result};
 
-/// The random identity of one epoch.
+/// The random identity of one epoch. The epochs in version 1 files have none, and count as one
+/// epoch from LSN 0 with the id 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct EpochId(pub u64);
 
@@ -56,6 +57,16 @@ impl Lineage {
         }
         let index = self.0.partition_point(|epoch| epoch.after_lsn < lsn).checked_sub(1)?;
         Some(LogPosition { epoch_id: self.0[index].id, lsn })
+    }
+
+    /// Returns the id of the epoch of `lsn`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] if `lsn` is older than the first epoch.
+    pub fn find_epoch_id(&self, lsn: Lsn) -> Result<EpochId> {
+        let horizon = self.0.first().map_or(lsn, |epoch| epoch.after_lsn);
+        Ok(self.locate(lsn).ok_or(Error::TooOld { lsn, horizon })?.epoch_id)
     }
 
     /// Returns whether `position` provably belongs to this history.

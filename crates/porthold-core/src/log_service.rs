@@ -7,11 +7,9 @@ use futures::future::{self, BoxFuture};
 use futures::stream::BoxStream;
 
 use crate::{
-    CommitId, Deadline, Epoch, Error, LogBatch, Lsn, PageId, PageRange, Priority, Result, Retention,
+    CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch, Lsn,
+    PageId, PageRange, Priority, Result, Retention,
 };
-
-/// The minimum number of recent commit ids that a log service and a primary remember.
-pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
 
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,29 +117,10 @@ pub struct LogStatus {
     pub retention: Retention,
 }
 
-/// The outcome of one committed id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommitIdEntry {
-    /// The hash of the client's id.
-    pub id: CommitId,
-    /// The hash of the client's operations.
-    pub digest: u64,
-    /// The commit's LSN.
-    pub lsn: Lsn,
-}
-
-/// Every commit in `(after_lsn, through_lsn]`, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct CommitIdBatch {
-    /// The exclusive start of the interval.
-    pub after_lsn: Lsn,
-    /// The inclusive end of the interval.
-    pub through_lsn: Lsn,
-    /// The commits.
-    pub entries: Vec<CommitIdEntry>,
-}
-
 /// A durable, single-writer log of [`Record`](crate::Record)s.
+///
+/// One handle serves one history (invariant 12). If the log is replaced by another, as a restore
+/// does, the handle returns nothing of the new one, and its calls fail with [`Error::Diverged`].
 pub trait LogService: LogIndex {
     /// Returns a linearizable status, by the deadline.
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>>;
@@ -165,14 +144,31 @@ pub trait LogService: LogIndex {
 
     /// Streams adjacent batches, oldest first, whose last ends at the durable LSN `through_lsn`.
     ///
-    /// They hold every commit above `after_lsn`, or at least the last [`REMEMBERED_COMMIT_IDS`] of
-    /// them, even if the log was truncated. There is at least one batch, unless an error ends it.
+    /// They hold every outcome above `after_lsn`, or at least the last
+    /// [`REMEMBERED_COMMIT_IDS`](crate::REMEMBERED_COMMIT_IDS) of them, even if the log was
+    /// truncated. There is at least one batch, unless an error ends it.
     fn read_commit_ids(
         &self,
         after_lsn: Lsn,
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxStream<'static, Result<CommitIdBatch>>;
+
+    /// Searches the undated ids of the last 24 hours for `id`, at least through the durable LSN
+    /// `through_lsn`, even if the log was truncated. A primary asks once it has forgotten some.
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>>;
+
+    /// Returns a lineage that describes every LSN that this handle has returned. It never blocks.
+    ///
+    /// Without it, no cache outlives its process.
+    fn get_lineage(&self) -> Lineage {
+        Lineage::default()
+    }
 
     /// Returns the LSN of a commit that is at least `retention` old, or 0. It never blocks.
     ///
@@ -202,6 +198,11 @@ pub trait LogWriter: Send + Sync + 'static {
 
     /// Returns whether the log asks the writer to refuse new commits, as when a disk is nearly full.
     fn is_overloaded(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the log has no space for more undated ids.
+    fn is_id_budget_full(&self) -> bool {
         false
     }
 }

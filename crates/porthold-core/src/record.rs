@@ -4,13 +4,15 @@
 //! |---|---|
 //! | Header | `u32` total length, `u32` CRC-32C of the rest, `u8` kind |
 //! | Commit (1) | 16-byte id, `u64` digest, `u32` discard count, discards (`u64` first, `u64` count), then pages (`u64` page, `u16` length, patch) to the end |
+//! | Commit (4) | As kind 1, with a `u32` [`IdAge`](crate::IdAge) and a `u32` conflicting operation plus 1 (or 0) after the digest. Not both are 0 |
 //! | Epoch (2) | `u64` epoch |
 //! | Retention (3) | `u64` horizon, then pins (`u64` id, `u64` LSN, `u64` expiry) to the end |
 
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::{
-    Change, CommitId, Epoch, Error, Lsn, PageId, PageRange, PatchView, Result, compute_checksum,
+    Change, CommitId, Epoch, Error, Lsn, Outcome, PageId, PageRange, PatchView, Result,
+    compute_checksum,
 };
 
 /// The length of a record's header.
@@ -21,6 +23,7 @@ pub const MAX_RECORD_BYTES: usize = 1 << 30;
 const COMMIT: u8 = 1;
 const EPOCH: u8 = 2;
 const RETENTION: u8 = 3;
+const EXTENDED_COMMIT: u8 = 4;
 
 /// A snapshot pin, which keeps the retention horizon at or below `lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +48,7 @@ pub struct Retention {
 /// A decoded record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
-    /// One atomic commit.
+    /// One atomic commit, or a conflict, which changes no page.
     Commit(CommitView<'a>),
     /// The first record of a writer's epoch, appended by the log service.
     Epoch(Epoch),
@@ -56,10 +59,8 @@ pub enum Record<'a> {
 /// A validated commit record. Its discards apply first. A page has at most one patch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitView<'a> {
-    /// The hash of the client's id.
-    pub id: CommitId,
-    /// A hash of the client's operations, to detect an id reused for another commit.
-    pub digest: u64,
+    /// The outcome of the client's id.
+    pub outcome: Outcome,
     discards: &'a [u8],
     pages: &'a [u8],
 }
@@ -85,17 +86,20 @@ impl<'a> CommitView<'a> {
         discards.chain(self.pages().map(move |(page, record)| Change::Page { lsn, page, record }))
     }
 
-    fn parse(mut body: &'a [u8]) -> Option<Self> {
+    fn parse(mut body: &'a [u8], is_extended: bool) -> Option<Self> {
         let mut id = CommitId::default();
         body.try_copy_to_slice(&mut id.0).ok()?;
         let digest = body.try_get_u64_le().ok()?;
+        let extension =
+            if is_extended { body.try_get_u64_le().ok().filter(|word| *word != 0)? } else { 0 };
+        let outcome = Outcome::decode(id, digest, extension);
         let discard_count = body.try_get_u32_le().ok()? as usize;
         let (discards, pages) = body.split_at_checked(discard_count.checked_mul(16)?)?;
         let mut rest = pages;
         while !rest.is_empty() {
             PatchView::parse(split_page(&mut rest)?.1).ok()?;
         }
-        Some(Self { id, digest, discards, pages })
+        (outcome.conflict.is_none() || body.is_empty()).then_some(Self { outcome, discards, pages })
     }
 }
 
@@ -125,7 +129,9 @@ impl<'a> Record<'a> {
         }
         let (kind, mut body) = (header.get_u8(), &bytes[RECORD_HEADER_BYTES..length]);
         let record = match kind {
-            COMMIT => CommitView::parse(body).map(Self::Commit),
+            COMMIT | EXTENDED_COMMIT => {
+                CommitView::parse(body, kind == EXTENDED_COMMIT).map(Self::Commit)
+            }
             EPOCH if body.len() == 8 => Some(Self::Epoch(Epoch(body.get_u64_le()))),
             RETENTION if body.len() % 24 == 8 => Some(Self::Retention(Retention {
                 horizon: Lsn(body.get_u64_le()),
@@ -160,19 +166,20 @@ fn encode_record(output: &mut Vec<u8>, kind: u8, encode_body: impl FnOnce(&mut V
     length
 }
 
-/// Returns the length of the record that [`encode_commit`] would append.
+/// Returns the length of the record that [`encode_outcome`] would append.
 pub fn measure_commit<'a>(
+    outcome: Outcome,
     discards: &[PageRange],
     patches: impl IntoIterator<Item = PatchView<'a>>,
 ) -> usize {
-    let fixed_bytes = size_of::<CommitId>() + size_of::<u64>() + size_of::<u32>();
+    let extension_bytes = if outcome.encode_extension() == 0 { 0 } else { size_of::<u64>() };
+    let fixed_bytes = size_of::<CommitId>() + size_of::<u64>() + extension_bytes + size_of::<u32>();
     let page_header_bytes = size_of::<PageId>() + size_of::<u16>();
     let page_lengths = patches.into_iter().map(|patch| page_header_bytes + patch.as_bytes().len());
     RECORD_HEADER_BYTES + fixed_bytes + size_of_val(discards) + page_lengths.sum::<usize>()
 }
 
-/// Appends a commit record to `output` and returns its length. The caller must refuse a commit
-/// whose length exceeds [`MAX_RECORD_BYTES`].
+/// As [`encode_outcome`], for an undated id that commits.
 pub fn encode_commit<'a>(
     output: &mut Vec<u8>,
     id: CommitId,
@@ -180,9 +187,24 @@ pub fn encode_commit<'a>(
     discards: &[PageRange],
     pages: impl IntoIterator<Item = (PageId, PatchView<'a>)>,
 ) -> usize {
-    encode_record(output, COMMIT, |output| {
-        output.put_slice(&id.0);
-        output.put_u64_le(digest);
+    encode_outcome(output, Outcome::new(id, digest), discards, pages)
+}
+
+/// Appends a commit record to `output` and returns its length. The caller must refuse a commit
+/// whose length exceeds [`MAX_RECORD_BYTES`], and pass no changes with a conflict.
+pub fn encode_outcome<'a>(
+    output: &mut Vec<u8>,
+    outcome: Outcome,
+    discards: &[PageRange],
+    pages: impl IntoIterator<Item = (PageId, PatchView<'a>)>,
+) -> usize {
+    let extension = outcome.encode_extension();
+    encode_record(output, if extension == 0 { COMMIT } else { EXTENDED_COMMIT }, |output| {
+        output.put_slice(&outcome.id.0);
+        output.put_u64_le(outcome.digest);
+        if extension != 0 {
+            output.put_u64_le(extension);
+        }
         output.put_u32_le(discards.len() as u32);
         for range in discards {
             output.put_u64_le(range.first.0);
@@ -229,15 +251,14 @@ impl LogBatch {
         Lsn(self.start_lsn.0 + self.bytes.len() as u64)
     }
 
-    /// Returns where each record starts, and its length and checksum as one little-endian word.
-    /// Unlike [`Self::records`], it reads nothing else and verifies nothing.
-    pub fn list_headers(&self) -> impl Iterator<Item = (Lsn, u64)> {
+    /// Returns where each record starts. Unlike [`Self::records`], it verifies nothing.
+    pub fn list_start_lsns(&self) -> impl Iterator<Item = Lsn> {
         let mut offset = 0;
         std::iter::from_fn(move || {
-            let header = u64::from_le_bytes(*self.bytes.get(offset..)?.first_chunk()?);
+            let length = self.bytes.get(offset..)?.try_get_u32_le().ok()?;
             let start_lsn = Lsn(self.start_lsn.0 + offset as u64);
-            offset += (header as u32 as usize).max(RECORD_HEADER_BYTES);
-            Some((start_lsn, header))
+            offset += (length as usize).max(RECORD_HEADER_BYTES);
+            Some(start_lsn)
         })
     }
 

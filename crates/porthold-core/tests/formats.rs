@@ -49,7 +49,10 @@ fn records_round_trip_and_reject_every_flipped_byte() {
     let batch = LogBatch { start_lsn: Lsn(100), bytes: bytes.clone().into() };
     let records: Vec<_> = batch.records().map(Result::unwrap).collect();
     let (lsn, Record::Commit(commit)) = records[0] else { panic!("expected a commit") };
-    assert_eq!((lsn, commit.id, commit.digest), (Lsn(100 + length as u64), CommitId([1; 16]), 2));
+    assert_eq!(
+        (lsn, commit.outcome.id, commit.outcome.digest),
+        (Lsn(100 + length as u64), CommitId([1; 16]), 2)
+    );
     let page_change = Change::Page { lsn, page: PageId(5), record: patch.view().as_bytes() };
     assert!(commit.changes(lsn).eq([Change::Discard { lsn, range }, page_change]));
     assert_eq!(records[1].1, Record::Epoch(Epoch(3)));

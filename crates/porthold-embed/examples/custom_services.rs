@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use porthold_core::{
-    Change, CommitIdBatch, CommitIdEntry, CommitView, Deadline, Epoch, Error, LogBatch, LogIndex,
-    LogService, LogStatus, LogWriter, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
-    PatchRedo, Record, Redo, Result, WriterIdentity, encode_epoch,
+    Change, CommitId, CommitIdBatch, CommitIdEntry, CommitIdSearch, CommitView, Deadline, Epoch,
+    Error, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PAGE_SIZE, PageId, PageImage,
+    PageRequest, PageService, PatchRedo, Record, Redo, Result, WriterIdentity, encode_epoch,
 };
 use porthold_embed::{Compute, ComputeConfig, Operation, Position, ReadOptions, Transaction};
 use tokio::sync::watch;
@@ -134,9 +134,21 @@ impl LogService for Services {
         _deadline: Deadline,
     ) -> BoxStream<'static, Result<CommitIdBatch>> {
         let entries = (self.0.borrow().list_commits(through_lsn))
-            .map(|(lsn, commit)| CommitIdEntry { id: commit.id, digest: commit.digest, lsn })
+            .map(|(lsn, commit)| CommitIdEntry { outcome: commit.outcome, lsn })
             .collect();
-        Box::pin(stream::iter([Ok(CommitIdBatch { after_lsn: Lsn(0), through_lsn, entries })]))
+        Box::pin(stream::iter([Ok(CommitIdBatch { through_lsn, entries, ..Default::default() })]))
+    }
+
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        _deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        let entry = (self.0.borrow().list_commits(through_lsn))
+            .map(|(lsn, commit)| CommitIdEntry { outcome: commit.outcome, lsn })
+            .find(|entry| entry.outcome.id == id);
+        Box::pin(future::ok(CommitIdSearch { entry, through_lsn }))
     }
 }
 

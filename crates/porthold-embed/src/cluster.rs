@@ -8,7 +8,7 @@ use porthold_cluster::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use porthold_core::{Deadline, Error, Result};
-use porthold_rpc::{Credentials, LogClient, PageClient, Transport};
+use porthold_rpc::{Credentials, LogClient, Transport};
 
 use crate::BlockingCompute;
 use crate::blocking::BackgroundRuntime;
@@ -158,8 +158,8 @@ impl ClusterHandle {
         self.config.identity.name += &format!("-{:08x}", rand::random::<u32>());
         let deadline = Deadline::now() + self.timeout;
         let (name, transport) = (&self.config.identity.name, Transport::new(self.credentials));
-        let log = LogClient::new(self.cluster.clone(), transport.clone(), name)?;
-        let pages = PageClient::new(self.cluster, transport, name)?;
+        let log = LogClient::new(self.cluster, transport, name)?;
+        let pages = log.connect_pages()?;
         let compute = Compute::start(self.config, Arc::new(log), Arc::new(pages))?;
         match mode {
             OpenMode::Replica => compute.wait_until_ready(deadline).await?,

@@ -113,7 +113,7 @@ pub fn classify_error(message: &str) -> Failure {
         Some("TOOOLD") => Failure::TooOld,
         Some("CONFLICT") => Failure::Conflict,
         Some("READONLY") => Failure::ReadOnly,
-        Some("UNKNOWN") => Failure::Unknown,
+        Some("UNKNOWN" | "EXPIRED") => Failure::Unknown,
         Some("NOAUTH") => Failure::NoAuth,
         _ => Failure::Err,
     }

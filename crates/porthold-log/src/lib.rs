@@ -3,6 +3,7 @@
 //! [`start_node`] runs one node. Computes and page nodes reach the service through
 //! [`porthold_rpc::LogClient`]. `docs/log-service.md` describes the design and the file formats.
 
+mod commit_ids;
 mod consensus;
 mod index;
 mod maintenance;

@@ -59,7 +59,7 @@ pub async fn start_node_with_options(
     let shared = Arc::new(Shared {
         retention_clocks: retention_clocks.into(),
         expired_commit_lsn: Default::default(),
-        observations: Observations::new(&cluster, manifest.observed_lsn),
+        observations: Observations::new(&options, manifest.observed_lsn),
         cluster,
         transport,
         options,
@@ -75,6 +75,9 @@ pub async fn start_node_with_options(
         applied_index: Default::default(),
         current_at: Default::default(),
         durable_reports: Default::default(),
+        archive_index: Default::default(),
+        undated_id_bytes: Default::default(),
+        is_id_budget_full: Default::default(),
         is_disk_low: Default::default(),
         is_ingest_stopped: Default::default(),
         failure: Default::default(),
@@ -152,6 +155,7 @@ impl Node for LogNode {
             ("log_is_leader", view.is_some_and(|view| view.leadership.is_some()).into()),
             ("log_is_current", shared.is_current().into()),
             ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
+            ("log_undated_id_bytes", shared.undated_id_bytes.load(Ordering::Relaxed)),
             ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_index_bytes", shared.index.count_memory_bytes() as u64),
             ("log_observed_lsn", shared.observations.get_highest_lsn()),
@@ -175,6 +179,7 @@ impl Node for LogNode {
             let is_stopped = match command {
                 AdminCommand::StopIngest => true,
                 AdminCommand::HoldLag { bytes: 0 } => false,
+                AdminCommand::SkipPageNodes => return self.shared.skip_page_nodes(),
                 _ => {
                     return Err(Error::Invalid(format!(
                         "{command:?} does not apply to a log node"

@@ -4,16 +4,17 @@
 //! valid and still end before the last commit. But the remaining log node, the page nodes and the
 //! computes remember how far the log once reached. See `journal/lost-log-records.md`.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use porthold_config::{ClusterConfig, Role};
-use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::wire::LogObservation;
+use porthold_config::{NodeConfig, Role};
+use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
+use porthold_rpc::log_codec::decode_epochs;
+use porthold_rpc::wire::{LogCheckpoint, LogObservation};
 
+use crate::LogOptions;
 use crate::consensus::View;
 use crate::shared::Shared;
 
@@ -24,18 +25,19 @@ pub(crate) struct Observations {
     /// The highest committed LSN that a client has reported since this node started. It is not
     /// saved, so an operator can withdraw it by stopping the client and restarting the node.
     client_lsn: AtomicU64,
-    /// The page nodes and computes of the cluster file that have not reported since `started_at`.
-    unreported_nodes: Mutex<BTreeSet<String>>,
+    /// The last LSN that each node of the cluster file has reported since `started_at`.
+    reported_lsns: Mutex<BTreeMap<String, u64>>,
+    waits_for_shards: AtomicBool,
     started_at: Instant,
 }
 
 impl Observations {
-    pub fn new(cluster: &ClusterConfig, replicated_lsn: u64) -> Self {
-        let nodes = cluster.nodes.iter().filter(|node| node.role != Role::Log);
+    pub fn new(options: &LogOptions, replicated_lsn: u64) -> Self {
         Self {
             replicated_lsn: replicated_lsn.into(),
             client_lsn: AtomicU64::new(0),
-            unreported_nodes: Mutex::new(nodes.map(|node| node.name.clone()).collect()),
+            reported_lsns: Mutex::default(),
+            waits_for_shards: options.waits_for_shards.into(),
             started_at: Instant::now(),
         }
     }
@@ -69,16 +71,44 @@ impl Shared {
         if is_trusted {
             // In this order, so that recovery sees the LSN of every node that has reported.
             self.observations.client_lsn.fetch_max(observation.committed_lsn, Ordering::SeqCst);
-            self.observations.unreported_nodes.lock().remove(&observation.client);
+            if self.cluster.nodes.iter().any(|node| node.name == observation.client) {
+                let mut reported_lsns = self.observations.reported_lsns.lock();
+                reported_lsns.insert(observation.client.clone(), observation.committed_lsn);
+            }
         }
         ClientObservation { observation, is_trusted }
     }
 
-    /// Returns a node that has not reported, until `observation_timeout` after the start.
-    pub fn find_unreported_node(&self) -> Option<String> {
-        let Observations { unreported_nodes, started_at, .. } = &self.observations;
-        let node = unreported_nodes.lock().first().cloned();
-        node.filter(|_| started_at.elapsed() < self.options.observation_timeout)
+    /// Describes a report that the recovery of a majority still waits for.
+    pub fn find_missing_report(&self) -> Option<String> {
+        let Observations { reported_lsns, waits_for_shards, started_at, .. } = &self.observations;
+        let reported_lsns = reported_lsns.lock();
+        let get_report = |node: &NodeConfig| reported_lsns.get(&node.name).copied();
+        // A copy that reports nothing may have lost its disk, and speaks only for itself.
+        let is_unheard = |shard: &u32| {
+            let copies =
+                self.cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(*shard));
+            let reports: Vec<_> = copies.map(get_report).collect();
+            reports.contains(&None) && reports.iter().all(|lsn| lsn.is_none_or(|lsn| lsn == 0))
+        };
+        if waits_for_shards.load(Ordering::Relaxed)
+            && let Some(shard) = (0..self.cluster.shard_count).find(is_unheard)
+        {
+            return Some(format!(
+                "a page node of shard={shard}, which shows whether the log disks are old. Start \
+                 one, or run `porthold skip-page-nodes` if every copy is lost for good"
+            ));
+        }
+        let mut nodes = self.cluster.nodes.iter().filter(|node| node.role != Role::Log);
+        let node = nodes.find(|node| get_report(node).is_none())?;
+        (started_at.elapsed() < self.options.observation_timeout).then(|| node.name.clone())
+    }
+
+    /// Ends the wait for a copy of every shard, until this process exits.
+    pub fn skip_page_nodes(&self) -> Result<()> {
+        tracing::warn!("an operator has ended the wait for the page nodes");
+        self.observations.waits_for_shards.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Returns a view that includes every commit made before the call (invariant 9), or fails the
@@ -103,28 +133,30 @@ impl Shared {
 }
 
 impl ClientObservation {
-    /// Compares the client's last record with the log's, which detects a loss even after the log
-    /// has grown past it. Returns false if this node has not committed that far yet.
-    pub async fn verify_last_record(&self, shared: &Arc<Shared>) -> Result<bool> {
-        let Some(record) = self.observation.last_record else { return Ok(true) };
-        if shared.get_storage()?.table.read().get_committed().end_lsn <= record.start_lsn {
-            return Ok(false);
+    /// Returns the LSN that a node must have committed before it can check the client's history.
+    pub fn get_position_lsn(&self) -> Lsn {
+        Lsn(self.observation.position_lsn)
+    }
+
+    /// Checks that the client's position is in the history of `committed` (invariant 12), which
+    /// must be the log's end or reach that position.
+    pub fn check_history(&self, shared: &Shared, committed: &LogCheckpoint) -> Result<()> {
+        let LogObservation { ref client, epoch_id, position_lsn, is_saved, .. } = self.observation;
+        let position = LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(position_lsn) };
+        let lineage = decode_epochs(committed.get_epochs());
+        if position_lsn > committed.end_lsn || lineage.contradicts(position) {
+            let reason =
+                format!("{client:?} has seen other records at or below lsn={position_lsn}");
+            return Err(if self.is_trusted {
+                shared.fail_after_loss(&reason)
+            } else {
+                Error::Diverged(reason)
+            });
+        } else if !is_saved && !lineage.contains(position) {
+            return Err(Error::Diverged(format!(
+                "lsn={position_lsn} of {client:?} is too old to compare"
+            )));
         }
-        let start_lsn = Lsn(record.start_lsn);
-        let header = shared.run_blocking(move |_, storage| storage.read_record_header(start_lsn));
-        match header.await {
-            Ok(header) if header == Some(record.header) => Ok(true),
-            Err(Error::TooOld { .. }) => Ok(true),
-            Err(error) => Err(error),
-            Ok(_) => {
-                let client = &self.observation.client;
-                let reason = format!("{client:?} has seen another record at start_lsn={start_lsn}");
-                Err(if self.is_trusted {
-                    shared.fail_after_loss(&reason)
-                } else {
-                    Error::Invalid(format!("{LOSS_MESSAGE}: {reason}"))
-                })
-            }
-        }
+        Ok(())
     }
 }

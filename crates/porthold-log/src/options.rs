@@ -18,6 +18,8 @@ pub struct LogOptions {
     pub max_index_bytes: usize,
     /// The minimum number of commit ids that outlive truncation.
     pub remembered_commit_ids: usize,
+    /// How long the outcome of an undated id is kept.
+    pub undated_id_retention: Duration,
     /// With less free disk space than this, the writer is asked to refuse commits.
     pub min_free_disk_bytes: u64,
     /// A follower stands for election after 1 to 1.5 times this long without a leader.
@@ -25,6 +27,8 @@ pub struct LogOptions {
     /// If a majority of the log nodes has restarted, each waits up to this long after its start for
     /// every page node and compute to report how much of the log it has seen.
     pub observation_timeout: Duration,
+    /// Whether it also waits, without a timeout, for a copy of every shard.
+    pub waits_for_shards: bool,
     /// How often commit ids are saved, the log is truncated and the free space is checked.
     pub maintenance_interval: Duration,
 }
@@ -37,9 +41,11 @@ impl Default for LogOptions {
             index_run_bytes: 64 << 20,
             max_index_bytes: 2 << 30,
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
+            undated_id_retention: Duration::from_secs(24 * 3600),
             min_free_disk_bytes: 1 << 30,
             election_timeout: Duration::from_millis(400),
             observation_timeout: Duration::from_secs(3),
+            waits_for_shards: true,
             maintenance_interval: Duration::from_millis(250),
         }
     }

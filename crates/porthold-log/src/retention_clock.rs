@@ -14,7 +14,7 @@ use porthold_rpc::wire::log_retention_samples::Sample;
 /// Bounds the number of samples, and so the resolution.
 const SAMPLES_PER_PERIOD: u64 = 64;
 
-fn get_unix_ms() -> u64 {
+pub(crate) fn get_unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 

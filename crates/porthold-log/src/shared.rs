@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::LogOptions;
+use crate::commit_ids::ArchiveIndex;
 use crate::consensus::ConsensusHandle;
 use crate::index::PageIndex;
 use crate::observations::Observations;
@@ -52,6 +53,9 @@ pub(crate) struct Shared {
     /// The LSN of a commit that is at least `retention` old.
     pub expired_commit_lsn: AtomicU64,
     pub observations: Observations,
+    pub archive_index: ArchiveIndex,
+    pub undated_id_bytes: AtomicU64,
+    pub is_id_budget_full: AtomicBool,
     pub is_disk_low: AtomicBool,
     pub is_ingest_stopped: AtomicBool,
     pub failure: OnceLock<Error>,

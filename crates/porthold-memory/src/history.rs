@@ -54,11 +54,7 @@ impl History {
                 Record::Epoch(epoch) => self.epoch = epoch,
                 Record::Retention(retention) => self.retentions.push((lsn, retention)),
                 Record::Commit(commit) => {
-                    self.commit_ids.push(CommitIdEntry {
-                        id: commit.id,
-                        digest: commit.digest,
-                        lsn,
-                    });
+                    self.commit_ids.push(CommitIdEntry { outcome: commit.outcome, lsn });
                     self.discards.extend(commit.discards().map(|range| (lsn, range)));
                     for (page, patch) in commit.pages() {
                         let patch = batch.bytes.slice_ref(patch);

@@ -1,12 +1,13 @@
 //! The in-memory log: its state and the controls of a test.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use porthold_core::{
-    Change, CommitId, Epoch, Error, LogBatch, LogStatus, Lsn, PageChangesRequest, PageId,
-    PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record, Result, Retention, WriterIdentity,
-    encode_commit, encode_epoch, encode_retention,
+    Change, CommitId, Epoch, EpochId, EpochStart, Error, Lineage, LogBatch, LogStatus, Lsn,
+    PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record,
+    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_retention,
 };
 
 use crate::history::History;
@@ -28,6 +29,8 @@ pub struct LogOptions {
     pub max_batch_records: usize,
     /// How many commit ids `read_commit_ids` returns. Default: [`REMEMBERED_COMMIT_IDS`].
     pub commit_id_limit: usize,
+    /// Determines the epochs' ids. Default: random.
+    pub seed: u64,
 }
 
 impl Default for LogOptions {
@@ -39,6 +42,7 @@ impl Default for LogOptions {
             segment_bytes: 4096,
             max_batch_records: 1024,
             commit_id_limit: REMEMBERED_COMMIT_IDS,
+            seed: RandomState::new().hash_one(0),
         }
     }
 }
@@ -60,6 +64,8 @@ pub struct LogGates {
     pub changed_pages: CallGates<(Lsn, Lsn)>,
     /// `read_commit_ids`, described by `(after_lsn, through_lsn)`.
     pub commit_ids: CallGates<(Lsn, Lsn)>,
+    /// `find_commit_id`.
+    pub id_search: CallGates<CommitId>,
 }
 
 #[derive(Default)]
@@ -71,9 +77,21 @@ pub(crate) struct LogState {
     pub writer: Option<WriterIdentity>,
     pub is_writer_active: bool,
     pub is_overloaded: bool,
+    pub is_id_budget_full: bool,
+    pub lineage: Lineage,
+    /// How many epoch ids were drawn.
+    epoch_id_count: u64,
 }
 
 impl LogState {
+    /// Gives the next records a new epoch id.
+    fn extend_lineage(&mut self) {
+        self.epoch_id_count += 1;
+        let id = EpochId(self.options.seed.wrapping_add(self.epoch_id_count));
+        self.lineage =
+            self.lineage.with_epoch(EpochStart { after_lsn: self.history.end_lsn(), id });
+    }
+
     fn append_record(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> usize) -> Lsn {
         let mut bytes = Vec::new();
         encode(&mut bytes);
@@ -94,17 +112,24 @@ impl LogState {
 ///
 /// The inherent methods act at once and bypass the gates. The `commit_*` methods append without a
 /// writer, so do not use them while a primary is running.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct MemoryLog {
     pub(crate) state: Arc<Monitor<LogState>>,
     gates: Arc<LogGates>,
 }
 
+impl Default for MemoryLog {
+    fn default() -> Self {
+        Self::new(LogOptions::default())
+    }
+}
+
 impl MemoryLog {
     /// Creates an empty log.
     pub fn new(options: LogOptions) -> Self {
-        let log = Self::default();
+        let log = Self { state: Arc::default(), gates: Arc::default() };
         log.set_options(options);
+        log.state.modify(LogState::extend_lineage);
         log
     }
 
@@ -203,6 +228,7 @@ impl MemoryLog {
             if state.history.epoch != previous_epoch {
                 return Err(Error::Fenced { epoch: state.history.epoch });
             }
+            state.extend_lineage();
             state.writer = Some(identity);
             state.is_writer_active = true;
             Ok(state.append_record(|output| encode_epoch(output, Epoch(previous_epoch.0 + 1))))
@@ -243,6 +269,11 @@ impl MemoryLog {
     /// Sets what [`LogWriter::is_overloaded`](porthold_core::LogWriter::is_overloaded) returns.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.state.modify(|state| state.is_overloaded = is_overloaded);
+    }
+
+    /// Sets what [`LogWriter::is_id_budget_full`](porthold_core::LogWriter::is_id_budget_full) returns.
+    pub fn set_id_budget_full(&self, is_full: bool) {
+        self.state.modify(|state| state.is_id_budget_full = is_full);
     }
 
     /// Waits until the log ends at or above `lsn`. Cancel safe.

@@ -4,9 +4,9 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use porthold_core::{
-    ChangedPages, CommitIdBatch, Deadline, Epoch, Error, LogBatch, LogIndex, LogService, LogStatus,
-    LogWriter, Lsn, PageChanges, PageChangesRequest, PageRecord, Patch, PatchView, Result,
-    WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, IdAge, Lineage,
+    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
+    PageRecord, Patch, PatchView, Result, WriterIdentity,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -71,15 +71,27 @@ impl MemoryLog {
         let forgotten = &ids[..ids.len().saturating_sub(state.options.commit_id_limit)];
         after_lsn = forgotten.last().map_or(after_lsn, |entry| entry.lsn.max(after_lsn));
         let ids = &ids[ids.partition_point(|entry| entry.lsn <= after_lsn)..];
+        let forgotten_age =
+            forgotten.iter().map(|entry| entry.outcome.age).max().unwrap_or_default();
         let mut batches = Vec::new();
         for entries in ids.chunks(state.options.max_batch_records) {
             let through_lsn = entries[entries.len() - 1].lsn;
-            batches.push(CommitIdBatch { after_lsn, through_lsn, entries: entries.to_vec() });
+            batches.push(CommitIdBatch {
+                after_lsn,
+                through_lsn,
+                entries: entries.to_vec(),
+                forgotten_age,
+            });
             after_lsn = through_lsn;
         }
         match batches.last_mut() {
             Some(last) => last.through_lsn = through_lsn,
-            None => batches.push(CommitIdBatch { after_lsn, through_lsn, entries: Vec::new() }),
+            None => batches.push(CommitIdBatch {
+                after_lsn,
+                through_lsn,
+                entries: Vec::new(),
+                forgotten_age,
+            }),
         }
         batches
     }
@@ -165,6 +177,27 @@ impl LogService for MemoryLog {
         };
         batches.flatten_stream().boxed()
     }
+
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        let call = self.gates().id_search.call(id, async move {
+            self.wait_for_lsn(through_lsn).await;
+            let history = &self.state.lock().history;
+            let mut undated =
+                history.commit_ids.iter().filter(|entry| entry.outcome.age == IdAge::UNDATED);
+            let entry = undated.find(|entry| entry.outcome.id == id).copied();
+            Ok(CommitIdSearch { entry, through_lsn: history.end_lsn() })
+        });
+        self.enforce_deadline(deadline, through_lsn, call).boxed()
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        self.state.lock().lineage.clone()
+    }
 }
 
 type Append = (LogBatch, oneshot::Sender<Result<()>>);
@@ -208,6 +241,10 @@ impl LogWriter for Writer {
 
     fn is_overloaded(&self) -> bool {
         self.log.state.lock().is_overloaded
+    }
+
+    fn is_id_budget_full(&self) -> bool {
+        self.log.state.lock().is_id_budget_full
     }
 }
 

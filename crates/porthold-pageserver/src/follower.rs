@@ -60,11 +60,13 @@ impl Follower {
         Self { shared, store, ingest_jobs, log_end_lsn: Lsn(0), pending_horizons: VecDeque::new() }
     }
 
-    /// Follows the log until it no longer has the next record, then returns the log's start.
-    pub async fn follow_log(mut self) -> Lsn {
+    /// Follows the log until it no longer has the next record, then returns the log's start. Fails
+    /// if the log has another history.
+    pub async fn follow_log(mut self) -> Result<Lsn> {
         loop {
             match self.follow_subscription().await {
-                Err(Error::TooOld { horizon, .. }) => return horizon,
+                Err(Error::TooOld { horizon, .. }) => return Ok(horizon),
+                Err(error @ Error::Diverged(_)) => return Err(error),
                 Err(error) => tracing::warn!(%error, "log subscription failed"),
             }
             sleep(RESUBSCRIBE_DELAY).await;
@@ -88,6 +90,7 @@ impl Follower {
     }
 
     async fn apply_batch(&mut self, mut batch: LogBatch) -> Result<()> {
+        self.store.follow_lineage(self.shared.log.get_lineage())?;
         loop {
             while !self.store.has_room() {
                 sleep(BACKPRESSURE_INTERVAL).await;

@@ -27,7 +27,8 @@ impl CurrentStore {
     }
 
     fn read_page(&self, request: &ReadRequest, mode: IoMode) -> Result<Option<ReadReply>> {
-        let Some(image) = self.get().read_page(request.page, request.high_lsn, mode)? else {
+        let store = self.get();
+        let Some(image) = store.read_page(request.page, request.high_lsn, mode)? else {
             return Ok(None);
         };
         // Recovery may have replaced the store with an older one since the request was admitted.
@@ -38,6 +39,7 @@ impl CurrentStore {
         Ok(Some(ReadReply {
             low_lsn: image.page_lsn,
             high_lsn: image.through_lsn,
+            epoch_id: store.find_epoch_id(image.through_lsn)?,
             bytes: image.bytes,
         }))
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn};
+use porthold_core::{Error, LogPosition, LogStatus, Lsn};
 use porthold_rpc::NodeState;
 use porthold_rpc::page_reads::ReadClient;
 use tokio::time::{Instant, sleep};
@@ -29,16 +29,51 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
     loop {
         let store = shared.store.get();
         let log_start_lsn = tokio::select! {
-            log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log() => Some(log_start_lsn),
-            () = serve_until_damaged(&shared, &store) => None,
+            log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log() => log_start_lsn.map(Some),
+            error = detect_other_history(&shared, &store) => Err(error),
+            () = serve_until_damaged(&shared, &store) => Ok(None),
             never = maintain_store(&shared, &store) => match never {},
         };
         drop(store);
+        let log_start_lsn = match log_start_lsn {
+            Ok(log_start_lsn) => log_start_lsn,
+            // The runs may be the only copy of commits that the log has lost, so they are kept.
+            Err(error) => {
+                tracing::error!(%error, "restore the log's disks, or empty this node's to rebuild it");
+                shared.set_state(NodeState::Failed);
+                return std::future::pending().await;
+            }
+        };
         shared.set_state(NodeState::Loading);
         reopen_store(&shared).await;
         match log_start_lsn {
             Some(log_start_lsn) => rebuild_from_peer(&shared, log_start_lsn).await,
             None => drop(shared.damage_count.fetch_add(1, Relaxed)),
+        }
+    }
+}
+
+/// Compares the opened runs with the log, which an idle log's subscription does not (invariant 12).
+async fn detect_other_history(shared: &Shared, store: &Store) -> Error {
+    let durable_lsn = store.get_progress().durable_lsn;
+    let position =
+        store.find_epoch_id(durable_lsn).map(|epoch_id| LogPosition { epoch_id, lsn: durable_lsn });
+    let status = read_status(shared).await;
+    let lineage = shared.log.get_lineage();
+    if status.end_lsn < durable_lsn || position.is_ok_and(|position| lineage.contradicts(position))
+    {
+        return Error::Diverged(format!(
+            "this node has other records at or below lsn={durable_lsn}"
+        ));
+    }
+    std::future::pending().await
+}
+
+async fn read_status(shared: &Shared) -> LogStatus {
+    loop {
+        match shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await {
+            Ok(status) => return status,
+            Err(_) => sleep(STATUS_RETRY_DELAY).await,
         }
     }
 }
@@ -71,14 +106,7 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
             sleep(CATCH_UP_INTERVAL).await;
         }
     };
-    let reach_log = async {
-        loop {
-            match shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await {
-                Ok(status) => return wait_for_lsn(status.end_lsn).await,
-                Err(_) => sleep(STATUS_RETRY_DELAY).await,
-            }
-        }
-    };
+    let reach_log = async { wait_for_lsn(read_status(shared).await.end_lsn).await };
     let reach_peer = async {
         // The only copy of a shard has no client.
         let peers =

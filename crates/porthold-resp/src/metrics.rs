@@ -40,12 +40,12 @@ impl Counters {
     pub(crate) fn count_error(&self, error: &Error) {
         self.increment(match error {
             Error::Timeout { .. } => Counter::TimeoutErrors,
-            Error::Overloaded { .. } => Counter::OverloadedErrors,
+            Error::Overloaded { .. } | Error::IdBudgetFull => Counter::OverloadedErrors,
             Error::Unavailable(_) => Counter::LoadingErrors,
             Error::TooOld { .. } => Counter::TooOldErrors,
             Error::Conflict { .. } => Counter::ConflictErrors,
             Error::ReadOnly { .. } => Counter::ReadOnlyErrors,
-            Error::Fenced { .. } | Error::Unknown(_) => Counter::UnknownErrors,
+            Error::Fenced { .. } | Error::Unknown(_) | Error::Expired(_) => Counter::UnknownErrors,
             Error::Unauthorized(_) => Counter::AuthenticationErrors,
             _ => Counter::OtherErrors,
         });

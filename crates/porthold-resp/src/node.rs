@@ -51,7 +51,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
     let log = LogClient::new(cluster.clone(), transport.clone(), &node.name)?;
     let log = Arc::new(log.with_observation_file(&context.data_directory));
-    let pages = Arc::new(PageClient::new(cluster.clone(), transport.clone(), &node.name)?);
+    let pages = Arc::new(log.connect_pages()?);
     let mut config = ComputeConfig::for_node(cluster, node);
     config.cache.shared_memory = shared_memory_path
         .clone()
@@ -105,6 +105,9 @@ impl Node for ComputeNode {
                 }
                 AdminCommand::StopIngest => self.compute.set_replay_paused(true),
                 AdminCommand::HoldLag { bytes: 0 } => self.compute.set_replay_paused(false),
+                AdminCommand::SkipPageNodes => {
+                    return Err(Error::Invalid("only a log node waits for page nodes".into()));
+                }
                 AdminCommand::HoldLag { bytes } => {
                     return Err(Error::Invalid(format!(
                         "lag with bytes={bytes} applies only to page nodes"

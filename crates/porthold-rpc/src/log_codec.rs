@@ -1,20 +1,20 @@
-//! The encodings that log nodes and their clients share: packets, commit ids and page sets.
+//! The encodings that log nodes and their clients share: packets, ids, epochs and page sets.
 
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::stream::{self, Stream, StreamExt};
 use porthold_core::{
-    CommitId, CommitIdEntry, DatabaseId, Error, Lsn, MAX_RECORD_BYTES, PageId, Result,
-    compute_checksum,
+    CommitIdEntry, DatabaseId, EpochId, EpochStart, Error, Lineage, Lsn, MAX_RECORD_BYTES, PageId,
+    Result, compute_checksum,
 };
 use prost::Message;
 use prost::encoding::decode_varint;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
 use crate::wire::{LogFragment, decode_status};
-
-/// The length of an encoded [`CommitIdEntry`].
-pub const COMMIT_ID_ENTRY_BYTES: usize = 32;
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 
@@ -52,6 +52,15 @@ pub fn split_packet<Header: Message>(
         let checksum = compute_fragment_checksum(&header, &chunk);
         Some(LogFragment { database: database.clone(), header, payload_bytes, chunk, checksum })
     })
+}
+
+/// Returns the fragments of the packets in `queue`.
+pub fn split_packets<Header: Message>(
+    database: Bytes,
+    queue: mpsc::Receiver<Packet<Header>>,
+) -> impl Stream<Item = LogFragment> {
+    ReceiverStream::new(queue)
+        .flat_map(move |packet| stream::iter(split_packet(database.clone(), packet)))
 }
 
 /// Verifies fragments and joins them into packets.
@@ -117,17 +126,28 @@ impl<Header: Message + Default> PacketReader<Header> {
     }
 }
 
-/// Appends `entry` to `output`.
-pub fn encode_commit_id_entry(output: &mut Vec<u8>, entry: CommitIdEntry) {
-    output.put_slice(&entry.id.0);
-    output.put_u64_le(entry.digest);
-    output.put_u64_le(entry.lsn.0);
+/// Decodes consecutive entries.
+pub fn decode_commit_id_entries(bytes: &[u8]) -> impl Iterator<Item = CommitIdEntry> {
+    bytes.as_chunks().0.iter().map(CommitIdEntry::decode)
 }
 
-/// Decodes one entry.
-pub fn decode_commit_id_entry(bytes: &[u8; COMMIT_ID_ENTRY_BYTES]) -> CommitIdEntry {
-    let (id, mut fields) = bytes.split_first_chunk().expect("an entry starts with its id");
-    CommitIdEntry { id: CommitId(*id), digest: fields.get_u64_le(), lsn: Lsn(fields.get_u64_le()) }
+/// Encodes `epochs` for a [`LogLineage`](crate::wire::LogLineage).
+pub fn encode_epochs(epochs: &[EpochStart]) -> Bytes {
+    epochs
+        .iter()
+        .flat_map(|epoch| [epoch.after_lsn.0, epoch.id.0])
+        .flat_map(u64::to_le_bytes)
+        .collect()
+}
+
+/// Decodes the result of [`encode_epochs`]. A log with no epoch ids has one epoch, with the id 0.
+pub fn decode_epochs(bytes: &[u8]) -> Lineage {
+    let bytes = if bytes.is_empty() { &[0; 16] } else { bytes };
+    let decode_epoch = |mut fields: &[u8]| EpochStart {
+        after_lsn: Lsn(fields.get_u64_le()),
+        id: EpochId(fields.get_u64_le()),
+    };
+    bytes.chunks_exact(16).map(decode_epoch).collect()
 }
 
 /// Decodes `page_count` ascending pages from the varints of their differences.

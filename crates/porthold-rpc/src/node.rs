@@ -74,6 +74,8 @@ pub enum AdminCommand {
         /// The distance in log bytes.
         bytes: u64,
     },
+    /// Lets a restarted log node recover although no copy of some shard has reported.
+    SkipPageNodes,
 }
 
 /// A read to explain.

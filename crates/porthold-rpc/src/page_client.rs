@@ -8,6 +8,7 @@ use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Error, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Result};
 
 use crate::Transport;
+use crate::log_client::Observation;
 use crate::page_reads::{ReadClient, ReadReply, ReadRequest};
 
 /// A [`PageService`] that sends each fetch to a copy of its page's shard.
@@ -21,6 +22,9 @@ pub struct PageClient {
 impl PageClient {
     /// Starts connecting to every page node. `client_name` labels this client's log messages.
     ///
+    /// It takes images of any history. To read at the LSNs of a log, use
+    /// [`LogClient::connect_pages`](crate::LogClient::connect_pages).
+    ///
     /// # Errors
     ///
     /// [`Error::Invalid`] if a shard has no copy or an address is malformed.
@@ -29,10 +33,19 @@ impl PageClient {
         transport: Transport,
         client_name: &str,
     ) -> Result<Self> {
+        Self::with_observation(cluster, &transport, client_name, None)
+    }
+
+    pub(crate) fn with_observation(
+        cluster: Arc<ClusterConfig>,
+        transport: &Transport,
+        client_name: &str,
+        observation: Option<&Arc<Observation>>,
+    ) -> Result<Self> {
         let _span = tracing::warn_span!("page_client", client = client_name).entered();
         let shards = (0..cluster.shard_count).map(|shard| {
             let copies = cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
-            ReadClient::new(cluster.database, copies, &transport)
+            ReadClient::with_observation(cluster.database, copies, transport, observation)
         });
         Ok(Self { shards: shards.collect::<Result<_>>()?, cluster })
     }
@@ -63,7 +76,7 @@ impl PageService for PageClient {
             let (need_lsn, low_lsn, high_lsn) =
                 (not_modified_since, not_modified_since, request_lsn);
             let read = ReadRequest { page, need_lsn, low_lsn, high_lsn, priority, deadline };
-            let ReadReply { low_lsn: page_lsn, high_lsn: through_lsn, bytes } =
+            let ReadReply { low_lsn: page_lsn, high_lsn: through_lsn, bytes, .. } =
                 self.find_shard(page).read(read).await?;
             let is_in_interval = (low_lsn.max(page_lsn)..=high_lsn).contains(&through_lsn);
             if !is_in_interval || bytes.len() != PAGE_SIZE {

@@ -1,5 +1,6 @@
 //! The generated gRPC types, and their conversions to and from those of `porthold-core`.
 
+use bytes::Bytes;
 use porthold_core::{self as domain, Epoch, Lsn};
 use prost::Message;
 use tonic::{Code, Status};
@@ -19,11 +20,11 @@ const CAPABILITIES: [&str; 2] = ["per-page log reads", "log page sets"];
 pub fn encode_status(error: domain::Error) -> Status {
     let code = match error {
         domain::Error::Timeout { .. } => Code::DeadlineExceeded,
-        domain::Error::Overloaded { .. } => Code::ResourceExhausted,
+        domain::Error::Overloaded { .. } | domain::Error::IdBudgetFull => Code::ResourceExhausted,
         domain::Error::Unavailable(_) => Code::Unavailable,
-        domain::Error::TooOld { .. } => Code::OutOfRange,
+        domain::Error::TooOld { .. } | domain::Error::Expired(_) => Code::OutOfRange,
         domain::Error::Conflict { .. } | domain::Error::Fenced { .. } => Code::Aborted,
-        domain::Error::ReadOnly { .. } => Code::FailedPrecondition,
+        domain::Error::ReadOnly { .. } | domain::Error::Diverged(_) => Code::FailedPrecondition,
         domain::Error::Unknown(_) => Code::Unknown,
         domain::Error::Unauthorized(_) => Code::Unauthenticated,
         domain::Error::Invalid(_) => Code::InvalidArgument,
@@ -64,6 +65,9 @@ impl From<domain::Error> for Error {
             }
             domain::Error::ReadOnly { primary } => Kind::ReadOnly(error::ReadOnly { primary }),
             domain::Error::Fenced { epoch } => Kind::FencedByEpoch(epoch.0),
+            domain::Error::IdBudgetFull => Kind::IsIdBudgetFull(true),
+            domain::Error::Expired(text) => Kind::Expired(text),
+            domain::Error::Diverged(text) => Kind::Diverged(text),
             domain::Error::Unknown(text) => Kind::Unknown(text),
             domain::Error::Unauthorized(text) => Kind::Unauthorized(text),
             domain::Error::Invalid(text) => Kind::Invalid(text),
@@ -92,6 +96,9 @@ impl From<Error> for domain::Error {
             }
             Some(Kind::ReadOnly(error::ReadOnly { primary })) => Self::ReadOnly { primary },
             Some(Kind::FencedByEpoch(epoch)) => Self::Fenced { epoch: Epoch(epoch) },
+            Some(Kind::IsIdBudgetFull(_)) => Self::IdBudgetFull,
+            Some(Kind::Expired(text)) => Self::Expired(text),
+            Some(Kind::Diverged(text)) => Self::Diverged(text),
             Some(Kind::Unknown(text)) => Self::Unknown(text),
             Some(Kind::Unauthorized(text)) => Self::Unauthorized(text),
             Some(Kind::Invalid(text)) => Self::Invalid(text),
@@ -121,6 +128,14 @@ impl From<Priority> for domain::Priority {
             Priority::Demand => Self::Demand,
             Priority::Prefetch => Self::Prefetch,
         }
+    }
+}
+
+impl LogCheckpoint {
+    /// Returns the encoded epochs through this checkpoint.
+    pub fn get_epochs(&self) -> &Bytes {
+        static NO_EPOCHS: Bytes = Bytes::new();
+        self.state.as_ref().map_or(&NO_EPOCHS, |state| &state.epochs)
     }
 }
 

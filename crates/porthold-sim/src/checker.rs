@@ -22,6 +22,10 @@ struct TransactionState {
     /// Attempts that are in flight, succeeded or ended with an open outcome.
     live_attempt_count: u32,
     commit_lsn: Option<Lsn>,
+    /// What the first attempt must respect.
+    first_start: CallStart,
+    /// The LSN at which the log says that a check failed.
+    conflict_lsn: Option<Lsn>,
 }
 
 /// What a call must respect, as of its start.
@@ -115,7 +119,10 @@ impl Checker {
         for record in batch.records() {
             let (lsn, record) = record.expect("the log validated the record");
             match record {
-                Record::Commit(commit) => self.apply_commit(lsn, commit.id),
+                Record::Commit(commit) if commit.outcome.conflict.is_some() => {
+                    self.apply_conflict(commit.outcome.id)
+                }
+                Record::Commit(commit) => self.apply_commit(lsn, commit.outcome.id),
                 Record::Retention(retention) => self.apply_retention(lsn, &retention),
                 Record::Epoch(_) => self.context.count("log.epoch"),
             }
@@ -140,6 +147,11 @@ impl Checker {
         if let Some(first_lsn) = state.commit_lsn.replace(lsn) {
             context.report_violation(format!("at most once: {id:?} is at {first_lsn} and {lsn}"));
         }
+        require!(
+            context,
+            state.conflict_lsn.is_none(),
+            "invariant 13: {id:?} commits after a conflict"
+        );
         require!(context, state.live_attempt_count > 0, "{id:?} was refused but is at lsn={lsn}");
         match self.model.execute(operations, self.end_lsn) {
             Ok(changed) => {
@@ -151,6 +163,20 @@ impl Checker {
                 operations[index]
             )),
         }
+    }
+
+    fn apply_conflict(&mut self, id: CommitId) {
+        let (context, lsn) = (&self.context, self.end_lsn);
+        let Some(state) = self.transactions.get_mut(&id) else {
+            return context.report_violation(format!("no client sent the conflict at lsn={lsn}"));
+        };
+        let is_first = state.conflict_lsn.replace(lsn).or(state.commit_lsn).is_none();
+        require!(
+            context,
+            is_first,
+            "invariant 13: {:?} has a second outcome",
+            state.transaction.id
+        );
     }
 
     fn apply_retention(&mut self, lsn: Lsn, retention: &Retention) {
@@ -187,19 +213,21 @@ impl Checker {
     }
 
     /// Records an attempt to commit `transaction`, before it is sent.
-    pub fn start_commit(&mut self, node_index: usize, transaction: &Transaction) -> CallStart {
+    pub fn start_commit(&mut self, node_index: usize, transaction: &Transaction) {
+        let start = self.start_call(node_index);
         let state = self.transactions.entry(hash_commit_id(&transaction.id)).or_insert_with(|| {
             TransactionState {
                 transaction: transaction.clone(),
                 live_attempt_count: 0,
                 commit_lsn: None,
+                first_start: start,
+                conflict_lsn: None,
             }
         });
         state.live_attempt_count += 1;
-        self.start_call(node_index)
     }
 
-    pub fn check_commit(&mut self, start: CallStart, sent: &Transaction, result: &Result<Lsn>) {
+    pub fn check_commit(&mut self, sent: &Transaction, result: &Result<Lsn>) {
         self.follow_log();
         let (context, id) = (&self.context, &sent.id);
         let state = self.transactions.get_mut(&hash_commit_id(id)).expect("start_commit ran");
@@ -218,9 +246,9 @@ impl Checker {
                 self.acknowledged_lsn = self.acknowledged_lsn.max(lsn);
                 return;
             }
-            Err(Error::Unknown(_) | Error::Fenced { .. }) => return,
+            Err(Error::Unknown(_) | Error::Fenced { .. } | Error::Expired(_)) => return,
             Err(Error::Conflict { operation, lsn }) => {
-                let (low, high) = (start.acknowledged_lsn, self.end_lsn);
+                let (low, high) = (state.first_start.acknowledged_lsn, self.end_lsn);
                 require!(
                     context,
                     (low..=high).contains(&lsn),
@@ -228,8 +256,9 @@ impl Checker {
                 );
                 require!(
                     context,
-                    commit_lsn.is_none_or(|commit_lsn| commit_lsn > lsn),
-                    "{id:?} conflicts at lsn={lsn}, but committed at {commit_lsn:?}"
+                    commit_lsn.is_none() && state.conflict_lsn == Some(lsn),
+                    "invariant 13: {id:?} conflicts at lsn={lsn}, but the log has a conflict at {:?} and a commit at {commit_lsn:?}",
+                    state.conflict_lsn
                 );
                 let expected = self.model.execute(&sent.operations, lsn).err();
                 require!(

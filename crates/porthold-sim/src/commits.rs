@@ -79,12 +79,12 @@ impl Call {
         request: impl Future<Output = Result<Lsn>>,
     ) -> Result<Lsn> {
         let (world, node_index) = (&self.world, self.node_index);
-        let start = world.checker.lock().start_commit(node_index, transaction);
+        world.checker.lock().start_commit(node_index, transaction);
         trace!(world.context, "node-{node_index} commit {:?}", transaction.id);
         let result = self.enforce_deadline("commit", deadline, request).await;
         trace!(world.context, "node-{node_index} commit {:?} -> {result:?}", transaction.id);
         world.context.count_outcome("commit", &result);
-        world.checker.lock().check_commit(start, transaction, &result);
+        world.checker.lock().check_commit(transaction, &result);
         result
     }
 

@@ -170,12 +170,14 @@ pub(crate) async fn replay_slowly(
     loop {
         let mut batches = remote.subscribe(writer.cache().visible_lsn());
         while let Some(Ok(batch)) = batches.next().await
+            && let () = writer.set_lineage(remote.get_lineage())
             && replay_batch(context, &mut writer, &batch, skip_probability).await.is_some()
         {
         }
         let status = remote.log.get_status();
         trace!(context, "{} skips to lsn={}", remote.link.node_name, status.end_lsn);
         writer.set_horizon(status.retention.horizon);
+        writer.set_lineage(remote.get_lineage());
         writer.skip_to(status.end_lsn);
     }
 }

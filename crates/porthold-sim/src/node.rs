@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheServices};
 use porthold_compute::Compute;
-use porthold_core::{Epoch, LogIndex, PatchRedo};
+use porthold_core::{Epoch, LogIndex, LogService, PatchRedo};
 use tokio::runtime::Handle;
 
 use crate::context::{Coverage, trace};
@@ -81,14 +81,7 @@ impl Node {
             };
             let (cache, mut writer) =
                 Cache::new(config, status.end_lsn, services).expect("valid config");
-            writer.set_lineage(
-                [porthold_core::EpochStart {
-                    after_lsn: Default::default(),
-                    id: Default::default(),
-                }]
-                .into_iter()
-                .collect(),
-            );
+            writer.set_lineage(world.log.get_lineage());
             writer.set_horizon(status.retention.horizon);
             tokio::spawn(replay_slowly(writer, log, world.parameters.skip_probability));
             Engine::Cache(cache)

@@ -81,6 +81,7 @@ impl Parameters {
                 segment_bytes: context.choose(&[100, 1000, 20_000]),
                 max_batch_records: context.choose(&[1, 3, 1024]),
                 commit_id_limit: context.choose(&[3, 16, REMEMBERED_COMMIT_IDS]),
+                seed: 0,
             },
             max_staleness: Duration::from_millis(context.choose(&[60, 200, 5000])),
             retention: Duration::from_millis(context.choose(&[20, 100, 60_000])),

@@ -7,8 +7,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use porthold_core::{
-    ChangedPages, CommitIdBatch, Deadline, Epoch, Error, LogBatch, LogIndex, LogService, LogStatus,
-    LogWriter, Lsn, PageChanges, PageChangesRequest, PageId, Result, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage,
+    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
+    PageId, Result, WriterIdentity,
 };
 use porthold_memory::MemoryLog;
 use tokio::sync::{mpsc, oneshot};
@@ -194,6 +195,22 @@ impl LogService for RemoteLog {
             services.spawn(self.clone().deliver_appends(*epoch, queue));
             Ok(Box::new(RemoteWriter { link: self.link.clone(), epoch, start_lsn, appends }) as _)
         })
+    }
+
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        let execute = move |log: MemoryLog, deadline| async move {
+            log.find_commit_id(id, through_lsn, deadline).await
+        };
+        self.call(deadline, execute).boxed()
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        self.log.get_lineage()
     }
 
     fn read_commit_ids(

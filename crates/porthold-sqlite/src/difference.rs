@@ -63,7 +63,8 @@ pub(crate) fn encode_blocks(
         offset,
         bytes: payload.slice(range),
     }));
-    Transaction::new(rand::random::<[u8; 16]>().to_vec(), operations)
+    // A dated id would not do: the table of ids here is too small to hold one second of them.
+    Transaction::without_resend(operations)
 }
 
 /// Like [`encode_blocks`], but the commit is a new version of the file.

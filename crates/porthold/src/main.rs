@@ -38,6 +38,9 @@ enum Command {
         /// The replica's name
         node: String,
     },
+    /// Let a restarted log serve although every copy of a shard is down. If its disks are old,
+    /// acknowledged commits are lost
+    SkipPageNodes(Target),
     /// Run a scenario, check every answer and report
     Bench(porthold_harness::BenchArguments),
     /// Add a replica to a running local cluster
@@ -86,6 +89,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => run_async(status::run_status(arguments)),
         Command::Fault(arguments) => run_async(fault::run_fault(arguments)),
         Command::Promote { target, node } => run_async(manage::run_promote(target, node)),
+        Command::SkipPageNodes(target) => run_async(manage::run_skip_page_nodes(target)),
         Command::AddReplica { directory, candidate } => {
             run_async(manage::run_add_replica(directory, candidate))
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use porthold_core::{LogService, Lsn, PageId, PageRange};
-use porthold_rpc::{LogClient, PageClient, Transport};
+use porthold_rpc::{LogClient, Transport};
 use rangemap::RangeSet;
 use rustix::fs::{Advice, fadvise};
 use tokio::time::{Instant, sleep};
@@ -66,7 +66,7 @@ impl Cluster {
             )));
         }
         let transport = Transport::new(self.credentials.clone());
-        let lsn = self.resolve_lsn(&transport, lsn).await?;
+        let (log, lsn) = self.resolve_lsn(&transport, lsn).await?;
         let file =
             tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
         let pin = match self.find_primary().await {
@@ -77,7 +77,7 @@ impl Cluster {
             Err(_) => None,
         };
         let result = tokio::select! {
-            result = self.write_backup(file.as_file(), path, &transport, lsn, on_progress) => result,
+            result = self.write_backup(file.as_file(), path, &transport, &log, lsn, on_progress) => result,
             never = self.renew_pin(pin.as_deref()) => match never {},
         };
         if let Some(pin) = pin {
@@ -91,8 +91,12 @@ impl Cluster {
         Ok(ExportSummary { lsn, page_count })
     }
 
-    /// Returns `lsn` if it is retained, or the log's end if it is `None`.
-    pub(super) async fn resolve_lsn(&self, transport: &Transport, lsn: Option<Lsn>) -> Result<Lsn> {
+    /// Returns a client of the log, and `lsn` if it is retained or the log's end if it is `None`.
+    pub(super) async fn resolve_lsn(
+        &self,
+        transport: &Transport,
+        lsn: Option<Lsn>,
+    ) -> Result<(LogClient, Lsn)> {
         self.require_supervisor().await?;
         let log = LogClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
         let status = log.read_status(Instant::now() + LOG_TIMEOUT).await.map_err(|error| match error {
@@ -108,7 +112,7 @@ impl Cluster {
                 "lsn={lsn} is outside the retained range {horizon}..={end_lsn}"
             )));
         }
-        Ok(lsn)
+        Ok((log, lsn))
     }
 
     /// Sends one command to the primary, and returns its reply if that is an integer, or else "".
@@ -138,6 +142,7 @@ impl Cluster {
         file: &File,
         path: &Path,
         transport: &Transport,
+        log: &LogClient,
         lsn: Lsn,
         mut on_progress: impl FnMut(TransferProgress),
     ) -> Result<u64> {
@@ -159,7 +164,7 @@ impl Cluster {
         for ranges in ranges.chunks(MAX_RECORD_PAGES) {
             writer.write_record(ranges, &[]).describe("write", path)?;
         }
-        let client = PageClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
+        let client = log.connect_pages()?;
         let reader = Arc::new(DifferenceReader { client, manifest, discards });
         let spawn_read = |pages: &[u64]| {
             let (reader, pages) = (reader.clone(), pages.to_vec());

@@ -117,7 +117,7 @@ impl<R: Read> BackupReader<R> {
         self.record[..4].copy_from_slice(&length_bytes);
         read_bytes(&mut self.input, &mut self.record[4..])?;
         let commit = match Record::decode(&self.record)?.0 {
-            Record::Commit(commit) if commit.digest == self.record_count => commit,
+            Record::Commit(commit) if commit.outcome.digest == self.record_count => commit,
             _ => return Err(Error::Corrupt(format!("record {} is missing", self.record_count))),
         };
         self.record_count += 1;

@@ -165,7 +165,7 @@ impl Cluster {
             ));
         }
         let transport = Transport::new(self.credentials.clone());
-        let lsn = self.resolve_lsn(&transport, None).await?;
+        let (_, lsn) = self.resolve_lsn(&transport, None).await?;
         for shard in 0..self.config.shard_count {
             let mut listing = ShardListing::new(self, &transport, shard, lsn)?;
             let written_page = listing.list_pages(0).await?.0.first().copied();

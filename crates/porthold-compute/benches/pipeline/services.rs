@@ -63,6 +63,15 @@ impl LogService for BatchLog {
         future::ok(Box::new(writer) as _).boxed()
     }
 
+    fn find_commit_id(
+        &self,
+        _: CommitId,
+        _: Lsn,
+        _: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        Box::pin(futures::future::ok(CommitIdSearch { entry: None, through_lsn: Lsn(u64::MAX) }))
+    }
+
     /// Returns `id_count` made-up ids at the LSNs from 1.
     fn read_commit_ids(
         &self,
@@ -76,10 +85,18 @@ impl LogService for BatchLog {
             let end = (start + (1 << 15)).min(through_lsn.0);
             let create_entry = |lsn: u64| {
                 let id = u128::from(lsn.wrapping_mul(0x9E37_79B9_7F4A_7C15).swap_bytes());
-                CommitIdEntry { id: CommitId(id.to_le_bytes()), digest: 0, lsn: Lsn(lsn) }
+                CommitIdEntry {
+                    outcome: porthold_core::Outcome::new(CommitId(id.to_le_bytes()), 0),
+                    lsn: Lsn(lsn),
+                }
             };
             let entries = (start + 1..=end.min(id_count)).map(create_entry).collect();
-            Ok(CommitIdBatch { after_lsn: Lsn(start), through_lsn: Lsn(end), entries })
+            Ok(CommitIdBatch {
+                after_lsn: Lsn(start),
+                through_lsn: Lsn(end),
+                entries,
+                ..CommitIdBatch::default()
+            })
         }))
         .boxed()
     }

@@ -1,6 +1,6 @@
-//! An id commits at most once.
+//! An id has one final outcome (invariant 13).
 
-use porthold_compute::Transaction;
+use porthold_compute::{Operation, Transaction, create_commit_id};
 use porthold_core::{Error, Lsn};
 use porthold_memory::LogOptions;
 
@@ -91,8 +91,8 @@ async fn since_refuses_a_retry_older_than_the_remembered_ids() {
             cluster.log.set_options(LogOptions { commit_id_limit: 3, ..LogOptions::default() });
             primary = cluster.start_primary().await;
         }
-        assert_error!(retry_since(&primary, "2", lsns[1]).await, Error::Unknown(_));
-        assert_error!(retry_since(&primary, "2", Lsn(lsns[2].0 - 1)).await, Error::Unknown(_));
+        assert_error!(retry_since(&primary, "2", lsns[1]).await, Error::Expired(_));
+        assert_error!(retry_since(&primary, "2", Lsn(lsns[2].0 - 1)).await, Error::Expired(_));
         assert_eq!(retry_since(&primary, "3", Lsn(0)).await, Ok(lsns[3]));
         assert_eq!(primary.read_latest(1).await, 5);
         retry_since(&primary, "new", lsns[2]).await.unwrap();
@@ -107,4 +107,146 @@ async fn resend_is_answered_while_the_page_service_is_down() {
     primary.pages.gates().requests.hold_all();
     assert_eq!(primary.run_commit("a", &[create_add(1, 1)]).await, Ok(lsn));
     assert_error!(primary.run_commit("b", &[create_add(1, 1)]).await, Error::Timeout { .. });
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_first_attempt_gets_the_conflict_of_its_resend() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let payment = [create_check_min(1, 5), create_add(1, -5), create_add(2, 5)];
+    primary.pages.gates().requests.hold_all();
+    let first = create_transaction("payment", &payment);
+    let mut first = std::pin::pin!(primary.commit(first, create_deadline()));
+    assert!(futures::poll!(&mut first).is_pending());
+    primary.pages.gates().requests.open();
+    let lsn = cluster.log.end_lsn();
+    let conflict = primary.run_commit("payment", &payment).await;
+    assert_eq!(conflict, Err(Error::Conflict { operation: 0, lsn }));
+    primary.run_commit("deposit", &[create_add(1, 5)]).await.unwrap();
+    assert_eq!(first.await, conflict);
+
+    let replica = cluster.start_replica().await;
+    cluster.log.truncate(cluster.log.end_lsn());
+    replica.promote(create_deadline()).await.unwrap();
+    assert_eq!(replica.run_commit("payment", &payment).await, conflict);
+    assert_error!(replica.run_commit("payment", &payment[1..]).await, Error::Invalid(_));
+    assert_eq!((replica.read_latest(1).await, replica.read_latest(2).await), (5, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_is_not_reported_before_it_is_durable() {
+    let primary = Cluster::new().start_primary().await;
+    primary.log.gates().append.requests.hold_all();
+    assert_error!(primary.run_commit("a", &[create_check_min(1, 5)]).await, Error::Timeout { .. });
+}
+
+/// Returns a UUIDv7 of the time `unix_seconds`.
+fn format_dated_id(unix_seconds: u64, number: u64) -> String {
+    let unix_ms = 1000 * unix_seconds;
+    format!("{:08x}-{:04x}-7000-8000-{number:012x}", unix_ms >> 16, unix_ms & 0xFFFF)
+}
+
+/// Runs `check` on a primary that has forgotten all but the last 4 of `ids`, and on its successor.
+async fn check_after_forgetting(ids: &[String], check: impl AsyncFn(&Node, &[Result<Lsn, Error>])) {
+    for has_failover in [false, true] {
+        let cluster = Cluster::new();
+        cluster.log.set_options(LogOptions { commit_id_limit: 4, ..LogOptions::default() });
+        let start_primary =
+            || cluster.start_primary_with(|config| config.remembered_commit_ids = 4);
+        let (mut primary, mut outcomes) = (start_primary().await, Vec::new());
+        for (index, id) in ids.iter().enumerate() {
+            outcomes.push(primary.run_commit(id, &create_operations(index)).await);
+        }
+        if has_failover {
+            primary = start_primary().await;
+        }
+        check(&primary, &outcomes).await;
+    }
+}
+
+/// The second commit conflicts, although it would not after the third.
+fn create_operations(index: usize) -> [Operation; 2] {
+    [create_check_min(1, if index == 1 { 2 } else { 0 }), create_add(1, 1)]
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_undated_id_is_found_in_the_log() {
+    let ids = Vec::from_iter((0..10).map(|index| format!("payment-{index}")));
+    check_after_forgetting(&ids, async |primary, outcomes| {
+        assert_error!(&outcomes[1], Error::Conflict { .. });
+        for (index, id) in ids.iter().enumerate() {
+            assert_eq!(primary.run_commit(id, &create_operations(index)).await, outcomes[index]);
+        }
+        assert_eq!(primary.read_latest(1).await, 9);
+        // Without an answer from the log, only the remembered ids are answered.
+        primary.log.gates().id_search.requests.hold_all();
+        assert_error!(
+            primary.run_commit(&ids[0], &create_operations(0)).await,
+            Error::Timeout { .. }
+        );
+        assert_eq!(primary.run_commit(&ids[9], &create_operations(9)).await, outcomes[9]);
+        primary.run_commit(&format_dated_id(5000, 0), &[create_add(2, 1)]).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn undated_id_that_is_forgotten_during_its_search_does_not_run_again() {
+    let primary =
+        Cluster::new().start_primary_with(|config| config.remembered_commit_ids = 4).await;
+    let commit_others = async |first: u64| {
+        for number in first..first + 4 {
+            primary.run_commit(&format!("other-{number}"), &[create_add(2, 1)]).await.unwrap();
+        }
+    };
+    commit_others(0).await;
+    let late = create_transaction("payment", &[create_add(1, 1)]);
+    let mut late = std::pin::pin!(primary.commit(late, create_deadline()));
+    primary.log.gates().id_search.replies.hold_all();
+    assert!(futures::poll!(&mut late).is_pending());
+    primary.log.gates().id_search.replies.open();
+    primary.run_commit("payment", &[create_add(1, 1)]).await.unwrap();
+    commit_others(4).await;
+    assert_error!(late.await, Error::Overloaded { .. });
+    assert_eq!(primary.read_latest(1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dated_id_is_refused_once_an_id_as_new_is_forgotten() {
+    let seconds = [1000, 1001, 1005, 1002, 1003, 1006, 1004, 1007];
+    let ids = Vec::from_iter(seconds.map(|seconds| format_dated_id(seconds, 0)));
+    check_after_forgetting(&ids, async |primary, outcomes| {
+        for (index, id) in ids.iter().enumerate() {
+            let outcome = primary.run_commit(id, &create_operations(index)).await;
+            match index {
+                ..4 => assert_error!(outcome, Error::Expired(_)),
+                _ => assert_eq!(outcome, outcomes[index]),
+            }
+        }
+        let deposit = [create_add(1, 100)];
+        assert_error!(primary.run_commit(&format_dated_id(1005, 1), &deposit).await, Error::Expired(_));
+        let future_id = format_dated_id(4_000_000_000, 0);
+        assert_error!(primary.run_commit(&future_id, &deposit).await, Error::Invalid(text) if text.contains("ahead"));
+        primary.run_commit(&format_dated_id(1006, 1), &deposit).await.unwrap();
+        primary.commit(Transaction::new(create_commit_id(), deposit.to_vec()), create_deadline()).await.unwrap();
+        assert_eq!(primary.read_latest(1).await, 207);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_id_budget_refuses_only_new_undated_ids() {
+    let cluster = Cluster::new();
+    let (primary, deposit) = (cluster.start_primary().await, [create_add(1, 1)]);
+    let lsn = primary.run_commit("a", &deposit).await.unwrap();
+    cluster.log.set_id_budget_full(true);
+    assert_eq!(primary.run_commit("a", &deposit).await, Ok(lsn));
+    let message = primary.run_commit("b", &deposit).await.unwrap_err().to_string();
+    assert!(
+        message.starts_with("OVERLOADED ") && message.contains("commit_id_budget"),
+        "{message}"
+    );
+    retry_since(&primary, "b", lsn).await.unwrap();
+    primary.run_commit(&format_dated_id(1000, 0), &deposit).await.unwrap();
+    primary.commit(Transaction::without_resend(deposit.to_vec()), create_deadline()).await.unwrap();
 }

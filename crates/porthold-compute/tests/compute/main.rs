@@ -1,5 +1,6 @@
 //! Tests of the public API against in-memory services, on Tokio's paused clock unless stated.
 
+mod admission;
 mod commit_ids;
 mod commit_order;
 mod failover;

@@ -36,10 +36,12 @@ async fn failed_check_names_its_operation_and_changes_nothing() {
         Operation::Check { page: PageId(1), offset: 0, bytes: Bytes::from_static(&[10, 1]) },
         Operation::CheckLsn { page: PageId(1), lsn: Lsn(lsn.0 - 1) },
     ] {
-        let result = primary.run_commit("b", &[create_write(2, 7), failing]).await;
+        let lsn = cluster.log.end_lsn();
+        let result = primary.run_commit(&lsn.to_string(), &[create_write(2, 7), failing]).await;
         assert_eq!(result, Err(Error::Conflict { operation: 1, lsn }));
     }
-    assert_eq!((cluster.log.end_lsn(), primary.read_latest(2).await), (lsn, 0));
+    cluster.log.replay_commits(lsn, |changes| assert_eq!(changes, []));
+    assert_eq!(primary.read_number(Position::Latest, 2).await, Ok((0, Lsn(0))));
 
     let check_lsn = Operation::CheckLsn { page: PageId(1), lsn };
     primary.run_commit("b", &[create_check_min(1, 10), create_add(1, 1), check_lsn]).await.unwrap();

@@ -209,7 +209,7 @@ impl Worker {
         self.state.error_examples.record_error(message);
         match classify_error(message) {
             // This attempt did not run, and every later one would get the same reply.
-            Failure::Unknown if message.starts_with("UNKNOWN since=") => {
+            Failure::Unknown if message.starts_with("EXPIRED ") => {
                 self.report_to_session(key, Some(Failure::Unknown), now_us);
                 self.record_commit(key, now_us);
             }

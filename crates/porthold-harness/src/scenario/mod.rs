@@ -319,6 +319,7 @@ impl Scenario {
                 max_staleness: section.max_staleness.unwrap_or(settings.max_staleness),
                 retention: section.retention.unwrap_or(settings.retention),
                 log_retention: section.log_retention.unwrap_or(settings.log_retention),
+                ..settings
             },
             injection: Injection {
                 fetch_delay: section.fetch_delay,

@@ -12,7 +12,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::raft_storage::{describe_entries, describe_snapshot};
 use crate::shared::Shared;
-use crate::storage::{join_payloads, read_commit_id_file};
+use crate::storage::join_payloads;
 
 /// The most payload in one message, unless it has a single entry.
 pub(super) const MAX_MESSAGE_BYTES: u64 = 1 << 20;
@@ -38,7 +38,8 @@ fn describe_replaced() -> Error {
     Error::Unavailable("the entries were truncated or replaced".into())
 }
 
-/// Encodes `message` with the payloads of its entries, or with its snapshot's commit ids.
+/// Encodes `message` with the payloads of its entries. A snapshot has only its checkpoint: the
+/// receiver fetches the rest.
 pub(super) async fn encode_message(
     shared: &Arc<Shared>,
     message: Message,
@@ -46,8 +47,8 @@ pub(super) async fn encode_message(
 ) -> Result<Packet<RaftMessage>> {
     let (mut entries, mut snapshot, mut payload) = (None, None, Bytes::new());
     if message.msg_type == MessageType::MsgSnapshot {
-        let packet = read_snapshot(shared).await?;
-        (snapshot, payload) = (Some(packet.0), packet.1);
+        let checkpoint = shared.get_storage()?.table.read().get_checkpoint().clone();
+        snapshot = Some(LogSnapshot { checkpoint: Some(checkpoint), ..LogSnapshot::default() });
     } else if !message.entries.is_empty() {
         let packet = attach_payloads(shared, &message.entries).await?;
         (entries, payload) = (Some(packet.0), packet.1);
@@ -74,7 +75,7 @@ pub(super) async fn encode_message(
     Ok((header, payload))
 }
 
-/// Decodes a message. A snapshot's contents stay in the packet.
+/// Decodes a message. Of a snapshot, it keeps only the index and term.
 pub(super) fn decode_message(shared: &Shared, packet: &Packet<RaftMessage>) -> Result<Message> {
     let (header, payload) = packet;
     let RaftMessage {
@@ -152,18 +153,4 @@ pub(crate) async fn read_entries(
         return Err(describe_replaced());
     }
     attach_payloads(shared, &entries.ok_or_else(describe_replaced)?).await
-}
-
-/// Reads everything that outlives truncation: the checkpoint and the commit ids.
-pub(crate) async fn read_snapshot(shared: &Arc<Shared>) -> Result<Packet<LogSnapshot>> {
-    shared
-        .run_blocking(|_, storage| {
-            let snapshot = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
-            let mut entries = Vec::new();
-            for file in &snapshot.commit_id_files {
-                entries.extend_from_slice(&read_commit_id_file(&storage.directory, file)?);
-            }
-            Ok((snapshot, entries.into()))
-        })
-        .await
 }

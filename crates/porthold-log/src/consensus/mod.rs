@@ -6,6 +6,7 @@ mod peer_link;
 mod raft_storage;
 mod recovery;
 mod sequencer;
+mod snapshot;
 
 use std::time::Instant;
 
@@ -17,13 +18,16 @@ use porthold_rpc::wire::{LogCheckpoint, LogWriterClaim, RaftMessage};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub(crate) use self::driver::run_driver;
-pub(crate) use self::messages::{read_entries, read_snapshot};
+pub(crate) use self::messages::read_entries;
 pub(crate) use self::recovery::{recover, summarize_log};
+pub(crate) use self::snapshot::{fetch_snapshot, list_missing_files};
+use crate::storage::PinnedSnapshot;
 
 /// An input of the Raft task.
 #[expect(clippy::large_enum_variant, reason = "the largest variant is the most frequent")]
 pub(crate) enum Event {
-    Message(Packet<RaftMessage>),
+    /// A message, and its snapshot if that is newer than this node's log.
+    Message(Packet<RaftMessage>, Option<PinnedSnapshot>),
     /// The stream from this node has closed.
     PeerClosed(u64),
     /// Asks for a ReadIndex round. Dropped unless this node is the leader throughout it.
@@ -31,12 +35,7 @@ pub(crate) enum Event {
     /// Asks for an epoch record. Ignored unless the claim is for the next epoch.
     OpenEpoch(LogWriterClaim),
     /// Validated records. Ignored unless `term` and `epoch` are current.
-    Append {
-        term: u64,
-        epoch: u64,
-        batch: LogBatch,
-        retention_record: Bytes,
-    },
+    Append { term: u64, epoch: u64, batch: LogBatch, retention_record: Bytes },
 }
 
 /// A term in which this node is the leader and has committed an entry.
@@ -85,7 +84,7 @@ pub(crate) struct ConsensusHandle {
 impl ConsensusHandle {
     pub async fn send_event(&self, event: Event) -> Result<()> {
         let is_bulk = match &event {
-            Event::Message((message, _)) => messages::is_bulk(message.kind),
+            Event::Message((message, _), _) => messages::is_bulk(message.kind),
             event => matches!(event, Event::Append { .. }),
         };
         let queue = if is_bulk { &self.bulk } else { &self.control };

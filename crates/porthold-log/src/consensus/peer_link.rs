@@ -4,15 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::stream::{self, StreamExt};
 use porthold_core::{Error, Result};
-use porthold_rpc::log_codec::{PacketReader, encode_database, split_packet};
+use porthold_rpc::log_codec::{PacketReader, encode_database, split_packets};
 use porthold_rpc::wire::log_peer_client::LogPeerClient;
 use porthold_rpc::wire::{LogEmpty, decode_status};
 use raft::eraftpb::{Message, MessageType};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::messages::{encode_message, is_bulk};
@@ -127,8 +125,7 @@ async fn send_messages(
 ) -> Result<()> {
     let (packets, receiver) = mpsc::channel(2);
     let database = encode_database(shared.cluster.database);
-    let fragments = ReceiverStream::new(receiver)
-        .flat_map(move |packet| stream::iter(split_packet(database.clone(), packet)));
+    let fragments = split_packets(database, receiver);
     let mut stub = LogPeerClient::new(shared.transport.connect(address)?);
     let response = timeout(SILENCE_TIMEOUT, stub.replicate(fragments)).await;
     let response = response.map_err(|_| Error::Unavailable("no response".into()))?;

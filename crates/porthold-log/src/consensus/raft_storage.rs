@@ -1,6 +1,6 @@
 //! The Raft library's view of the entry table.
 //!
-//! It gets entries without payloads and snapshots without commit ids. The peer links add those, so
+//! It gets entries without payloads and snapshots without files. Other tasks copy those, so
 //! the Raft task never reads the disk, however far behind a follower is.
 
 use std::ops::Range;

@@ -23,19 +23,19 @@ use porthold_rpc::log_codec::{PacketReader, encode_database};
 use porthold_rpc::wire::log_peer_client::LogPeerClient;
 use porthold_rpc::wire::log_summary::TermEnd;
 use porthold_rpc::wire::{
-    LogDiskCondition, LogEntries, LogEntriesRequest, LogRequest, LogSnapshot, LogSummary,
-    decode_status,
+    LogDiskCondition, LogEntries, LogEntriesRequest, LogRequest, LogSummary, decode_status,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
 
 use super::messages::decode_entries;
+use super::snapshot::fetch_snapshot;
 use crate::observations::LOSS_MESSAGE;
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, WriteRequest};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the fetched messages that wait for the disk.
@@ -56,7 +56,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         commit_index: table.get_committed().index,
         term_ends: table.list_term_ends(),
         is_recovering: shared.consensus.get().is_none(),
-        end_lsn: Some(table.get_end_lsn(table.get_last_index())),
+        end_lsn: table.get_end_lsn(table.get_last_index()),
         observed_lsn: shared.observations.get_highest_lsn(),
     })
 }
@@ -77,7 +77,9 @@ pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<DiskWriter> {
     }
 }
 
-async fn call<T>(request: impl Future<Output = Result<Response<T>, Status>>) -> Result<T> {
+pub(super) async fn call<T>(
+    request: impl Future<Output = Result<Response<T>, Status>>,
+) -> Result<T> {
     let response = timeout(REQUEST_TIMEOUT, request).await;
     let response = response.map_err(|_| Error::Unavailable("no response".into()))?;
     Ok(response.map_err(decode_status)?.into_inner())
@@ -93,7 +95,7 @@ fn get_last_entry(summary: &LogSummary) -> (u64, u64) {
 
 async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Result<()> {
     // In this order, so that `own` includes the observation of every node that has reported.
-    let unreported_node = shared.find_unreported_node();
+    let missing_report = shared.find_missing_report();
     let own = summarize_log(shared)?;
     let answers = try_join_all(shared.peers.values().map(|peer| async {
         let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?);
@@ -104,7 +106,7 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     .await?;
     let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
     check_failure_budget(&summaries)?;
-    check_observations(&summaries, unreported_node)?;
+    check_observations(&summaries, missing_report)?;
     for samples in answers.iter().flat_map(|(_, summary)| &summary.retention_samples) {
         shared.retention_clocks.lock().merge_samples(samples);
     }
@@ -150,13 +152,13 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
 }
 
 /// Fails if a majority has restarted, and the most up-to-date log may end before a commit.
-fn check_observations(summaries: &[&LogSummary], unreported_node: Option<String>) -> Result<()> {
+fn check_observations(summaries: &[&LogSummary], missing_report: Option<String>) -> Result<()> {
     if summaries.iter().filter(|summary| summary.is_recovering).count() <= summaries.len() / 2 {
         return Ok(());
     }
     let observed_lsn = summaries.iter().map(|summary| summary.observed_lsn).max().unwrap_or(0);
     let best = summaries.iter().max_by_key(|summary| get_last_entry(summary));
-    if let Some(end_lsn) = best.and_then(|summary| summary.end_lsn)
+    if let Some(end_lsn) = best.map(|summary| summary.end_lsn)
         && end_lsn < observed_lsn
     {
         return Err(Error::Unavailable(format!(
@@ -165,7 +167,7 @@ fn check_observations(summaries: &[&LogSummary], unreported_node: Option<String>
         )));
     }
     // The nodes of a new database start before its computes.
-    match unreported_node.filter(|_| summaries.iter().any(|summary| summary.term > 0)) {
+    match missing_report.filter(|_| summaries.iter().any(|summary| summary.term > 0)) {
         Some(node) => Err(Error::Unavailable(format!("waiting for the observation of {node}"))),
         None => Ok(()),
     }
@@ -199,16 +201,14 @@ async fn copy_log(
     let (mut previous_index, previous_term) = match common {
         Some(common) => common,
         None => {
-            let fragments = call(stub.fetch_snapshot(create_request(shared))).await?;
-            let mut reader = PacketReader::<LogSnapshot>::new(database, fragments);
-            let (snapshot, entries) = reader.read_packet(FRAGMENT_TIMEOUT).await?;
+            let snapshot = fetch_snapshot(shared, &mut stub).await?;
             let checkpoint = snapshot.checkpoint.clone().unwrap_or_default();
             let (index, term) = (checkpoint.index, checkpoint.term);
             if !(source.checkpoint_index..=get_last_entry(source).1).contains(&index) {
                 return Err(Error::Unavailable("the source's checkpoint has moved".into()));
             }
             let start = storage.table.write().install_checkpoint(checkpoint);
-            let snapshot = Some((snapshot, entries, start));
+            let snapshot = Some((snapshot, start));
             disk.submit(WriteRequest { snapshot, ..WriteRequest::default() });
             (index, term)
         }

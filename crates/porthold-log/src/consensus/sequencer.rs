@@ -53,7 +53,7 @@ impl Sequencer {
         }
         let data = batch.bytes.slice((self.end_lsn - batch.start_lsn.0) as usize..);
         self.end_lsn = batch.end_lsn().0;
-        Some(create_entry(data, &LogState { writer: None, retention_record }))
+        Some(create_entry(data, &LogState { retention_record, ..LogState::default() }))
     }
 }
 

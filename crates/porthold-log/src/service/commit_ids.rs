@@ -1,16 +1,44 @@
-//! Streams commit ids: the older ones from their files, the newest from the log itself.
+//! Serves commit ids: the older ones from their files, the newest from the log itself.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::log_codec::{COMMIT_ID_ENTRY_BYTES, decode_commit_id_entry};
-use porthold_rpc::wire::{LogCommitIdFile, LogInterval};
+use porthold_core::{CommitId, CommitIdEntry, Error, Lsn, Result};
+use porthold_rpc::log_codec::PacketReader;
+use porthold_rpc::wire::{LogCommitIdFile, LogFragment, LogInterval, LogRequest};
+use tonic::Streaming;
 
+use super::history::verify_client;
 use super::replies::Replies;
 use super::subscribe::wait_for_lsn;
+use crate::commit_ids::search_commit_ids;
 use crate::shared::Shared;
-use crate::storage::{Storage, collect_commit_ids, read_commit_id_file};
+use crate::storage::{Storage, read_commit_id_entries, scan_commit_ids};
+
+/// Answers each request with the entries of the undated ids in its payload.
+pub(super) async fn serve_searches(
+    shared: Arc<Shared>,
+    fragments: Streaming<LogFragment>,
+    replies: Replies,
+) -> Result<()> {
+    let mut packets = PacketReader::<LogRequest>::new(shared.cluster.database, fragments);
+    let mut is_first = true;
+    loop {
+        let Some((request, ids)) = packets.read_fragment().await? else { continue };
+        if std::mem::take(&mut is_first) {
+            verify_client(&shared, &shared.record_observation(request.observation, true)).await?;
+        }
+        let through_lsn = Lsn(request.through_lsn);
+        wait_for_lsn(&shared, through_lsn).await?;
+        let ids: Vec<_> = ids.as_chunks().0.iter().copied().map(CommitId).collect();
+        let search = shared.run_blocking(move |shared, storage| {
+            search_commit_ids(shared, storage, &ids, through_lsn)
+        });
+        let (entries, Lsn(through_lsn)) = search.await?;
+        let payload = entries.into_iter().flat_map(CommitIdEntry::encode).collect();
+        replies.send(LogInterval { through_lsn, ..LogInterval::default() }, payload).await?;
+    }
+}
 
 /// Sends a heartbeat, then the ids of `(after_lsn, through_lsn]`, or at least the remembered ones.
 pub(super) async fn serve_commit_ids(
@@ -26,15 +54,25 @@ pub(super) async fn serve_commit_ids(
     }
     wait_for_lsn(&shared, through_lsn).await?;
     replies.send(LogInterval::default(), Bytes::new()).await?;
-    let requested = LogInterval { after_lsn: after_lsn.0, through_lsn: through_lsn.0 };
+    let requested = LogInterval {
+        after_lsn: after_lsn.0,
+        through_lsn: through_lsn.0,
+        ..LogInterval::default()
+    };
     let plan = shared.run_blocking(move |shared, storage| plan_reply(shared, storage, requested));
     let (files, last_interval, last_entries) = plan.await?;
     for file in files {
-        let read =
-            shared.run_blocking(move |_, storage| read_commit_id_file(&storage.directory, &file));
+        let read = shared
+            .run_blocking(move |_, storage| read_commit_id_entries(&storage.directory, &file));
         let after_lsn = file.after_lsn.max(after_lsn.0);
-        let interval = LogInterval { after_lsn, through_lsn: file.through_lsn };
-        replies.send(interval, select_entries(read.await?, interval)).await?;
+        let interval = LogInterval {
+            after_lsn,
+            through_lsn: file.through_lsn,
+            earlier_age: file.earlier_age,
+            lineage: None,
+        };
+        let entries = select_entries(read.await?, &interval);
+        replies.send(interval, entries).await?;
     }
     replies.send(last_interval, last_entries).await
 }
@@ -49,22 +87,28 @@ fn plan_reply(
     let files = manifest.snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.commit_id_files);
     let (older, newer) =
         files.split_at(files.partition_point(|file| file.through_lsn < requested.through_lsn));
-    let (start_lsn, entries) = if let Some(file) = newer.first() {
-        (file.after_lsn, read_commit_id_file(&storage.directory, file)?)
+    let (start_lsn, earlier_age, entries) = if let Some(file) = newer.first() {
+        (file.after_lsn, file.earlier_age, read_commit_id_entries(&storage.directory, file)?)
     } else {
         let start_lsn = older.last().map_or(0, |file| file.through_lsn).max(requested.after_lsn);
         let mut entries = Vec::new();
         // Truncation has overtaken the manifest that was read, so a retry will find a file.
-        collect_commit_ids(storage, Lsn(start_lsn), Lsn(requested.through_lsn), &mut entries)
-            .map_err(|error| match error {
-                Error::TooOld { .. } => Error::Unavailable(error.to_string()),
-                error => error,
-            })?;
-        (start_lsn, entries.into())
+        scan_commit_ids(storage, Lsn(start_lsn), Lsn(requested.through_lsn), |entry| {
+            entries.extend(entry.encode())
+        })
+        .map_err(|error| match error {
+            Error::TooOld { .. } => Error::Unavailable(error.to_string()),
+            error => error,
+        })?;
+        (start_lsn, older.last().map_or(0, |file| file.greatest_age), entries.into())
     };
-    let last_interval = LogInterval { after_lsn: start_lsn.max(requested.after_lsn), ..requested };
-    let entries = select_entries(entries, last_interval);
-    let mut count = entries.len() / COMMIT_ID_ENTRY_BYTES;
+    let last_interval = LogInterval {
+        after_lsn: start_lsn.max(requested.after_lsn),
+        earlier_age,
+        ..requested.clone()
+    };
+    let entries = select_entries(entries, &last_interval);
+    let mut count = entries.len() / CommitIdEntry::BYTES;
     let (mut first_lsn, mut first_file) = (start_lsn, older.len());
     while first_lsn > requested.after_lsn && count < shared.options.remembered_commit_ids {
         let too_old = Error::TooOld { lsn: Lsn(requested.after_lsn), horizon: Lsn(first_lsn) };
@@ -75,13 +119,13 @@ fn plan_reply(
     Ok((older[first_file..].to_vec(), last_interval, entries))
 }
 
-fn select_entries(entries: Bytes, interval: LogInterval) -> Bytes {
+fn select_entries(entries: Bytes, interval: &LogInterval) -> Bytes {
     let find_offset = |lsn| {
         let count = entries
             .as_chunks()
             .0
-            .partition_point(|entry| decode_commit_id_entry(entry).lsn.0 <= lsn);
-        count * COMMIT_ID_ENTRY_BYTES
+            .partition_point(|entry| CommitIdEntry::decode(entry).lsn.0 <= lsn);
+        count * CommitIdEntry::BYTES
     };
     let end = find_offset(interval.through_lsn);
     entries.slice(find_offset(interval.after_lsn).min(end)..end)

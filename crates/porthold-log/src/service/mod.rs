@@ -1,6 +1,7 @@
 //! The gRPC services of a log node.
 
 mod commit_ids;
+mod history;
 mod page_reads;
 mod peer;
 mod replies;
@@ -19,14 +20,15 @@ use porthold_rpc::require_write_access;
 use porthold_rpc::wire::log_peer_server::LogPeerServer;
 use porthold_rpc::wire::log_server::{Log, LogServer};
 use porthold_rpc::wire::{
-    LogDurableReport, LogEmpty, LogFragment, LogRequest, LogStatusReply, decode_status,
+    LogDurableReport, LogEmpty, LogFragment, LogRequest, LogState, LogStatusReply, decode_status,
     encode_status,
 };
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
+use self::history::{SentEpochs, verify_client};
 pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
-use self::replies::{FragmentStream, StreamResult, spawn_handler};
+use self::replies::{FragmentStream, Replies, StreamResult, spawn_handler};
 pub(crate) use self::subscribe::wake_subscribers;
 use self::write::WriterPresence;
 use crate::shared::Shared;
@@ -44,11 +46,22 @@ pub(crate) fn create_routes(shared: &Arc<Shared>, page_reads: &ReadServer) -> Ro
 }
 
 impl LogService {
-    /// Returns the bounds of `request`, if it is for this database and the node has recovered.
-    fn accept_request(&self, request: &LogRequest) -> Result<(Lsn, Lsn), Status> {
-        check_database(&request.database, self.shared.cluster.database).map_err(encode_status)?;
+    /// Runs `handler` with the bounds of `request`, if it is for this database and history and the
+    /// node has recovered.
+    fn serve_request<Handler: Future<Output = porthold_core::Result<()>> + Send>(
+        &self,
+        request: Request<LogRequest>,
+        handler: impl FnOnce(Arc<Shared>, Lsn, Lsn, Replies) -> Handler + Send + 'static,
+    ) -> StreamResult {
+        let is_trusted = require_write_access(&request).is_ok();
+        let LogRequest { database, after_lsn, through_lsn, observation } = request.into_inner();
+        check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
+        let observation = self.shared.record_observation(observation, is_trusted);
         self.shared.get_consensus().map_err(encode_status)?;
-        Ok((Lsn(request.after_lsn), Lsn(request.through_lsn)))
+        spawn_handler(&self.shared, |shared, replies| async move {
+            verify_client(&shared, &observation).await?;
+            handler(shared, Lsn(after_lsn), Lsn(through_lsn), replies).await
+        })
     }
 }
 
@@ -58,25 +71,32 @@ impl Log for LogService {
     type WriteStream = FragmentStream;
     type SubscribeStream = FragmentStream;
     type ReadCommitIdsStream = FragmentStream;
+    type FindCommitIdsStream = FragmentStream;
     type ReadChangedPagesStream = FragmentStream;
 
     async fn read_status(&self, request: Request<Streaming<LogRequest>>) -> StreamResult {
         let is_trusted = require_write_access(&request).is_ok();
         let (mut requests, presence) = (request.into_inner(), self.presence.clone());
         spawn_handler(&self.shared, |shared, replies| async move {
-            let mut is_first = true;
+            let (mut is_first, mut sent_epochs) = (true, SentEpochs::default());
             while let Some(request) = requests.message().await.map_err(decode_status)? {
-                check_database(&request.database, shared.cluster.database)?;
+                let mut observation = None;
                 if std::mem::take(&mut is_first) {
-                    let observation = shared.record_observation(request.observation, is_trusted);
+                    check_database(&request.database, shared.cluster.database)?;
+                    observation = Some(shared.record_observation(request.observation, is_trusted));
                     shared.get_consensus()?.wait_for_leadership().await?;
-                    observation.verify_last_record(&shared).await?;
                 }
                 let view = shared.read_verified_view().await?;
+                observation
+                    .map_or(Ok(()), |client| client.check_history(&shared, &view.committed))?;
                 let writer_state = presence.get_writer_state(&view)?;
                 let reply = LogStatusReply {
                     end_lsn: view.committed.end_lsn,
-                    state: view.committed.state,
+                    lineage: sent_epochs.take_update(&view.committed),
+                    state: view
+                        .committed
+                        .state
+                        .map(|state| LogState { epochs: Bytes::new(), ..state }),
                     is_writer_active: writer_state == write::WriterState::Active,
                     is_writer_silent: writer_state == write::WriterState::Silent,
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
@@ -97,25 +117,24 @@ impl Log for LogService {
     }
 
     async fn subscribe(&self, request: Request<LogRequest>) -> StreamResult {
-        let (start_lsn, _) = self.accept_request(request.get_ref())?;
-        let is_trusted = require_write_access(&request).is_ok();
-        let observation =
-            self.shared.record_observation(request.into_inner().observation, is_trusted);
-        spawn_handler(&self.shared, |shared, replies| {
-            subscribe::serve_subscription(shared, start_lsn, observation, replies)
+        self.serve_request(request, |shared, start_lsn, _, replies| {
+            subscribe::serve_subscription(shared, start_lsn, replies)
         })
     }
 
     async fn read_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
-        let (after_lsn, through_lsn) = self.accept_request(request.get_ref())?;
+        self.serve_request(request, commit_ids::serve_commit_ids)
+    }
+
+    async fn find_commit_ids(&self, request: Request<Streaming<LogFragment>>) -> StreamResult {
+        require_write_access(&request)?;
         spawn_handler(&self.shared, |shared, replies| {
-            commit_ids::serve_commit_ids(shared, after_lsn, through_lsn, replies)
+            commit_ids::serve_searches(shared, request.into_inner(), replies)
         })
     }
 
     async fn read_changed_pages(&self, request: Request<LogRequest>) -> StreamResult {
-        let (after_lsn, through_lsn) = self.accept_request(request.get_ref())?;
-        spawn_handler(&self.shared, |shared, replies| async move {
+        self.serve_request(request, |shared, after_lsn, through_lsn, replies| async move {
             if after_lsn >= through_lsn {
                 return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
             }
@@ -143,7 +162,13 @@ impl Log for LogService {
         }
         self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
         let observation = self.shared.record_observation(observation, true);
-        observation.verify_last_record(&self.shared).await.map_err(encode_status)?;
+        let committed =
+            self.shared.storage.get().map(|storage| storage.table.read().get_committed().clone());
+        if let Some(committed) =
+            committed.filter(|committed| committed.end_lsn >= observation.get_position_lsn().0)
+        {
+            observation.check_history(&self.shared, &committed).map_err(encode_status)?;
+        }
         Ok(Response::new(LogEmpty {}))
     }
 }

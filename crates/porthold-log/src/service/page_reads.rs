@@ -64,11 +64,13 @@ impl Handler {
         plan: ChangePlan,
         may_block: bool,
     ) -> Result<ReadReply> {
-        let folded = self.0.check_integrity(plan.fold(self.0.get_storage()?, may_block))?;
+        let storage = self.0.get_storage()?;
+        let epoch_id = storage.table.read().get_lineage().find_epoch_id(request.high_lsn)?;
+        let folded = self.0.check_integrity(plan.fold(storage, may_block))?;
         let bytes = folded.map_or_else(Bytes::new, |(lsn, patch)| {
             [&lsn.0.to_le_bytes(), patch.view().as_bytes()].concat().into()
         });
-        Ok(ReadReply { low_lsn: request.low_lsn, high_lsn: request.high_lsn, bytes })
+        Ok(ReadReply { low_lsn: request.low_lsn, high_lsn: request.high_lsn, epoch_id, bytes })
     }
 }
 

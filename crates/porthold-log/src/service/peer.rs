@@ -3,18 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::Result;
+use porthold_core::{Error, Result};
 use porthold_rpc::log_codec::{PacketReader, check_database};
 use porthold_rpc::require_write_access;
+use porthold_rpc::wire::log_peer_client::LogPeerClient;
 use porthold_rpc::wire::log_peer_server::LogPeer;
 use porthold_rpc::wire::{
-    LogEmpty, LogEntriesRequest, LogFragment, LogRequest, LogSummary, RaftMessage, encode_status,
+    LogEmpty, LogEntriesRequest, LogFragment, LogRequest, LogSnapshotRequest, LogSummary,
+    RaftMessage, encode_status,
 };
 use tonic::{Request, Response, Status, Streaming};
 
 use super::replies::{FragmentStream, HEARTBEAT_INTERVAL, StreamResult, spawn_handler};
-use crate::consensus::{Event, read_entries, read_snapshot, summarize_log};
+use crate::consensus::{Event, fetch_snapshot, list_missing_files, read_entries, summarize_log};
 use crate::shared::Shared;
+use crate::storage::{PinnedSnapshot, read_commit_id_file};
 
 pub(super) struct PeerService(pub Arc<Shared>);
 
@@ -55,9 +58,10 @@ impl LogPeer for PeerService {
             let mut notice = CloseNotice { shared: shared.clone(), peer_id: None };
             let receive_messages = async {
                 loop {
-                    if let Some(packet) = packets.read_fragment().await? {
+                    if let Some(mut packet) = packets.read_fragment().await? {
                         notice.peer_id = Some(packet.0.from);
-                        consensus.send_event(Event::Message(packet)).await?;
+                        let snapshot = complete_snapshot(&shared, &mut packet.0).await?;
+                        consensus.send_event(Event::Message(packet, snapshot)).await?;
                     }
                 }
             };
@@ -98,11 +102,43 @@ impl LogPeer for PeerService {
         })
     }
 
-    async fn fetch_snapshot(&self, request: Request<LogRequest>) -> StreamResult {
+    async fn fetch_snapshot(&self, request: Request<LogSnapshotRequest>) -> StreamResult {
         self.check_request(&request, &request.get_ref().database)?;
         spawn_handler(&self.0, |shared, replies| async move {
-            let (header, payload) = read_snapshot(&shared).await?;
-            replies.send(header, payload).await
+            let snapshot =
+                shared.run_blocking(|_, storage| Ok(storage.manifest.pin_snapshot(None))).await?;
+            replies.send((*snapshot).clone(), Bytes::new()).await?;
+            for file in list_missing_files(&snapshot, &request.get_ref().present_files) {
+                let read = shared
+                    .run_blocking(move |_, storage| read_commit_id_file(&storage.directory, &file));
+                replies.send(LogEmpty {}, read.await?).await?;
+            }
+            Ok(())
         })
     }
+}
+
+/// If `message` offers a snapshot that this node may need, fetches its sender's current one, and
+/// makes that the message's.
+async fn complete_snapshot(
+    shared: &Arc<Shared>,
+    message: &mut RaftMessage,
+) -> Result<Option<PinnedSnapshot>> {
+    let Some(offered) = message.snapshot.as_mut().and_then(|snapshot| snapshot.checkpoint.as_mut())
+    else {
+        return Ok(None);
+    };
+    // Raft installs no snapshot below its commit index.
+    let committed_index = shared.get_storage()?.table.read().get_committed().index;
+    let Some(peer) = shared.peers.get(&message.from).filter(|_| offered.index >= committed_index)
+    else {
+        return Ok(None);
+    };
+    let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?);
+    let snapshot = fetch_snapshot(shared, &mut stub).await?;
+    *offered = snapshot.checkpoint.clone().unwrap_or_default();
+    if offered.term > message.term {
+        return Err(Error::Unavailable(format!("{} has left term={}", peer.name, message.term)));
+    }
+    Ok(Some(snapshot))
 }

@@ -10,8 +10,8 @@ use porthold_rpc::Timer;
 use porthold_rpc::wire::LogInterval;
 use tokio::time::timeout;
 
+use super::history::SentEpochs;
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
-use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
 const MAX_BATCH_BYTES: u64 = 512 << 10;
@@ -54,19 +54,21 @@ pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
 pub(super) async fn serve_subscription(
     shared: Arc<Shared>,
     mut position: Lsn,
-    observation: ClientObservation,
     replies: Replies,
 ) -> Result<()> {
     let storage = shared.get_storage()?;
     let mut wakeups = shared.subscribers.subscribe();
-    let send_batch = |Lsn(after_lsn), bytes: Bytes| {
-        replies.send(LogInterval { after_lsn, through_lsn: after_lsn + bytes.len() as u64 }, bytes)
+    let mut sent_epochs = SentEpochs::default();
+    let mut send_batch = |Lsn(after_lsn), bytes: Bytes| {
+        // Read after the records, so that it has their epochs.
+        let lineage = sent_epochs.take_update(storage.table.read().get_committed());
+        let through_lsn = after_lsn + bytes.len() as u64;
+        replies.send(LogInterval { after_lsn, through_lsn, lineage, earlier_age: 0 }, bytes)
     };
-    let (mut heartbeat_delay, mut is_verified) = (None, false);
+    let mut heartbeat_delay = None;
     loop {
         wakeups.mark_unchanged();
         let plan = storage.plan_log_read(position, MAX_BATCH_BYTES)?;
-        is_verified = is_verified || observation.verify_last_record(&shared).await?;
         // Only a node that is level with the leader may say that there is nothing new.
         if plan.is_none() && !shared.is_current() {
             return Err(describe_behind(&shared));
@@ -102,7 +104,7 @@ pub(super) async fn serve_subscription(
 
 /// Returns the records of `batch` from `start_lsn`, which must be the start of one.
 fn skip_records(batch: LogBatch, start_lsn: Lsn) -> Result<Bytes> {
-    if !batch.list_headers().any(|(lsn, _)| lsn == start_lsn) {
+    if !batch.list_start_lsns().any(|lsn| lsn == start_lsn) {
         return Err(Error::Invalid(format!("start_lsn={start_lsn} is inside a record")));
     }
     Ok(batch.bytes.slice((start_lsn.0 - batch.start_lsn.0) as usize..))

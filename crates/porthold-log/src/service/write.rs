@@ -1,6 +1,7 @@
 //! The leader's side of a writer's stream.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::Streaming;
 
+use super::history::SentEpochs;
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
@@ -142,7 +144,7 @@ pub(super) async fn serve_writer(
     let guard = presence.add_stream(session.term, session.epoch);
     tokio::select! {
         outcome = receive_appends(&shared, session, packets, guard) => outcome,
-        outcome = send_acknowledgements(session, views, &replies) => outcome,
+        outcome = send_acknowledgements(&shared, session, views, &replies) => outcome,
     }
 }
 
@@ -154,9 +156,9 @@ async fn open_session(
 ) -> Result<Session> {
     let consensus = shared.get_consensus()?;
     consensus.wait_for_leadership().await?;
-    observation.verify_last_record(shared).await?;
     // A deposed leader could know an older epoch, and would fence the rightful writer.
     let mut view = shared.read_verified_view().await?;
+    observation.check_history(shared, &view.committed)?;
     let term = view.get_leadership()?.term;
     let is_in_term =
         |view: &View| view.leadership.is_some_and(|leadership| leadership.term == term);
@@ -227,10 +229,12 @@ fn validate_batch(batch: &LogBatch) -> Result<Bytes> {
 }
 
 async fn send_acknowledgements(
+    shared: &Shared,
     session: Session,
     mut views: watch::Receiver<View>,
     replies: &Replies,
 ) -> Result<()> {
+    let mut sent_epochs = SentEpochs::default();
     loop {
         let view = views.borrow_and_update().clone();
         let epoch = view.get_epoch();
@@ -240,10 +244,14 @@ async fn send_acknowledgements(
             Some(next) if epoch == session.epoch + 1 => next.previous_end_lsn,
             _ => session.epoch_lsn,
         };
-        let (epoch_lsn, is_overloaded) = (session.epoch_lsn, view.is_overloaded);
-        replies
-            .send(LogAcknowledgement { epoch_lsn, durable_lsn, is_overloaded }, Bytes::new())
-            .await?;
+        let acknowledgement = LogAcknowledgement {
+            epoch_lsn: session.epoch_lsn,
+            durable_lsn,
+            is_overloaded: view.is_overloaded,
+            is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
+            lineage: sent_epochs.take_update(&view.committed),
+        };
+        replies.send(acknowledgement, Bytes::new()).await?;
         if epoch != session.epoch {
             return Err(Error::Fenced { epoch: Epoch(epoch) });
         } else if view.get_leadership()?.term != session.term {

@@ -1,60 +1,93 @@
 //! Commit id files, which outlive the records that they were taken from.
 //!
-//! Format: a file header, then 32-byte entries. The manifest holds their checksum and interval.
+//! Format: a file header, then encoded entries. The manifest holds their checksum and interval.
 
 use bytes::Bytes;
 use porthold_core::{CommitIdEntry, Error, FileFormat, Lsn, Record, Result, compute_checksum};
-use porthold_rpc::log_codec::{COMMIT_ID_ENTRY_BYTES, encode_commit_id_entry};
-use porthold_rpc::wire::LogCommitIdFile;
+use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use super::directory::describe_io;
 use super::{Directory, Storage};
 
-const COMMIT_ID_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGIDS", version: 1 };
+const COMMIT_ID_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGIDS", version: 2 };
+/// The length of an entry in version 1, in which every id is undated and has committed.
+const SHORT_ENTRY_BYTES: usize = 32;
 
-/// Appends an entry for each commit from the record boundary `after_lsn` through `through_lsn`.
-pub(crate) fn collect_commit_ids(
+/// An encoded [`CommitIdEntry`]. Entries sort by id.
+pub(crate) type EncodedEntry = [u8; CommitIdEntry::BYTES];
+
+/// Returns every commit id file of `snapshot`.
+pub(crate) fn list_files(snapshot: &LogSnapshot) -> impl Iterator<Item = &LogCommitIdFile> {
+    snapshot.commit_id_files.iter().chain(&snapshot.archive_files)
+}
+
+/// Visits each outcome from the record boundary `after_lsn` through `through_lsn`.
+pub(crate) fn scan_commit_ids(
     storage: &Storage,
     after_lsn: Lsn,
     through_lsn: Lsn,
-    output: &mut Vec<u8>,
+    mut visit: impl FnMut(CommitIdEntry),
 ) -> Result<()> {
     storage.scan_log(after_lsn, through_lsn, |batch| {
         for record in batch.records() {
             if let (lsn, Record::Commit(commit)) = record?
                 && lsn <= through_lsn
             {
-                let entry = CommitIdEntry { id: commit.id, digest: commit.digest, lsn };
-                encode_commit_id_entry(output, entry);
+                visit(CommitIdEntry { outcome: commit.outcome, lsn });
             }
         }
         Ok(())
     })
 }
 
-/// Durably writes the `entries` of `(after_lsn, through_lsn]`. Call it within a manifest update.
+/// Durably writes `entries`, and returns `file` with their count and checksum.
 pub(crate) fn write_commit_id_file(
     directory: &Directory,
-    after_lsn: u64,
-    through_lsn: u64,
-    entries: &[u8],
+    file: LogCommitIdFile,
+    entries: &[EncodedEntry],
 ) -> Result<LogCommitIdFile> {
-    let entry_count = (entries.len() / COMMIT_ID_ENTRY_BYTES) as u64;
-    let checksum = compute_checksum(entries);
-    let file = LogCommitIdFile { after_lsn, through_lsn, entry_count, checksum };
+    let (entry_count, entries) = (entries.len() as u64, entries.as_flattened());
+    let file = LogCommitIdFile { entry_count, checksum: compute_checksum(entries), ..file };
     let header = COMMIT_ID_FORMAT.encode_header(directory.database);
-    directory.replace_file(&directory.locate_commit_ids(&file), &[&header, entries])?;
+    directory.write_commit_ids(&file, &[&header, entries])?;
     Ok(file)
 }
 
-/// Returns the verified entries of `file`.
-pub(crate) fn read_commit_id_file(directory: &Directory, file: &LogCommitIdFile) -> Result<Bytes> {
-    let path = directory.locate_commit_ids(file);
-    let mut bytes = Bytes::from(std::fs::read(&path).map_err(describe_io("read", &path))?);
-    COMMIT_ID_FORMAT.check_header(&bytes, directory.database)?;
-    let entries = bytes.split_off(FileFormat::HEADER_BYTES);
-    if compute_checksum(&entries) != file.checksum {
+/// Checks that `bytes` are the whole of `file`.
+pub(crate) fn verify_commit_id_file(
+    directory: &Directory,
+    file: &LogCommitIdFile,
+    bytes: &[u8],
+) -> Result<()> {
+    COMMIT_ID_FORMAT.select_version(bytes).check_header(bytes, directory.database)?;
+    if compute_checksum(&bytes[FileFormat::HEADER_BYTES..]) != file.checksum {
+        let path = directory.locate_commit_ids(file);
         return Err(Error::Corrupt(format!("checksum mismatch in {}", path.display())));
     }
-    Ok(entries)
+    Ok(())
+}
+
+/// Returns the whole of `file`, verified.
+pub(crate) fn read_commit_id_file(directory: &Directory, file: &LogCommitIdFile) -> Result<Bytes> {
+    let path = directory.locate_commit_ids(file);
+    let bytes = std::fs::read(&path).map_err(describe_io("read", &path))?;
+    verify_commit_id_file(directory, file, &bytes)?;
+    Ok(bytes.into())
+}
+
+/// Returns the verified entries of `file`, in the current encoding.
+pub(crate) fn read_commit_id_entries(
+    directory: &Directory,
+    file: &LogCommitIdFile,
+) -> Result<Bytes> {
+    let entries = read_commit_id_file(directory, file)?.slice(FileFormat::HEADER_BYTES..);
+    if file.kind() != LogCommitIdFileKind::RecentShort {
+        return Ok(entries);
+    }
+    let extension = [0; CommitIdEntry::BYTES - SHORT_ENTRY_BYTES];
+    Ok(entries
+        .chunks(SHORT_ENTRY_BYTES)
+        .flat_map(|entry| entry.iter().chain(&extension))
+        .copied()
+        .collect())
 }

@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use porthold_core::{DatabaseId, Error, Result};
-use porthold_rpc::wire::{LogCommitIdFile, LogManifest};
+use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind};
 
 use super::Position;
 
@@ -19,8 +20,19 @@ pub(crate) struct Directory {
 }
 
 /// Returns a function that adds the action and the path to an I/O error.
-pub(super) fn describe_io<'a>(action: &'a str, path: &'a Path) -> impl Fn(io::Error) -> Error + 'a {
+pub(crate) fn describe_io<'a>(action: &'a str, path: &'a Path) -> impl Fn(io::Error) -> Error + 'a {
     move |error| Error::Unavailable(format!("cannot {action} {}: {error}", path.display()))
+}
+
+/// Returns the name of `file` without its suffix. From version 2, one name has one content.
+fn format_stem(file: &LogCommitIdFile) -> String {
+    let LogCommitIdFile { after_lsn, through_lsn, checksum, .. } = file;
+    let interval = format!("{after_lsn:020}-{through_lsn:020}");
+    match file.kind() {
+        LogCommitIdFileKind::RecentShort => interval,
+        LogCommitIdFileKind::Recent => format!("{interval}-{checksum:08x}"),
+        LogCommitIdFileKind::Archive => format!("archive-{interval}-{checksum:08x}"),
+    }
 }
 
 impl Directory {
@@ -41,7 +53,15 @@ impl Directory {
     }
 
     pub fn locate_commit_ids(&self, file: &LogCommitIdFile) -> PathBuf {
-        self.path.join(format!("{:020}-{:020}{COMMIT_ID_SUFFIX}", file.after_lsn, file.through_lsn))
+        self.path.join(format_stem(file) + COMMIT_ID_SUFFIX)
+    }
+
+    /// Durably writes the concatenation of `parts` as `file`. Calls may run concurrently.
+    pub fn write_commit_ids(&self, file: &LogCommitIdFile, parts: &[&[u8]]) -> Result<()> {
+        static WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
+        let (stem, number) = (format_stem(file), WRITE_COUNT.fetch_add(1, Ordering::Relaxed));
+        let temporary_path = self.path.join(format!("{stem}.{number}{COMMIT_ID_SUFFIX}"));
+        self.write_and_rename(&temporary_path, &self.locate_commit_ids(file), parts)
     }
 
     /// Returns the numbers of the segment files, in no order.
@@ -58,27 +78,34 @@ impl Directory {
 
     /// Replaces `path` with the concatenation of `parts`, atomically and durably.
     pub fn replace_file(&self, path: &Path, parts: &[&[u8]]) -> Result<()> {
-        let temporary_path = self.path.join("temporary");
+        self.write_and_rename(&self.path.join("temporary"), path, parts)
+    }
+
+    fn write_and_rename(&self, temporary_path: &Path, path: &Path, parts: &[&[u8]]) -> Result<()> {
         let write_file = || {
-            let mut file = File::create(&temporary_path)?;
+            let mut file = File::create(temporary_path)?;
             parts.iter().try_for_each(|part| file.write_all(part))?;
             file.sync_data()?;
-            fs::rename(&temporary_path, path)
+            fs::rename(temporary_path, path)
         };
         write_file().map_err(describe_io("write", path))?;
         self.sync()
     }
 
-    /// Lists the segments before the start of `manifest`, and the commit id files not in it.
-    pub fn list_obsolete_files(&self, manifest: &LogManifest) -> Result<Vec<PathBuf>> {
-        let first_segment = Position(manifest.start_position).get_segment();
-        let files = manifest.snapshot.iter().flat_map(|snapshot| &snapshot.commit_id_files);
-        let live_paths: Vec<_> = files.map(|file| self.locate_commit_ids(file)).collect();
-        let stems = self.list_stems(COMMIT_ID_SUFFIX)?;
-        let paths = stems.iter().map(|stem| self.path.join(format!("{stem}{COMMIT_ID_SUFFIX}")));
-        let segments = self.list_segments()?.into_iter().filter(|number| *number < first_segment);
-        let segments = segments.map(|number| self.locate_segment(number));
-        Ok(paths.filter(|path| !live_paths.contains(path)).chain(segments).collect())
+    /// Lists the segments before `start`, and the commit id files, whole or partly written, that
+    /// are not among `live_files`.
+    pub fn list_obsolete_files<'a>(
+        &self,
+        start: Position,
+        live_files: impl Iterator<Item = &'a LogCommitIdFile>,
+    ) -> Result<Vec<PathBuf>> {
+        let live_stems: Vec<_> = live_files.map(format_stem).collect();
+        let mut stems = self.list_stems(COMMIT_ID_SUFFIX)?;
+        stems.retain(|stem| !live_stems.iter().any(|live| stem.split('.').next() == Some(live)));
+        let paths = stems.into_iter().map(|stem| self.path.join(stem + COMMIT_ID_SUFFIX));
+        let segments =
+            self.list_segments()?.into_iter().filter(|number| *number < start.get_segment());
+        Ok(paths.chain(segments.map(|number| self.locate_segment(number))).collect())
     }
 
     /// Removes `path`, if it exists.

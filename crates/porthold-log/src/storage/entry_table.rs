@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result};
+use porthold_rpc::log_codec::{decode_epochs, encode_epochs};
+use porthold_rpc::wire::log_state::Writer;
 use porthold_rpc::wire::log_summary::TermEnd;
 use porthold_rpc::wire::{LogCheckpoint, LogState};
 use prost::Message;
@@ -16,6 +18,10 @@ use super::frame::{Frame, FrameView, Position, measure_frame};
 
 /// Charged for each payload in memory, which keeps part of a network buffer allocated.
 const PAYLOAD_OVERHEAD_BYTES: u64 = 512;
+
+/// The epochs kept from before both the log's start and the horizon. An earlier position cannot
+/// prove its history.
+const KEPT_OLD_EPOCHS: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 struct Row {
@@ -36,6 +42,8 @@ pub(crate) struct EntryTable {
     checkpoint: LogCheckpoint,
     /// The state after the last entry known to be committed.
     committed: LogCheckpoint,
+    /// The epochs of `committed`, decoded.
+    lineage: Lineage,
     /// The entries after `checkpoint`.
     rows: VecDeque<Row>,
     /// The effects of the few entries that have any.
@@ -53,6 +61,7 @@ pub(crate) struct EntryTable {
 impl EntryTable {
     pub fn new(checkpoint: LogCheckpoint, cursor: Position) -> Self {
         Self {
+            lineage: decode_epochs(checkpoint.get_epochs()),
             committed: checkpoint.clone(),
             checkpoint,
             rows: VecDeque::new(),
@@ -71,6 +80,10 @@ impl EntryTable {
 
     pub fn get_committed(&self) -> &LogCheckpoint {
         &self.committed
+    }
+
+    pub fn get_lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     pub fn get_cursor(&self) -> Position {
@@ -233,7 +246,11 @@ impl EntryTable {
     pub fn commit_through(&mut self, index: u64) {
         if index > self.committed.index {
             let committed = std::mem::take(&mut self.committed);
+            let has_effects = self.effects.range(committed.index + 1..=index).next().is_some();
             self.committed = self.advance_checkpoint(committed, index);
+            if has_effects {
+                self.lineage = decode_epochs(self.committed.get_epochs());
+            }
         }
     }
 
@@ -290,11 +307,32 @@ impl EntryTable {
         self.checkpoint.index + row_count as u64
     }
 
+    /// Returns the epochs of `state` with that of `writer`, and without the oldest unreadable ones.
+    fn add_epoch(&self, state: &LogState, writer: &Writer) -> Bytes {
+        let id = EpochId(writer.claim.as_ref().map_or(0, |claim| claim.epoch_id));
+        if id == EpochId::default() {
+            return state.epochs.clone();
+        }
+        let epoch = EpochStart { after_lsn: Lsn(writer.previous_end_lsn), id };
+        let lineage = decode_epochs(&state.epochs).with_epoch(epoch);
+        let epochs = lineage.epochs();
+        let horizon = match Record::decode(&state.retention_record) {
+            Ok((Record::Retention(retention), _)) => retention.horizon,
+            _ => Lsn(0),
+        };
+        let readable_lsn = horizon.min(Lsn(self.checkpoint.end_lsn));
+        let old_count = epochs.partition_point(|epoch| epoch.after_lsn < readable_lsn);
+        encode_epochs(&epochs[old_count.saturating_sub(KEPT_OLD_EPOCHS)..])
+    }
+
     fn advance_checkpoint(&self, mut checkpoint: LogCheckpoint, index: u64) -> LogCheckpoint {
         for (_, effects) in self.effects.range(checkpoint.index + 1..=index) {
             let effects = LogState::decode(&effects[..]).expect("effects are checked on entry");
             let state = checkpoint.state.get_or_insert_default();
-            state.writer = effects.writer.or(state.writer.take());
+            if let Some(writer) = effects.writer {
+                state.epochs = self.add_epoch(state, &writer);
+                state.writer = Some(writer);
+            }
             if !effects.retention_record.is_empty() {
                 state.retention_record = effects.retention_record;
             }

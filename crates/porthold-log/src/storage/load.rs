@@ -13,13 +13,16 @@ use prost::Message;
 use super::directory::describe_io;
 use super::frame::{SEGMENT_FORMAT, parse_frame};
 use super::synced_marker::read_synced_marker;
-use super::{Directory, EntryTable, ManifestFile, Position, Storage, read_commit_id_file};
+use super::{
+    Directory, EntryTable, ManifestFile, Position, Storage, list_files, read_commit_id_file,
+};
 
 /// Loads the longest valid prefix of the log that `manifest` describes.
 pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> Result<Storage> {
     let snapshot = manifest.snapshot.clone().unwrap_or_default();
-    let mut files = snapshot.commit_id_files.iter();
-    if let Some(error) = files.find_map(|file| read_commit_id_file(&directory, file).err()) {
+    if let Some(error) =
+        list_files(&snapshot).find_map(|file| read_commit_id_file(&directory, file).err())
+    {
         tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
         return load_storage(directory, LogManifest { term: manifest.term, ..Default::default() });
     }

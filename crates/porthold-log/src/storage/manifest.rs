@@ -2,20 +2,20 @@
 //!
 //! Format: a file header, the `u32` checksum of the rest, and an encoded `LogManifest`.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use porthold_core::{DatabaseId, Error, FileFormat, Result};
-use porthold_rpc::wire::LogManifest;
+use porthold_rpc::wire::{LogManifest, LogSnapshot};
 use prost::Message;
 
-use super::Directory;
 use super::directory::describe_io;
+use super::{Directory, Position, list_files};
 
-const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 1 };
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 2 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {
-    LogManifest::decode(MANIFEST_FORMAT.decode_file(bytes, database)?)
+    LogManifest::decode(MANIFEST_FORMAT.select_version(bytes).decode_file(bytes, database)?)
         .map_err(|error| Error::Corrupt(format!("manifest: {error}")))
 }
 
@@ -38,16 +38,22 @@ pub(crate) fn read_manifest(directory: &Directory) -> Result<Option<LogManifest>
     }
 }
 
+/// A snapshot whose files are not removed while it exists.
+pub(crate) type PinnedSnapshot = Arc<LogSnapshot>;
+
 pub(crate) struct ManifestFile {
     directory: Directory,
-    /// Held across each update, with its I/O. It also guards the creation of commit id files.
+    /// Held across each update, with its I/O.
     update_lock: Mutex<()>,
     current: Mutex<Arc<LogManifest>>,
+    /// Held while files are removed.
+    pins: Mutex<Vec<Weak<LogSnapshot>>>,
 }
 
 impl ManifestFile {
     pub fn new(directory: Directory, manifest: LogManifest) -> Self {
-        Self { directory, update_lock: Mutex::new(()), current: Mutex::new(Arc::new(manifest)) }
+        let current = Mutex::new(Arc::new(manifest));
+        Self { directory, update_lock: Mutex::new(()), current, pins: Mutex::default() }
     }
 
     /// Returns the contents without waiting for an update.
@@ -66,12 +72,25 @@ impl ManifestFile {
         Ok(())
     }
 
-    /// Removes the files that the manifest no longer names.
+    /// Pins `snapshot`, or else the manifest's. It may block.
+    pub fn pin_snapshot(&self, snapshot: Option<LogSnapshot>) -> PinnedSnapshot {
+        let mut pins = self.pins.lock();
+        let pinned =
+            Arc::new(snapshot.or_else(|| self.get_contents().snapshot.clone()).unwrap_or_default());
+        pins.retain(|pin| pin.strong_count() > 0);
+        pins.push(Arc::downgrade(&pinned));
+        pinned
+    }
+
+    /// Removes the files that neither the manifest nor a pinned snapshot names.
     pub fn remove_obsolete_files(&self) -> Result<()> {
-        let paths = {
-            let _update = self.update_lock.lock();
-            self.directory.list_obsolete_files(&self.get_contents())?
-        };
+        let pins = self.pins.lock();
+        // In this order, since an installed snapshot is unpinned once the manifest has it.
+        let pinned: Vec<_> = pins.iter().filter_map(Weak::upgrade).collect();
+        let manifest = self.get_contents();
+        let snapshots = pinned.iter().map(|snapshot| &**snapshot).chain(&manifest.snapshot);
+        let start = Position(manifest.start_position);
+        let paths = self.directory.list_obsolete_files(start, snapshots.flat_map(list_files))?;
         paths.iter().try_for_each(|path| self.directory.remove_file(path))
     }
 }

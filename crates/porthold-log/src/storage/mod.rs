@@ -13,12 +13,15 @@ mod writer;
 use parking_lot::RwLock;
 use porthold_core::{DatabaseId, Result};
 
-pub(crate) use self::commit_ids::{collect_commit_ids, read_commit_id_file, write_commit_id_file};
-pub(crate) use self::directory::Directory;
+pub(crate) use self::commit_ids::{
+    EncodedEntry, list_files, read_commit_id_entries, read_commit_id_file, scan_commit_ids,
+    verify_commit_id_file, write_commit_id_file,
+};
+pub(crate) use self::directory::{Directory, describe_io};
 pub(crate) use self::entry_table::EntryTable;
 pub(crate) use self::frame::Position;
 pub(crate) use self::load::load_storage;
-pub(crate) use self::manifest::{ManifestFile, read_manifest};
+pub(crate) use self::manifest::{ManifestFile, PinnedSnapshot, read_manifest};
 pub(crate) use self::read::join_payloads;
 pub(crate) use self::writer::{DiskWriter, WriteRequest, prepare_spare_segment};
 

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use porthold_core::{Error, LogBatch, Lsn, Result};
 use porthold_rpc::page_reads::read_cached;
 use raft::eraftpb::Entry;
@@ -131,19 +131,6 @@ impl Storage {
             }
         }
         Ok(())
-    }
-
-    /// Returns the 8 bytes at `start_lsn`, unverified, or `None` unless they are all in one committed
-    /// entry. It may block.
-    pub fn read_record_header(&self, start_lsn: Lsn) -> Result<Option<u64>> {
-        let entry_end_lsn = {
-            let table = self.table.read();
-            table.find_committed_index(start_lsn)?.map_or(0, |index| table.get_end_lsn(index))
-        };
-        if entry_end_lsn.saturating_sub(start_lsn.0) < size_of::<u64>() as u64 {
-            return Ok(None);
-        }
-        Ok(Some(self.read_slice(start_lsn, size_of::<u64>(), true)?.get_u64_le()))
     }
 
     /// Reads `length` committed bytes of one record. The caller verifies them. Unless `may_block`,

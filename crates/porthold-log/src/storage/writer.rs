@@ -6,16 +6,14 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_rpc::log_codec::COMMIT_ID_ENTRY_BYTES;
-use porthold_rpc::wire::{LogDiskCondition, LogSnapshot};
+use porthold_rpc::wire::LogDiskCondition;
 use tokio::sync::watch;
 
 use super::directory::describe_io;
 use super::frame::{Frame, SEGMENT_FORMAT};
 use super::synced_marker::SyncedMarker;
-use super::{Position, Storage, write_commit_id_file};
+use super::{PinnedSnapshot, Position, Storage};
 use crate::shared::Shared;
 
 /// A larger payload is written from its own buffer.
@@ -30,8 +28,8 @@ pub(crate) struct WriteRequest {
     /// The term and the vote.
     pub vote: Option<(u64, u64)>,
     pub condition: Option<LogDiskCondition>,
-    /// A snapshot, the entries of its files, and the position of the frames after it.
-    pub snapshot: Option<(LogSnapshot, Bytes, Position)>,
+    /// A snapshot whose files are on this disk, and the position of the frames after it.
+    pub snapshot: Option<(PinnedSnapshot, Position)>,
     pub frames: Vec<Frame>,
 }
 
@@ -148,17 +146,9 @@ impl<'a> SegmentOutput<'a> {
             (manifest.term, manifest.vote) = request.vote.unwrap_or((manifest.term, manifest.vote));
             manifest.set_condition(request.condition.unwrap_or(manifest.condition()));
             manifest.synced_position = self.end.0;
-            if let Some((snapshot, entries, start)) = &request.snapshot {
-                let mut entries = &entries[..];
-                for file in &snapshot.commit_id_files {
-                    let part =
-                        entries.split_off(..file.entry_count as usize * COMMIT_ID_ENTRY_BYTES);
-                    let part =
-                        part.ok_or_else(|| Error::Corrupt("the snapshot is short".into()))?;
-                    let directory = &self.storage.directory;
-                    write_commit_id_file(directory, file.after_lsn, file.through_lsn, part)?;
-                }
-                (manifest.snapshot, manifest.start_position) = (Some(snapshot.clone()), start.0);
+            if let Some((snapshot, start)) = &request.snapshot {
+                (manifest.snapshot, manifest.start_position) =
+                    (Some((**snapshot).clone()), start.0);
             }
             Ok(())
         })

@@ -47,6 +47,7 @@ pub fn create_small_options() -> LogOptions {
         index_run_bytes: 48 << 10,
         min_free_disk_bytes: 0,
         observation_timeout: Duration::ZERO,
+        waits_for_shards: false,
         maintenance_interval: Duration::from_millis(10),
         ..LogOptions::default()
     }

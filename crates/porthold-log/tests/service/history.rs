@@ -3,8 +3,9 @@
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use porthold_core::{
-    CommitId, CommitIdEntry, Epoch, LogBatch, LogService, LogWriter, Lsn, PageId, PageRange, Patch,
-    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_retention,
+    CommitId, CommitIdEntry, Epoch, IdAge, LogBatch, LogService, LogWriter, Lsn, Outcome, PageId,
+    PageRange, Patch, Result, Retention, WriterIdentity, encode_commit, encode_epoch,
+    encode_outcome, encode_retention,
 };
 use tokio::time::timeout;
 
@@ -65,8 +66,22 @@ impl History {
         let (id, digest) = (CommitId(u128::from(number).to_le_bytes()), !number);
         let pages = pages.iter().map(|(page, patch)| (*page, patch.view()));
         encode_commit(&mut self.bytes, id, digest, discards, pages);
-        self.commits.push(CommitIdEntry { id, digest, lsn: self.get_end_lsn() });
+        self.commits
+            .push(CommitIdEntry { outcome: Outcome::new(id, digest), lsn: self.get_end_lsn() });
         self.get_end_lsn()
+    }
+
+    /// Adds a record with no changes to the next batch.
+    pub fn add_outcome(&mut self, age: IdAge, conflict: Option<u32>) {
+        let number = self.commits.len() as u64;
+        let id = CommitId(
+            u128::from(number)
+                .wrapping_mul(0x9E37_79B9_7F4A_7C15_F39C_C060_5CED_C835)
+                .to_be_bytes(),
+        );
+        let outcome = Outcome { id, digest: !number, age, conflict };
+        encode_outcome(&mut self.bytes, outcome, &[], []);
+        self.commits.push(CommitIdEntry { outcome, lsn: self.get_end_lsn() });
     }
 
     pub fn add_retention(&mut self, retention: &Retention) {

@@ -1,5 +1,7 @@
 //! Losses past the failure budget that leave every file valid. Each must end in a refusal.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use porthold_core::{Epoch, LogService, Lsn};
 use porthold_rpc::{AdminCommand, LogClient, NodeState};
@@ -238,4 +240,69 @@ async fn a_page_node_that_was_down_during_a_new_history_stops_the_log_when_it_re
     let page_node = connect(&cluster);
     page_node.report_durable_lsn("page-0", Lsn(0));
     wait_until_majority_fails(&cluster).await;
+}
+
+#[tokio::test]
+async fn recovery_of_a_majority_waits_without_a_timeout_for_a_copy_of_every_shard() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let (end_lsn, backup_lsn) = (fixture.history.get_end_lsn(), fixture.backup_lsn);
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.options.waits_for_shards = true;
+    cluster.start_all().await;
+    // A copy with an empty disk says nothing about the shard.
+    let page_nodes = ["page-0", "page-1"].map(|name| cluster.connect(name));
+    page_nodes[0].report_durable_lsn("page-0", Lsn(0));
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+    page_nodes[1].report_durable_lsn("page-1", end_lsn);
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+    // The operator gives up both copies.
+    drop(page_nodes);
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+    for index in 0..NODE_COUNT {
+        cluster.get_node(index).execute_command(AdminCommand::SkipPageNodes).await.unwrap();
+    }
+    let status = cluster.connect("test").read_status(create_deadline()).await.unwrap();
+    assert_eq!(status.end_lsn, backup_lsn);
+
+    // One copy is enough.
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    let page_node = cluster.connect("page-1");
+    page_node.report_durable_lsn("page-1", backup_lsn);
+    cluster.wait_until_running().await;
+}
+
+#[tokio::test]
+async fn the_lineage_outlives_truncation_restarts_and_lost_disks() {
+    let mut cluster =
+        TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
+            .await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    let mut positions = Vec::new();
+    for _ in 0..4 {
+        history.write_commits(300).await;
+        positions.push(log.get_lineage().locate(history.get_end_lsn()).unwrap());
+        history.open_next_epoch(&log).await;
+    }
+    log.report_durable_lsn("page-0", history.get_end_lsn());
+    log.report_durable_lsn("page-1", history.get_end_lsn());
+    for index in 0..NODE_COUNT {
+        let is_truncated = || cluster.get_metric(index, "log_start_lsn") > positions[1].lsn.0;
+        wait_until("the log is truncated", is_truncated).await;
+    }
+    for index in 0..NODE_COUNT {
+        cluster.stop_all().await;
+        cluster.wipe_disk(index);
+        cluster.start_all().await;
+        cluster.wait_until_running().await;
+    }
+    let reader = cluster.connect("reader");
+    reader.read_status(create_deadline()).await.unwrap();
+    assert!(positions.iter().all(|position| reader.get_lineage().contains(*position)));
+    assert!(positions.windows(2).all(|pair| pair[0].epoch_id != pair[1].epoch_id));
 }

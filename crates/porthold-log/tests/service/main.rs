@@ -1,6 +1,7 @@
 //! Tests of three log nodes through `LogClient`.
 
 mod cluster;
+mod commit_ids;
 mod failover;
 mod history;
 mod lost_records;

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream, StreamExt};
 use porthold_core::{
-    CommitId, CommitIdBatch, Deadline, Epoch, Error, LogBatch, LogIndex, LogService, LogStatus,
-    LogWriter, Lsn, PageId, PageImage, Patch, Result, WriterIdentity, encode_commit,
-    fill_initial_page,
+    CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, LogBatch, LogIndex,
+    LogService, LogStatus, LogWriter, Lsn, PageId, PageImage, Patch, Result, WriterIdentity,
+    encode_commit, fill_initial_page,
 };
 use tokio::sync::watch;
 
@@ -106,6 +106,15 @@ impl LogService for GeneratedLog {
         _: Deadline,
     ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
         Box::pin(future::err(Error::Unsupported("appends")))
+    }
+
+    fn find_commit_id(
+        &self,
+        _: CommitId,
+        _: Lsn,
+        _: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        Box::pin(future::err(Error::Unsupported("commit ids")))
     }
 
     fn read_commit_ids(

@@ -23,10 +23,12 @@ impl Store {
         }
         drop(ingest);
         let memtable = self.layers.read().memtables[0].clone();
+        let lineage = self.layers.read().lineage.clone();
         let plan = RunPlan {
             start_lsn: memtable.start_lsn,
             end_lsn: memtable.get_end_lsn(),
             horizon: Lsn(self.horizon.load(Relaxed)),
+            lineage: &lineage,
             max_page_count: memtable.count_pages(),
             discards: &memtable.discards.read(),
         };
@@ -75,6 +77,7 @@ impl Store {
             end_lsn: inputs[inputs.len() - 1].index.end_lsn,
             // An input may have been installed, with a higher horizon, since `horizon` was read.
             horizon: inputs.iter().map(|run| run.index.horizon).fold(horizon, Lsn::max),
+            lineage: &inputs[inputs.len() - 1].index.lineage,
             max_page_count: inputs.iter().map(|run| run.index.page_count).sum(),
             discards: &discards,
         };

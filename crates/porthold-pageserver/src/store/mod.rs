@@ -7,7 +7,6 @@ mod compaction;
 mod directory;
 mod discards;
 mod entry;
-mod filter;
 mod layer;
 mod listing;
 mod memtable;
@@ -26,7 +25,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
-use porthold_core::{DatabaseId, Error, LogBatch, Lsn, PageId, PageImage, Record, Result};
+use porthold_core::{
+    DatabaseId, EpochId, Error, Lineage, LogBatch, Lsn, PageId, PageImage, Record, Result,
+};
+use porthold_rpc::log_codec::decode_epochs;
 use porthold_rpc::page_reads::Progress;
 use smallvec::SmallVec;
 
@@ -58,6 +60,8 @@ struct Layers {
     runs: Vec<Arc<Run>>,
     /// Never empty. All but the last are frozen.
     memtables: Vec<Arc<Memtable>>,
+    /// The history of every layer (invariant 12).
+    lineage: Lineage,
 }
 
 impl Layers {
@@ -99,11 +103,22 @@ impl Store {
         let runs = directory.load_chain()?;
         let durable_lsn = runs.last().map_or(Lsn(0), |run| run.index.end_lsn);
         let horizon = runs.iter().map(|run| run.index.horizon.0).max().unwrap_or(0);
+        let lineage =
+            runs.last().map_or_else(|| decode_epochs(&[]), |run| run.index.lineage.clone());
+        let is_foreign = |run: &&Arc<Run>| {
+            run.index.lineage.locate(run.index.end_lsn).is_some_and(|end| lineage.contradicts(end))
+        };
+        if let Some(run) = runs.iter().find(is_foreign) {
+            let (path, lsn) = (path.display(), run.index.end_lsn);
+            return Err(Error::Invalid(format!(
+                "{path} mixes two histories at lsn={lsn}: empty it, to rebuild it"
+            )));
+        }
         let memtables = vec![Arc::new(Memtable::new(durable_lsn))];
         Ok(Self {
             cluster,
             directory,
-            layers: RwLock::new(Arc::new(Layers { runs, memtables })),
+            layers: RwLock::new(Arc::new(Layers { runs, memtables, lineage })),
             horizon: horizon.into(),
             ingest_lock: Mutex::default(),
             files_lock: Mutex::default(),
@@ -125,6 +140,29 @@ impl Store {
         let (applied_lsn, durable_lsn) =
             (layers.get_active().get_end_lsn(), layers.memtables[0].start_lsn);
         Progress { applied_lsn, durable_lsn }
+    }
+
+    /// Returns the epoch of the applied `lsn`.
+    pub fn find_epoch_id(&self, lsn: Lsn) -> Result<EpochId> {
+        self.layers.read().lineage.find_epoch_id(lsn)
+    }
+
+    /// Adopts the log's `lineage`, which must reach the applied LSN and the next batch.
+    ///
+    /// Fails with `Diverged` if the store holds another history.
+    pub fn follow_lineage(&self, lineage: Lineage) -> Result<()> {
+        let layers = self.layers.read().clone();
+        if lineage == layers.lineage || lineage.epochs().is_empty() {
+            return Ok(());
+        }
+        let lsn = layers.get_active().get_end_lsn();
+        if !layers.lineage.locate(lsn).is_some_and(|position| lineage.contains(position)) {
+            return Err(Error::Diverged(format!(
+                "this node has other records at or below lsn={lsn}"
+            )));
+        }
+        Arc::make_mut(&mut self.layers.write()).lineage = lineage;
+        Ok(())
     }
 
     /// Returns the durable runs, oldest first.
@@ -160,7 +198,7 @@ impl Store {
         let lsn = request_lsn.min(layers.get_active().get_end_lsn());
         // Probing every filter in one loop overlaps their cache misses.
         let candidates: SmallVec<[bool; MAX_RUNS]> =
-            layers.runs.iter().map(|run| run.index.filter.may_contain(page)).collect();
+            layers.runs.iter().map(|run| run.index.filter.may_contain(page.0)).collect();
         let mut builder = PageBuilder::new(page, lsn, self.cluster.fill_seed);
         let mut buffer = Vec::new();
         for (run, is_candidate) in layers.runs.iter().zip(candidates) {
@@ -293,9 +331,9 @@ pub fn fuzz_run_parsers(bytes: &[u8]) {
     let mut builder = PageBuilder::new(page, Lsn(u64::MAX), None);
     let applied =
         Block::parse(bytes).and_then(|block| block.apply(page, Lsn(u64::MAX), &mut builder.image));
-    if let Ok(index) = RunIndex::decode(bytes) {
-        index.filter.may_contain(page);
+    if let Ok(index) = RunIndex::decode(bytes, run::RUN_FORMAT.version) {
+        index.filter.may_contain(page.0);
         builder.finish_layer(applied.unwrap_or(None), &index.discards.collect(index.horizon));
-        assert_eq!(index.encode().len(), bytes.len());
+        assert!(RunIndex::decode(&index.encode(), run::RUN_FORMAT.version).is_ok());
     }
 }

@@ -17,7 +17,7 @@ use super::ShardIdentity;
 use super::entry::visit_patches;
 use super::run_index::RunIndex;
 
-pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 1 };
+pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 2 };
 /// The `u64` offset of the index, its `u32` checksum, and a `u32` checksum of those two.
 const TRAILER_BYTES: u64 = 16;
 
@@ -56,7 +56,8 @@ impl Run {
             file.read_exact_at(&mut bytes, start).map(|()| bytes).map_err(describe_unreadable)
         };
         let header = read_range(0, FileFormat::HEADER_BYTES as u64)?;
-        RUN_FORMAT.check_header(&header, identity.database)?;
+        let format = RUN_FORMAT.select_version(&header);
+        format.check_header(&header, identity.database)?;
         let index_end = size_bytes - TRAILER_BYTES;
         let trailer = read_range(index_end, size_bytes)?;
         let mut fields = &trailer[..];
@@ -69,7 +70,7 @@ impl Run {
         if compute_checksum(&index_bytes) != checksum {
             return Err(Error::Corrupt("index checksum mismatch".into()));
         }
-        let index = RunIndex::decode(&index_bytes)?;
+        let index = RunIndex::decode(&index_bytes, format.version)?;
         if (index.shard, index.shard_count) != (identity.shard, identity.shard_count) {
             return Err(Error::Invalid(format!(
                 "file holds shard {} of {}, expected shard {} of {}",

@@ -1,10 +1,10 @@
 //! The index at the end of a run file, which stays in memory. `docs/page-service.md` has the layout.
 
 use bytes::{Buf, BufMut, TryGetError};
-use porthold_core::{Error, FileFormat, Lsn, PageId, Result};
+use porthold_core::{BloomFilter, Error, FileFormat, Lineage, Lsn, PageId, Result};
+use porthold_rpc::log_codec::{decode_epochs, encode_epochs};
 
 use super::discards::{AlignedRange, Discards};
-use super::filter::PageFilter;
 
 /// The largest checkpoint, the entries that it allows, and one more entry fit well within this.
 const MAX_BLOCK_BYTES: u32 = 1 << 20;
@@ -29,12 +29,14 @@ pub(super) struct RunIndex {
     pub end_lsn: Lsn,
     /// Versions below this LSN may have been folded. At most `end_lsn`.
     pub horizon: Lsn,
+    /// The history through `end_lsn` (invariant 12).
+    pub lineage: Lineage,
     pub page_count: u64,
     /// The size of each page's first entry, summed: an estimate of the run's size once folded.
     pub folded_bytes: u64,
     pub block_keys: Vec<BlockKey>,
     pub block_locations: Vec<BlockLocation>,
-    pub filter: PageFilter,
+    pub filter: BloomFilter,
     pub discards: Discards,
 }
 
@@ -47,6 +49,9 @@ impl RunIndex {
 
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::new();
+        let epochs = encode_epochs(self.lineage.epochs());
+        output.put_u32_le(epochs.len() as u32);
+        output.put_slice(&epochs);
         output.put_u32_le(self.shard);
         output.put_u32_le(self.shard_count);
         for field in [self.start_lsn.0, self.end_lsn.0, self.horizon.0] {
@@ -71,10 +76,11 @@ impl RunIndex {
         output
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
+    pub fn decode(bytes: &[u8], version: u32) -> Result<Self> {
         let describe_malformed =
             || Error::Corrupt(format!("malformed index of {} bytes", bytes.len()));
-        let (mut index, mut rest) = Self::decode_fields(bytes).map_err(|_| describe_malformed())?;
+        let (mut index, mut rest) =
+            Self::decode_fields(bytes, version).map_err(|_| describe_malformed())?;
         while let Some(mut fields) = rest.split_off(..17) {
             if fields[0] >= 64 {
                 return Err(describe_malformed());
@@ -92,8 +98,12 @@ impl RunIndex {
     }
 
     /// Decodes everything but the discards, and returns their bytes.
-    fn decode_fields(mut bytes: &[u8]) -> Result<(Self, &[u8]), TryGetError> {
+    fn decode_fields(mut bytes: &[u8], version: u32) -> Result<(Self, &[u8]), TryGetError> {
+        let requested = if version == 1 { 0 } else { bytes.try_get_u32_le()? as usize };
+        let available = bytes.len();
+        let epochs = bytes.split_off(..requested).ok_or(TryGetError { requested, available })?;
         let mut index = Self {
+            lineage: decode_epochs(epochs),
             shard: bytes.try_get_u32_le()?,
             shard_count: bytes.try_get_u32_le()?,
             start_lsn: Lsn(bytes.try_get_u64_le()?),
@@ -103,7 +113,7 @@ impl RunIndex {
             folded_bytes: bytes.try_get_u64_le()?,
             block_keys: Vec::new(),
             block_locations: Vec::new(),
-            filter: PageFilter { words: Vec::new() },
+            filter: BloomFilter { words: Vec::new() },
             discards: Discards::default(),
         };
         for _ in 0..bytes.try_get_u64_le()? {

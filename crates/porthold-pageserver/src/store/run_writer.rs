@@ -1,12 +1,13 @@
 //! Writes a run from sorted entries, folding the versions that are below the horizon.
 
 use bytes::BufMut;
-use porthold_core::{Lsn, PageId, Patch, PatchView, Result, compute_checksum};
+use porthold_core::{
+    BloomFilter, Lineage, Lsn, PageId, Patch, PatchView, Result, compute_checksum,
+};
 
 use super::directory::{Directory, PendingFile};
 use super::discards::Discards;
 use super::entry::{Entry, is_checkpoint_due, visit_patches};
-use super::filter::PageFilter;
 use super::run::{RUN_FORMAT, encode_trailer};
 use super::run_index::{BlockKey, BlockLocation, RunIndex};
 
@@ -15,6 +16,7 @@ pub(super) struct RunPlan<'a> {
     pub start_lsn: Lsn,
     pub end_lsn: Lsn,
     pub horizon: Lsn,
+    pub lineage: &'a Lineage,
     /// An upper bound, which sizes the filter.
     pub max_page_count: u64,
     /// Every discard of the interval.
@@ -41,11 +43,18 @@ impl<'a> RunWriter<'a> {
             start_lsn: plan.start_lsn,
             end_lsn: plan.end_lsn,
             horizon,
+            lineage: plan
+                .lineage
+                .epochs()
+                .iter()
+                .copied()
+                .filter(|epoch| epoch.after_lsn < plan.end_lsn)
+                .collect(),
             page_count: 0,
             folded_bytes: 0,
             block_keys: Vec::new(),
             block_locations: Vec::new(),
-            filter: PageFilter::with_capacity(plan.max_page_count),
+            filter: BloomFilter::with_capacity(plan.max_page_count),
             discards: plan.discards.collect(horizon),
         };
         let blocks = BlockWriter {
@@ -128,7 +137,7 @@ impl BlockWriter<'_> {
             self.start_block(entry)?;
         }
         if self.last_page.replace(entry.page) != Some(entry.page) {
-            self.index.filter.insert(entry.page);
+            self.index.filter.insert(entry.page.0);
             self.index.page_count += 1;
             self.index.folded_bytes += entry.count_bytes() as u64;
         }

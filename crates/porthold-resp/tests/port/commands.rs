@@ -38,7 +38,8 @@ async fn applies_every_operation_and_reports_conflicts() {
         ("WRITE 3 0 z CHECK 2 0 x CHECKLSN 2 0", 2),
         ("ADD 1 0 9223372036854775807", 0),
     ] {
-        let reply = client.call(&format!("TXN.COMMIT b TIMEOUT 60000 {operations}")).await;
+        let id = operations.replace(' ', "-");
+        let reply = client.call(&format!("TXN.COMMIT {id} TIMEOUT 60000 {operations}")).await;
         reply.expect_error(&format!("CONFLICT operation={index} lsn="));
     }
     let discard = format!("TXN.COMMIT b TIMEOUT 60000 CHECKLSN 2 {lsn} DISCARD 1 2");

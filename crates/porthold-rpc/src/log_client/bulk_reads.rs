@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, Stream};
-use porthold_core::{ChangedPages, CommitIdBatch, Deadline, Error, Lsn, PageId, PageRange, Result};
+use porthold_core::{
+    ChangedPages, CommitIdBatch, Deadline, Error, IdAge, Lsn, PageId, PageRange, Result,
+};
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
-use crate::log_codec::{Packet, PacketReader, decode_commit_id_entry, decode_page_set};
+use crate::log_codec::{Packet, PacketReader, decode_commit_id_entries, decode_page_set};
 use crate::wire::{LogInterval, LogPageSet};
 
 /// A node answers with a heartbeat before it does the work, so only a lost node is hedged.
@@ -48,7 +50,8 @@ impl CommitIdReader {
         Ok(CommitIdBatch {
             after_lsn: Lsn(interval.after_lsn),
             through_lsn: self.after_lsn,
-            entries: payload.as_chunks().0.iter().map(decode_commit_id_entry).collect(),
+            entries: decode_commit_id_entries(&payload).collect(),
+            forgotten_age: IdAge(interval.earlier_age),
         })
     }
 

@@ -1,6 +1,7 @@
 //! The client of the log service.
 
 mod bulk_reads;
+mod id_search;
 mod nodes;
 mod observation;
 mod status;
@@ -18,8 +19,9 @@ use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    ChangedPages, CommitIdBatch, Deadline, Epoch, Error, LogBatch, LogIndex, LogService, LogStatus,
-    LogWriter, Lsn, PageChanges, PageChangesRequest, PageRecord, Result, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage,
+    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
+    PageRecord, Result, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -27,11 +29,12 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
+pub(crate) use self::observation::Observation;
 use self::writer::Writer;
-use crate::Transport;
 use crate::injection::Delay;
 use crate::page_reads::{ReadClient, ReadRequest};
 use crate::wire::LogDurableReport;
+use crate::{PageClient, Transport};
 
 /// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,6 +48,7 @@ pub struct LogClient {
     nodes: Arc<Nodes>,
     runtime: Handle,
     status_waiters: mpsc::Sender<status::Waiter>,
+    id_waiters: mpsc::Sender<id_search::Waiter>,
     /// Created on first use, because page nodes never need it.
     page_reads: OnceLock<Result<ReadClient>>,
     transport: Transport,
@@ -52,7 +56,7 @@ pub struct LogClient {
     page_set_index: AtomicUsize,
     reports: Reports,
     report_task: OnceLock<AbortOnDropHandle<()>>,
-    _status_task: AbortOnDropHandle<()>,
+    _request_tasks: [AbortOnDropHandle<()>; 2],
     _save_task: Option<AbortOnDropHandle<()>>,
 }
 
@@ -66,7 +70,10 @@ impl LogClient {
         let nodes = Arc::new(Nodes::new(cluster, transport.clone(), client_name)?);
         let (status_waiters, queue) = mpsc::channel(status::MAX_WAITERS);
         let status_task = tokio::spawn(status::serve_waiters(nodes.clone(), queue));
+        let (id_waiters, queue) = mpsc::channel(id_search::MAX_WAITERS);
+        let id_task = tokio::spawn(id_search::serve_waiters(nodes.clone(), queue));
         Ok(Self {
+            id_waiters,
             page_set_index: AtomicUsize::new(nodes.preferred_index),
             nodes,
             runtime: Handle::current(),
@@ -75,20 +82,35 @@ impl LogClient {
             transport,
             reports: Reports::default(),
             report_task: OnceLock::new(),
-            _status_task: AbortOnDropHandle::new(status_task),
+            _request_tasks: [status_task, id_task].map(AbortOnDropHandle::new),
             _save_task: None,
         })
     }
 
-    /// Keeps the last record that this client read or wrote in `last-record` in `directory`.
+    /// Keeps the highest position that this client has seen in `last-record` in `directory`.
     /// After a restart, the log nodes can then still tell if they have lost what it has seen.
     #[must_use]
     pub fn with_observation_file(self, directory: &Path) -> Self {
         let path = directory.join("last-record");
         let (observation, database) = (self.nodes.observation.clone(), self.nodes.cluster.database);
-        observation.load_last_record(&path, database);
-        let save_task = self.runtime.spawn(observation.save_last_records(path, database));
+        observation.load_position(&path, database);
+        let save_task = self.runtime.spawn(observation.save_positions(path, database));
         Self { _save_task: Some(AbortOnDropHandle::new(save_task)), ..self }
+    }
+
+    /// Starts a client of the page nodes that takes only images of this client's history.
+    ///
+    /// # Errors
+    ///
+    /// As [`PageClient::new`].
+    pub fn connect_pages(&self) -> Result<PageClient> {
+        let Nodes { cluster, observation, .. } = &*self.nodes;
+        PageClient::with_observation(
+            cluster.clone(),
+            &self.transport,
+            &observation.client,
+            Some(observation),
+        )
     }
 
     /// Adds the payload bytes received of each kind, and the counters of per-page reads.
@@ -114,7 +136,9 @@ impl LogClient {
         }
         let page_reads = self.page_reads.get_or_init(|| {
             let _runtime = self.runtime.enter();
-            ReadClient::new(cluster.database, cluster.list_nodes(Role::Log), &self.transport)
+            let (nodes, observation) =
+                (cluster.list_nodes(Role::Log), Some(&self.nodes.observation));
+            ReadClient::with_observation(cluster.database, nodes, &self.transport, observation)
         });
         page_reads.as_ref().map_err(Error::clone)
     }
@@ -160,7 +184,7 @@ impl LogService for LogClient {
         Box::pin(run_until(deadline, Lsn(0), async {
             let (waiter, status) = oneshot::channel();
             self.status_waiters.send(waiter).await.ok();
-            status.await.map_err(|_| Error::Unavailable("the log client has stopped".into()))?
+            status.await.map_err(|_| describe_stopped())?
         }))
     }
 
@@ -193,6 +217,23 @@ impl LogService for LogClient {
         bulk_reads::read_commit_ids(self.nodes.clone(), after_lsn, through_lsn, deadline).boxed()
     }
 
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        Box::pin(run_until(deadline, through_lsn, async move {
+            let (reply, search) = oneshot::channel();
+            self.id_waiters.send(id_search::Waiter { id, through_lsn, reply }).await.ok();
+            search.await.map_err(|_| describe_stopped())?
+        }))
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        self.nodes.observation.get_lineage()
+    }
+
     fn find_expired_lsn(&self, retention: Duration) -> Lsn {
         let (log_retention, expired_lsn) = *self.nodes.expired_commit.lock();
         if log_retention >= retention { expired_lsn } else { Lsn(0) }
@@ -209,6 +250,10 @@ impl LogService for LogClient {
             }))
         });
     }
+}
+
+fn describe_stopped() -> Error {
+    Error::Unavailable("the log client has stopped".into())
 }
 
 /// Sends the latest reports to node `index` periodically, on a new connection after a failure.

@@ -82,20 +82,14 @@ impl Nodes {
         Ok(Stub::new(self.transport.connect(&self.addresses[index])?))
     }
 
+    /// Returns the first request of a call.
     pub fn create_request(&self, after_lsn: Lsn, through_lsn: Lsn) -> LogRequest {
-        let database = self.database.clone();
         LogRequest {
-            database,
+            database: self.database.clone(),
             after_lsn: after_lsn.0,
             through_lsn: through_lsn.0,
-            observation: None,
+            observation: Some(self.observation.encode()),
         }
-    }
-
-    /// Returns the request that opens a status stream, or a subscription from `position`.
-    pub fn create_opening_request(&self, position: Lsn) -> LogRequest {
-        let observation = Some(self.observation.encode());
-        LogRequest { observation, ..self.create_request(position, position) }
     }
 
     pub fn create_reader<Header: Message + Default>(
@@ -131,7 +125,7 @@ impl Nodes {
             tokio::select! {
                 Some((index, outcome)) = attempts.next() => match outcome {
                     Ok(Ok(value)) => return Ok(value),
-                    Ok(Err(error @ Error::Fenced { .. })) => return Err(error),
+                    Ok(Err(error @ (Error::Fenced { .. } | Error::Diverged(_)))) => return Err(error),
                     Ok(Err(error)) if is_permanent(&error) => {
                         refusal_count += 1;
                         if refusal_count > node_count / 2 {
@@ -148,8 +142,11 @@ impl Nodes {
 
 /// Returns whether the same request to the same node would fail again.
 pub(super) fn is_permanent(error: &Error) -> bool {
-    use Error::{Fenced, Invalid, TooOld, Unauthorized, Unsupported};
-    matches!(error, Fenced { .. } | Invalid(_) | TooOld { .. } | Unauthorized(_) | Unsupported(_))
+    use Error::{Diverged, Fenced, Invalid, TooOld, Unauthorized, Unsupported};
+    matches!(
+        error,
+        Diverged(_) | Fenced { .. } | Invalid(_) | TooOld { .. } | Unauthorized(_) | Unsupported(_)
+    )
 }
 
 pub(super) fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {

@@ -35,12 +35,14 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
                 continue;
             }
         };
-        if let Ok(reply) = &reply {
-            nodes.observation.observe_lsn(Lsn(reply.end_lsn));
+        let status = reply.and_then(|reply| {
+            let outcome =
+                nodes.observation.observe_reply(Lsn(reply.end_lsn), reply.lineage.as_ref());
+            outcome.inspect_err(|_| leader = None)?;
             *nodes.expired_commit.lock() =
                 (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
-        }
-        let status = reply.and_then(decode_status_reply);
+            decode_status_reply(reply)
+        });
         for waiter in waiters.drain(..) {
             waiter.send(status.clone()).ok();
         }
@@ -50,7 +52,7 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
 /// Cancel safe: `leader` is empty while a request is outstanding, so no late reply is ever read.
 async fn query_leader(nodes: &Nodes, leader: &mut Option<Connection>) -> Result<LogStatusReply> {
     if let Some(mut connection) = leader.take()
-        && connection.requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).is_ok()
+        && connection.requests.try_send(LogRequest::default()).is_ok()
         && let Ok((reply, _)) = connection.replies.read_packet(SILENCE_TIMEOUT).await
     {
         *leader = Some(connection);
@@ -58,7 +60,7 @@ async fn query_leader(nodes: &Nodes, leader: &mut Option<Connection>) -> Result<
     }
     let attempt = |index| async move {
         let (requests, receiver) = mpsc::channel(1);
-        requests.try_send(nodes.create_opening_request(Lsn(0))).expect("the channel is new");
+        requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).expect("the channel is new");
         let response = nodes.connect(index)?.read_status(ReceiverStream::new(receiver)).await;
         let mut replies = nodes.create_reader(response)?;
         let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;

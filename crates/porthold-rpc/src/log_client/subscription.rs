@@ -60,9 +60,10 @@ pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item =
 
 /// Subscribes on one node, which confirms with a heartbeat that it can serve `position`.
 async fn open_source(nodes: &Nodes, index: usize, position: Lsn) -> Result<Source> {
-    let response = nodes.connect(index)?.subscribe(nodes.create_opening_request(position)).await;
+    let response = nodes.connect(index)?.subscribe(nodes.create_request(position, position)).await;
     let mut packets = nodes.create_reader(response)?;
-    packets.read_packet(ATTEMPT_TIMEOUT).await?;
+    let (heartbeat, _): (LogInterval, _) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
+    nodes.observation.observe_reply(Lsn(0), heartbeat.lineage.as_ref())?;
     nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
     Ok(Source { index, packets, silence_timeout: SILENCE_TIMEOUT })
 }
@@ -105,13 +106,15 @@ impl Subscription {
                 Ok(None) => {}
                 Ok(Some((interval, bytes))) if interval.after_lsn <= position.0 => {
                     count_bytes(&nodes.subscription_bytes, &bytes);
+                    // Only records show that their interval is committed.
+                    let end_lsn = Lsn(if bytes.is_empty() { 0 } else { interval.through_lsn });
+                    nodes.observation.observe_reply(end_lsn, interval.lineage.as_ref())?;
                     // A source that was opened in the background repeats what arrived meanwhile.
                     let repeated_bytes = (position.0 - interval.after_lsn) as usize;
                     if repeated_bytes < bytes.len() {
                         source.silence_timeout = BUSY_SILENCE_TIMEOUT;
                         let bytes = bytes.slice(repeated_bytes..);
                         let batch = LogBatch { start_lsn: position, bytes };
-                        nodes.observation.observe_batch(&batch);
                         self.position = batch.end_lsn();
                         return Ok(batch);
                     }

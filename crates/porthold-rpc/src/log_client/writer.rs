@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_core::{Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
+use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, is_permanent};
 use super::observation::Observation;
 use crate::injection::Delay;
-use crate::log_codec::{Packet, PacketReader, split_packet};
+use crate::log_codec::{Packet, PacketReader, split_packets};
 use crate::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
 
 /// One packet becomes one Raft entry. Only a single record makes a larger one.
@@ -37,6 +37,13 @@ struct Append {
     completion: oneshot::Sender<Result<()>>,
 }
 
+/// The commits that the last acknowledgement asked the writer to refuse.
+#[derive(Default)]
+struct Limits {
+    is_overloaded: AtomicBool,
+    is_id_budget_full: AtomicBool,
+}
+
 pub(super) struct Writer {
     epoch: Epoch,
     start_lsn: Lsn,
@@ -44,7 +51,7 @@ pub(super) struct Writer {
     end_lsn: Mutex<Lsn>,
     /// The caller of `append` bounds the bytes in this queue.
     appends: mpsc::UnboundedSender<Append>,
-    is_overloaded: Arc<AtomicBool>,
+    limits: Arc<Limits>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -56,24 +63,31 @@ impl Writer {
     ) -> Result<Self> {
         let epoch = Epoch(previous_epoch.0.saturating_add(1));
         let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        let claim = LogWriterClaim { epoch: epoch.0, token, name, address };
+        let claim = LogWriterClaim {
+            epoch: epoch.0,
+            token,
+            name,
+            address,
+            epoch_id: rand::random_range(1..=u64::MAX),
+        };
         let (appends, receiver) = mpsc::unbounded_channel();
         let delayed_appends = Delay::new(nodes.cluster.injection.log_append_delay)
             .delay_stream(UnboundedReceiverStream::new(receiver), usize::MAX)?;
         let (connection, first) = connect_to_leader(&nodes, &claim).await?;
         let start_lsn = Lsn(first.epoch_lsn);
-        let is_overloaded = Arc::new(AtomicBool::new(first.is_overloaded));
-        let pipeline = Pipeline {
+        let limits = Arc::<Limits>::default();
+        let mut pipeline = Pipeline {
             appends: delayed_appends,
             completions: VecDeque::new(),
             unacknowledged: VecDeque::new(),
             sent_count: 0,
             packet_ends: VecDeque::new(),
-            is_overloaded: is_overloaded.clone(),
+            limits: limits.clone(),
             observation: nodes.observation.clone(),
         };
+        pipeline.acknowledge(first)?;
         let _task = AbortOnDropHandle::new(tokio::spawn(pipeline.run(nodes, claim, connection)));
-        Ok(Self { epoch, start_lsn, end_lsn: Mutex::new(start_lsn), appends, is_overloaded, _task })
+        Ok(Self { epoch, start_lsn, end_lsn: Mutex::new(start_lsn), appends, limits, _task })
     }
 
     fn queue_append(&self, batch: &LogBatch) -> Result<oneshot::Receiver<Result<()>>> {
@@ -112,7 +126,11 @@ impl LogWriter for Writer {
     }
 
     fn is_overloaded(&self) -> bool {
-        self.is_overloaded.load(Ordering::Relaxed)
+        self.limits.is_overloaded.load(Ordering::Relaxed)
+    }
+
+    fn is_id_budget_full(&self) -> bool {
+        self.limits.is_id_budget_full.load(Ordering::Relaxed)
     }
 }
 
@@ -150,9 +168,7 @@ async fn connect_to_leader(
         let observation = Some(nodes.observation.encode());
         let header = LogWrite { claim: Some(claim.clone()), start_lsn: 0, observation };
         packets.try_send((header, Bytes::new())).expect("the channel is new");
-        let database = nodes.database.clone();
-        let fragments = ReceiverStream::new(receiver)
-            .flat_map(move |packet| stream::iter(split_packet(database.clone(), packet)));
+        let fragments = split_packets(nodes.database.clone(), receiver);
         let mut acknowledgements =
             nodes.create_reader(nodes.connect(index)?.write(fragments).await)?;
         let (first, _) = acknowledgements.read_packet(ATTEMPT_TIMEOUT).await?;
@@ -169,7 +185,7 @@ struct Pipeline {
     sent_count: usize,
     /// The end LSN of each unacknowledged packet on the current connection.
     packet_ends: VecDeque<Lsn>,
-    is_overloaded: Arc<AtomicBool>,
+    limits: Arc<Limits>,
     observation: Arc<Observation>,
 }
 
@@ -187,7 +203,9 @@ impl Pipeline {
                     connection = replacement;
                     self.sent_count = 0;
                     self.packet_ends.clear();
-                    self.acknowledge(first);
+                    if let Err(error) = self.acknowledge(first) {
+                        break error;
+                    }
                 }
                 Err(error) => break error,
             }
@@ -226,7 +244,7 @@ impl Pipeline {
                 fragment = connection.acknowledgements.read_fragment() => {
                     received_at = Instant::now();
                     if let Some((acknowledgement, _)) = fragment? {
-                        self.acknowledge(acknowledgement);
+                        self.acknowledge(acknowledgement)?;
                     }
                 }
                 append = self.appends.next(), if unsent_bytes < Some(MAX_PACKET_BYTES as u64) => {
@@ -266,23 +284,20 @@ impl Pipeline {
         (LogWrite { start_lsn: first.start_lsn.0, ..LogWrite::default() }, payload)
     }
 
-    fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) {
+    fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) -> Result<()> {
         let durable_lsn = Lsn(acknowledgement.durable_lsn);
-        self.observation.observe_lsn(durable_lsn);
-        self.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
+        self.observation.observe_reply(durable_lsn, acknowledgement.lineage.as_ref())?;
+        self.limits.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
+        self.limits.is_id_budget_full.store(acknowledgement.is_id_budget_full, Ordering::Relaxed);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
-        let mut last_part = None;
-        while let Some(part) =
-            self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn)
-        {
+        while self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn).is_some() {
             self.sent_count = self.sent_count.saturating_sub(1);
-            last_part = Some(part);
         }
-        last_part.iter().for_each(|part| self.observation.observe_batch(part));
         while let Some((_, completion)) =
             self.completions.pop_front_if(|(end_lsn, _)| *end_lsn <= durable_lsn)
         {
             completion.send(Ok(())).ok();
         }
+        Ok(())
     }
 }

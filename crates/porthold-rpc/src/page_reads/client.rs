@@ -20,6 +20,7 @@ use super::connection::maintain_connection;
 use super::dispatcher::Dispatcher;
 use super::routing::{NodeSet, Router};
 use super::{Progress, ReadReply, ReadRequest};
+use crate::log_client::Observation;
 use crate::{Transport, Workers};
 
 const UNKNOWN_LSN: u64 = u64::MAX;
@@ -37,6 +38,8 @@ pub struct ReadClient {
 #[repr(align(128))]
 pub(super) struct Lane {
     pub database: DatabaseId,
+    /// The history that replies must belong to.
+    pub observation: Option<Arc<Observation>>,
     dispatcher: Mutex<Dispatcher>,
     has_checks: Notify,
     /// The router's summary, for readers that must not take the lock.
@@ -51,6 +54,16 @@ impl ReadClient {
         nodes: impl Iterator<Item = &'a NodeConfig>,
         transport: &Transport,
     ) -> Result<Self> {
+        Self::with_observation(database, nodes, transport, None)
+    }
+
+    /// As [`Self::new`]. With an `observation`, it takes only replies from that history.
+    pub(crate) fn with_observation<'a>(
+        database: DatabaseId,
+        nodes: impl Iterator<Item = &'a NodeConfig>,
+        transport: &Transport,
+        observation: Option<&Arc<Observation>>,
+    ) -> Result<Self> {
         let nodes: Vec<_> = nodes.collect();
         if !(1..=NodeSet::MAX_NODES).contains(&nodes.len()) {
             let (node_count, limit) = (nodes.len(), NodeSet::MAX_NODES);
@@ -64,6 +77,7 @@ impl ReadClient {
             let router = Router::new(nodes.iter().map(|node| node.name.clone()), now);
             let lane = Arc::new(Lane {
                 database,
+                observation: observation.cloned(),
                 dispatcher: Mutex::new(Dispatcher::new(router, now)),
                 has_checks: Notify::new(),
                 applied_lsn: AtomicU64::new(UNKNOWN_LSN),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, Stream};
 use porthold_config::NodeConfig;
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
 use rand::Rng;
 use tokio::time::MissedTickBehavior;
 
@@ -133,9 +133,19 @@ impl Connection {
         if batch.database[..] != database.0.to_le_bytes() {
             return Err(Error::Invalid(format!("a node does not hold database {database}")));
         }
+        let observation = self.lane.observation.as_ref().filter(|_| !batch.replies.is_empty());
+        let lineage = observation.map(|observation| observation.get_lineage());
         for reply in &batch.replies {
             if reply.checksum != compute_reply_checksum(database, reply) {
                 return Err(Error::Corrupt(format!("checksum mismatch in reply {}", reply.id)));
+            }
+            let position =
+                LogPosition { epoch_id: EpochId(reply.epoch_id), lsn: Lsn(reply.high_lsn) };
+            if lineage.as_ref().is_some_and(|lineage| lineage.contradicts(position)) {
+                return Err(Error::Unavailable(format!(
+                    "a node has another history at lsn={}",
+                    position.lsn
+                )));
             }
         }
         self.has_received = true;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, Priority, Result};
+use porthold_core::{EpochId, Error, Lsn, Priority, Result};
 use rand::Rng;
 use slab::Slab;
 use tokio::time::Instant;
@@ -185,7 +185,15 @@ impl Dispatcher {
                     self.router.record_latency(node, now - entry.sent_at);
                 }
                 let (low_lsn, high_lsn) = (Lsn(reply.low_lsn), Lsn(reply.high_lsn));
-                return self.finish(index, Ok(ReadReply { low_lsn, high_lsn, bytes: reply.bytes }));
+                return self.finish(
+                    index,
+                    Ok(ReadReply {
+                        low_lsn,
+                        high_lsn,
+                        epoch_id: EpochId(reply.epoch_id),
+                        bytes: reply.bytes,
+                    }),
+                );
             }
         };
         self.handle_error(index, node, error, now);

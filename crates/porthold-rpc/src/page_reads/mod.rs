@@ -19,7 +19,9 @@ mod session;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use porthold_core::{DatabaseId, Deadline, Lsn, PageId, Priority, Result, compute_checksum};
+use porthold_core::{
+    DatabaseId, Deadline, EpochId, Lsn, PageId, Priority, Result, compute_checksum,
+};
 use prost::Message;
 
 pub use self::cached_file::read_cached;
@@ -56,6 +58,8 @@ pub struct ReadReply {
     pub low_lsn: Lsn,
     /// The end of that interval.
     pub high_lsn: Lsn,
+    /// The epoch of `high_lsn` in the node's history (invariant 12).
+    pub epoch_id: EpochId,
     /// The payload, in the service's own encoding.
     pub bytes: Bytes,
 }
@@ -84,10 +88,10 @@ pub trait ReadHandler: Send + Sync + 'static {
 
 /// Computes the value of `reply.checksum`.
 pub fn compute_reply_checksum(database: DatabaseId, reply: &wire::PageReply) -> u32 {
-    let mut fields = [0; 56];
+    let mut fields = [0; 64];
     let mut output = &mut fields[..];
     output.put_u128_le(database.0);
-    for field in [reply.id, reply.page, reply.low_lsn, reply.high_lsn] {
+    for field in [reply.id, reply.page, reply.low_lsn, reply.high_lsn, reply.epoch_id] {
         output.put_u64_le(field);
     }
     output.put_u32_le(compute_checksum(&reply.bytes));

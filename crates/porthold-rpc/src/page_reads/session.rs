@@ -140,7 +140,7 @@ impl Session {
     /// Refusals skip the injected delay, which stands for the time to read a page.
     fn queue_reply(&mut self, request: wire::PageRead, outcome: Result<ReadReply>) {
         self.shared.count_outcome(&outcome);
-        let (ReadReply { low_lsn, high_lsn, bytes }, error) = match outcome {
+        let (ReadReply { low_lsn, high_lsn, epoch_id, bytes }, error) = match outcome {
             Ok(reply) => (reply, None),
             Err(error) => (ReadReply::default(), Some(error.into())),
         };
@@ -149,6 +149,7 @@ impl Session {
             page: request.page,
             low_lsn: low_lsn.0,
             high_lsn: high_lsn.0,
+            epoch_id: epoch_id.0,
             bytes,
             error,
             checksum: 0,

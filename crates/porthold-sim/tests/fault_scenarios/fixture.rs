@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use porthold_cache::{
     Cache, CacheConfig, CacheServices, CacheWriter, LastWrittenKind, ReadOptions,
 };
-use porthold_core::{Change, Deadline, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
+use porthold_core::{Change, Deadline, LogService, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
 use porthold_memory::{MemoryLog, MemoryPages};
 use tokio::task::JoinHandle;
 
@@ -81,11 +81,7 @@ impl Fixture {
             redo: Arc::new(PatchRedo),
         };
         let (cache, mut writer) = Cache::new(config.clone(), log.end_lsn(), services).unwrap();
-        writer.set_lineage(
-            [porthold_core::EpochStart { after_lsn: Lsn(0), id: Default::default() }]
-                .into_iter()
-                .collect(),
-        );
+        writer.set_lineage(log.get_lineage());
         Self { log, pages, cache, writer: Arc::new(Mutex::new(writer)), config }
     }
 

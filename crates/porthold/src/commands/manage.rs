@@ -21,6 +21,12 @@ pub async fn run_promote(target: Target, name: String) -> Result<()> {
     Ok(())
 }
 
+pub async fn run_skip_page_nodes(target: Target) -> Result<()> {
+    target.open_cluster()?.skip_page_nodes().await?;
+    print_line(format_args!("The running log nodes no longer wait for a copy of every shard"));
+    Ok(())
+}
+
 pub async fn run_add_replica(Directory { dir }: Directory, is_candidate: bool) -> Result<()> {
     let replica = Cluster::open_local(dir)?.add_replica(is_candidate).await?;
     print_line(format_args!("{} is serving on {}", replica.name, replica.address));

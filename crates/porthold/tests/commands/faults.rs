@@ -183,13 +183,12 @@ fn refuses_old_log_disks_while_a_page_node_or_a_compute_remembers_more() {
     workspace.run("fault start");
     let lsn = workspace.commit_addition("primary", 7, 10);
     for name in ["primary", "page-0"] {
-        // The file ends with the start LSN of the record, and then its header.
+        // The file ends with the LSN, and then its epoch id.
         let path = workspace.locate(&format!("porthold-data/{name}/data/last-record"));
         wait_until(|| {
             let bytes = fs::read(&path).unwrap_or_default();
             let Some(fields) = bytes.last_chunk::<16>() else { return false };
-            let fields = u128::from_le_bytes(*fields);
-            fields as u64 + u64::from((fields >> 64) as u32) >= lsn
+            u128::from_le_bytes(*fields) as u64 >= lsn
         });
     }
     workspace.run("fault kill *");

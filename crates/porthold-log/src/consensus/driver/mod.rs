@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Lsn, Result};
 use porthold_rpc::log_codec::Packet;
-use porthold_rpc::wire::{LogSnapshot, RaftMessage};
+use porthold_rpc::wire::RaftMessage;
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -22,7 +22,7 @@ use super::raft_storage::RaftStorage;
 use super::sequencer::Sequencer;
 use super::{ConsensusHandle, Event, Leadership, View};
 use crate::shared::Shared;
-use crate::storage::{DiskWriter, Storage};
+use crate::storage::{DiskWriter, PinnedSnapshot, Storage};
 
 const TICK: Duration = Duration::from_millis(20);
 const HEARTBEAT_TICKS: usize = 2;
@@ -63,7 +63,7 @@ struct Driver<'a> {
     /// The term and the vote that were last submitted to the disk.
     saved_vote: (u64, u64),
     /// The contents of the snapshot that the library has accepted and not yet handed back.
-    snapshot: Option<Packet<LogSnapshot>>,
+    snapshot: Option<PinnedSnapshot>,
     leader: Option<Leader>,
     /// Never reused, so that a late heartbeat response cannot confirm a later round.
     read_round: u64,
@@ -209,7 +209,7 @@ impl Driver<'_> {
         let leader =
             self.leader.as_mut().filter(|leader| is_leader && leader.leadership.term == term);
         let proposal = match (event, leader) {
-            (Event::Message(packet), _) => return self.handle_message(packet),
+            (Event::Message(packet, snapshot), _) => return self.handle_message(packet, snapshot),
             (Event::PeerClosed(id), _) if id == self.raft.raft.leader_id => {
                 // The leader has probably exited, so only the random part of the timeout remains.
                 self.raft.raft.election_elapsed = self.raft.raft.election_timeout();
@@ -239,13 +239,17 @@ impl Driver<'_> {
         self.raft.raft.step(message).expect("a leader with no transfer accepts every proposal");
     }
 
-    fn handle_message(&mut self, packet: Packet<RaftMessage>) -> Result<()> {
+    fn handle_message(
+        &mut self,
+        packet: Packet<RaftMessage>,
+        snapshot: Option<PinnedSnapshot>,
+    ) -> Result<()> {
         let decoded = decode_message(self.shared, &packet);
         let Ok(message) = decoded.inspect_err(|error| tracing::warn!(%error, "dropped a message"))
         else {
             return Ok(());
         };
-        let (header, payload) = packet;
+        let (header, _) = packet;
         self.shared.observations.replicated_lsn.fetch_max(header.committed_lsn, Ordering::SeqCst);
         let now = Instant::now();
         if let Some(peer) = self.peers.get_mut(&header.from) {
@@ -262,10 +266,10 @@ impl Driver<'_> {
             )));
         }
         self.raft.step(message).ok();
-        if let Some(snapshot) = header.snapshot {
+        if let Some(snapshot) = snapshot {
             let accepted_index = self.raft.snap().map(|accepted| accepted.get_metadata().index);
             if accepted_index == snapshot.checkpoint.as_ref().map(|checkpoint| checkpoint.index) {
-                self.snapshot = Some((snapshot, payload));
+                self.snapshot = Some(snapshot);
             }
         }
         let raft = &self.raft.raft;

@@ -30,10 +30,10 @@ impl Driver<'_> {
         {
             let mut table = self.storage.table.write();
             if !ready.snapshot().is_empty() {
-                let (snapshot, entries) = self.snapshot.take().expect("the snapshot was kept");
+                let snapshot = self.snapshot.take().expect("the snapshot was kept");
                 let start =
                     table.install_checkpoint(snapshot.checkpoint.clone().unwrap_or_default());
-                request.snapshot = Some((snapshot, entries, start));
+                request.snapshot = Some((snapshot, start));
             }
             let segment_bytes = self.shared.options.segment_bytes;
             let entries = ready.take_entries().into_iter();

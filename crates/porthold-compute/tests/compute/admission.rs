@@ -1,0 +1,102 @@
+//! A log that is slower than the demand (invariant 14).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use porthold_compute::{Operation, Transaction};
+use porthold_core::{Deadline, Error, PageId};
+use tokio::time::{interval, sleep};
+
+use crate::fixture::*;
+
+const COMMITS_PER_SECOND: u64 = 1000;
+/// The size of each commit's record.
+const RECORD_BYTES: u64 = 1063;
+
+/// Makes the log take `commits_per_second` of the primary's commits, one append at a time.
+fn limit_log_rate(primary: &Node, commits_per_second: Arc<AtomicU64>) {
+    let log = primary.log.clone();
+    log.gates().append.requests.hold_all();
+    tokio::spawn(async move {
+        loop {
+            let append = log.gates().append.requests.wait_for_held().await;
+            let mut unsent_bytes = append.message.bytes.len() as u64;
+            while unsent_bytes > 0 {
+                sleep(Duration::from_millis(10)).await;
+                let sent_bytes = commits_per_second.load(Ordering::Relaxed) * RECORD_BYTES / 100;
+                unsent_bytes = unsent_bytes.saturating_sub(sent_bytes);
+            }
+            append.release();
+        }
+    });
+}
+
+/// Starts commits for `duration`, and returns the percentages that succeed and that are refused.
+async fn offer_commits(primary: &Node, duration: Duration, timeout: Duration) -> (usize, usize) {
+    let (mut ticks, mut commits) =
+        (interval(Duration::from_secs(1) / COMMITS_PER_SECOND as u32), Vec::new());
+    for _ in 0..duration.as_millis() as u64 * COMMITS_PER_SECOND / 1000 {
+        ticks.tick().await;
+        let write = Operation::Write { page: PageId(1), offset: 0, bytes: vec![7; 1004].into() };
+        let (compute, transaction) =
+            (primary.compute.clone(), Transaction::without_resend(vec![write]));
+        commits.push(tokio::spawn(async move {
+            compute.commit(transaction, Deadline::now() + timeout).await
+        }));
+    }
+    let results = futures::future::try_join_all(commits).await.unwrap();
+    let success_count = results.iter().filter(|result| result.is_ok()).count();
+    let refusal_count =
+        results.iter().filter(|result| matches!(result, Err(Error::Overloaded { .. }))).count();
+    (100 * success_count / results.len(), 100 * refusal_count / results.len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_log_commits_at_its_capacity_and_recovers_at_once() {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    for (capacity_percent, min_successes) in [(90, 85), (50, 45), (10, 8)] {
+        let primary = Cluster::new().start_primary().await;
+        let rate = Arc::new(AtomicU64::new(2 * COMMITS_PER_SECOND));
+        limit_log_rate(&primary, rate.clone());
+        assert_eq!(offer_commits(&primary, 2 * TIMEOUT, TIMEOUT).await, (100, 0));
+        rate.store(COMMITS_PER_SECOND * capacity_percent / 100, Ordering::Relaxed);
+        let (successes, refusals) = offer_commits(&primary, 30 * TIMEOUT, TIMEOUT).await;
+        assert!(
+            successes >= min_successes && successes + refusals >= 96,
+            "capacity={capacity_percent}%: successes={successes}% refusals={refusals}%"
+        );
+        rate.store(2 * COMMITS_PER_SECOND, Ordering::Relaxed);
+        assert_eq!(offer_commits(&primary, 2 * TIMEOUT, TIMEOUT).await, (100, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_with_a_long_timeout_leave_room_for_those_with_a_short_one() {
+    let primary = Cluster::new().start_primary().await;
+    limit_log_rate(&primary, Arc::new(COMMITS_PER_SECOND.into()));
+    let duration = Duration::from_secs(20);
+    let (_, (successes, refusals)) = tokio::join!(
+        offer_commits(&primary, duration, Duration::from_secs(60)),
+        offer_commits(&primary, duration, Duration::from_secs(1)),
+    );
+    assert!(
+        successes >= 20 && successes + refusals >= 98,
+        "successes={successes}% refusals={refusals}%"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_stall_of_the_log_refuses_nothing() {
+    let primary = Cluster::new().start_primary().await;
+    let rate = Arc::new(AtomicU64::new(10 * COMMITS_PER_SECOND));
+    limit_log_rate(&primary, rate.clone());
+    let stall = async {
+        sleep(Duration::from_secs(1)).await;
+        rate.store(0, Ordering::Relaxed);
+        sleep(Duration::from_millis(150)).await;
+        rate.store(10 * COMMITS_PER_SECOND, Ordering::Relaxed);
+    };
+    let timeout = Duration::from_secs(1);
+    assert_eq!(tokio::join!(offer_commits(&primary, 3 * timeout, timeout), stall).0, (100, 0));
+}

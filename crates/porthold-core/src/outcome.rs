@@ -1,0 +1,112 @@
+//! The final outcome of a commit id (invariant 13), and how long it is kept.
+
+use bytes::{Buf, BufMut};
+
+use crate::{CommitId, Lsn};
+
+/// The minimum number of recent outcomes that a log service and a primary remember.
+pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
+
+/// What every attempt of an id says about the time of the first. Later times compare greater.
+///
+/// An id with an age can be forgotten, since a resend that is too old to check is then refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IdAge(pub u32);
+
+impl IdAge {
+    /// The id is undated, so the log keeps its outcome for a day.
+    pub const UNDATED: Self = Self(0);
+    /// Each attempt names an LSN from before the first.
+    pub const SINCE: Self = Self(1);
+
+    /// Returns the age of an id that contains its own time, unless that is out of range.
+    pub fn from_unix_seconds(seconds: u64) -> Option<Self> {
+        u32::try_from(seconds).ok().map(Self).filter(|age| *age > Self::SINCE)
+    }
+}
+
+/// What a commit record says about its id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The hash of the client's id.
+    pub id: CommitId,
+    /// A hash of the client's operations, to detect an id reused for another commit.
+    pub digest: u64,
+    /// The id's age.
+    pub age: IdAge,
+    /// The index of the operation that conflicted, in which case the record changes no page.
+    pub conflict: Option<u32>,
+}
+
+impl Outcome {
+    /// Returns the outcome of an undated id that committed.
+    pub fn new(id: CommitId, digest: u64) -> Self {
+        Self { id, digest, ..Self::default() }
+    }
+
+    /// Returns `age` and `conflict` as one word, which is 0 for [`Self::new`].
+    pub(crate) fn encode_extension(self) -> u64 {
+        u64::from(self.age.0) | u64::from(self.conflict.map_or(0, |index| index + 1)) << 32
+    }
+
+    pub(crate) fn decode(id: CommitId, digest: u64, extension: u64) -> Self {
+        let conflict = ((extension >> 32) as u32).checked_sub(1);
+        Self { id, digest, age: IdAge(extension as u32), conflict }
+    }
+}
+
+/// An outcome and the LSN of its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitIdEntry {
+    /// The outcome.
+    pub outcome: Outcome,
+    /// The record's LSN.
+    pub lsn: Lsn,
+}
+
+impl CommitIdEntry {
+    /// The length of an encoded entry.
+    pub const BYTES: usize = 40;
+
+    /// Encodes the 16-byte id, `u64` digest, `u64` LSN, `u32` age and `u32` conflict plus 1 (or 0).
+    #[inline]
+    pub fn encode(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        let mut output = &mut bytes[..];
+        output.put_slice(&self.outcome.id.0);
+        for word in [self.outcome.digest, self.lsn.0, self.outcome.encode_extension()] {
+            output.put_u64_le(word);
+        }
+        bytes
+    }
+
+    /// Decodes the result of [`Self::encode`].
+    #[inline]
+    pub fn decode(bytes: &[u8; Self::BYTES]) -> Self {
+        let (id, mut words) = bytes.split_first_chunk().expect("an entry starts with its id");
+        let [digest, lsn, extension] = [(); 3].map(|()| words.get_u64_le());
+        Self { outcome: Outcome::decode(CommitId(*id), digest, extension), lsn: Lsn(lsn) }
+    }
+}
+
+/// Every outcome in `(after_lsn, through_lsn]`, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CommitIdBatch {
+    /// The exclusive start of the interval.
+    pub after_lsn: Lsn,
+    /// The inclusive end of the interval.
+    pub through_lsn: Lsn,
+    /// The outcomes.
+    pub entries: Vec<CommitIdEntry>,
+    /// In a first batch that starts later than requested: the greatest age of all earlier outcomes.
+    pub forgotten_age: IdAge,
+}
+
+/// The result of a search for an undated id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CommitIdSearch {
+    /// The id's outcome, if it was found.
+    pub entry: Option<CommitIdEntry>,
+    /// The search covered every undated id of the last 24 hours at or below this LSN.
+    pub through_lsn: Lsn,
+}

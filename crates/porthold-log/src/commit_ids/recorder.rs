@@ -1,0 +1,136 @@
+//! Moves the outcomes of committed records into files.
+
+use std::sync::atomic::Ordering;
+
+use porthold_core::{CommitIdEntry, IdAge, Lsn, Result};
+use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+
+use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
+use crate::retention_clock::get_unix_ms;
+use crate::shared::Shared;
+use crate::storage::{
+    EncodedEntry, Storage, read_commit_id_entries, scan_commit_ids, write_commit_id_file,
+};
+
+/// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
+const MIN_FILE_ENTRIES: u64 = 32 << 10;
+
+/// The outcomes in `(after_lsn, through_lsn]`, which follow the last file's.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    after_lsn: u64,
+    through_lsn: u64,
+    entries: Vec<EncodedEntry>,
+    greatest_age: IdAge,
+    undated_count: u64,
+    /// When the first undated id was collected.
+    undated_unix_ms: Option<u64>,
+}
+
+impl Recorder {
+    /// Brings the files, their index and the budget's flag up to date with the committed log.
+    pub fn record_outcomes(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
+        let committed_lsn = storage.table.read().get_committed().end_lsn;
+        loop {
+            let saved = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
+            let mut snapshot = saved.clone();
+            if self.collect_entries(shared, storage, &snapshot, committed_lsn)? {
+                self.write_file(storage, &mut snapshot.commit_id_files)?;
+            }
+            archive_recent_files(shared, storage, &mut snapshot)?;
+            remove_expired_files(shared, &mut snapshot.archive_files);
+            drop_oldest_files(
+                &mut snapshot.commit_id_files,
+                shared.options.remembered_commit_ids as u64,
+            );
+            if snapshot != saved {
+                storage.manifest.update(|manifest| {
+                    // A snapshot from the leader may have replaced the files.
+                    let current = manifest.snapshot.get_or_insert_default();
+                    if *current == saved {
+                        *current = snapshot;
+                    }
+                    Ok(())
+                })?;
+            }
+            if self.through_lsn >= committed_lsn || shared.stop.is_cancelled() {
+                break;
+            }
+        }
+        let snapshot = storage.manifest.pin_snapshot(None);
+        let archived_count: u64 = snapshot.archive_files.iter().map(|file| file.entry_count).sum();
+        let used_bytes = (archived_count + self.undated_count) * CommitIdEntry::BYTES as u64;
+        let is_full = used_bytes >= shared.cluster.settings.commit_id_budget.as_u64();
+        shared.is_id_budget_full.store(is_full, Ordering::Relaxed);
+        shared.undated_id_bytes.store(used_bytes, Ordering::Relaxed);
+        shared.archive_index.load_files(&storage.directory, &snapshot)
+    }
+
+    /// Collects up to half a segment of log. Returns whether it is time to write a file.
+    fn collect_entries(
+        &mut self,
+        shared: &Shared,
+        storage: &Storage,
+        snapshot: &LogSnapshot,
+        committed_lsn: u64,
+    ) -> Result<bool> {
+        let saved_lsn = snapshot.commit_id_files.last().map_or(0, |file| file.through_lsn);
+        if self.after_lsn != saved_lsn {
+            *self = Self { after_lsn: saved_lsn, through_lsn: saved_lsn, ..Self::default() };
+        }
+        let full_lsn = saved_lsn + u64::from(shared.options.segment_bytes / 2);
+        if self.through_lsn < committed_lsn.min(full_lsn) {
+            let through_lsn = {
+                let table = storage.table.read();
+                let index = table.find_committed_index(Lsn(committed_lsn.min(full_lsn) - 1))?;
+                table.get_end_lsn(index.expect("the byte is committed"))
+            };
+            // An error leaves this empty, so that no entry is collected twice.
+            let mut next = std::mem::take(self);
+            scan_commit_ids(storage, Lsn(next.through_lsn), Lsn(through_lsn), |entry| {
+                next.entries.push(entry.encode());
+                next.greatest_age = next.greatest_age.max(entry.outcome.age);
+                next.undated_count += u64::from(entry.outcome.age == IdAge::UNDATED);
+            })?;
+            *self = Self { through_lsn, ..next };
+        }
+        // An id expires only from a file, so on an idle log it must not wait for a full interval.
+        let max_wait_ms =
+            shared.options.undated_id_retention.as_millis() as u64 / FILES_PER_RETENTION;
+        let now_ms = get_unix_ms();
+        let is_due = self.undated_count > 0
+            && *self.undated_unix_ms.get_or_insert(now_ms) + max_wait_ms <= now_ms;
+        Ok(is_due || self.through_lsn >= full_lsn)
+    }
+
+    fn write_file(&mut self, storage: &Storage, files: &mut Vec<LogCommitIdFile>) -> Result<()> {
+        let (after_lsn, through_lsn) = (self.after_lsn, self.through_lsn);
+        let next = Self { after_lsn: through_lsn, through_lsn, ..Self::default() };
+        let Self { mut entries, greatest_age, .. } = std::mem::replace(self, next);
+        let earlier_age = files.last().map_or(0, |file| file.greatest_age);
+        let mut file = LogCommitIdFile {
+            after_lsn,
+            through_lsn,
+            kind: LogCommitIdFileKind::Recent.into(),
+            earlier_age,
+            greatest_age: earlier_age.max(greatest_age.0),
+            ..LogCommitIdFile::default()
+        };
+        if let Some(last) = files.pop_if(|last| last.entry_count < MIN_FILE_ENTRIES) {
+            let earlier = read_commit_id_entries(&storage.directory, &last)?;
+            entries.splice(..0, earlier.as_chunks().0.iter().copied());
+            (file.after_lsn, file.earlier_age) = (last.after_lsn, last.earlier_age);
+        }
+        files.push(write_commit_id_file(&storage.directory, file, &entries)?);
+        Ok(())
+    }
+}
+
+/// Keeps a quarter more than `remembered_count`, for a reader whose `through_lsn` is not the end.
+fn drop_oldest_files(files: &mut Vec<LogCommitIdFile>, remembered_count: u64) {
+    let mut count: u64 = files.iter().map(|file| file.entry_count).sum();
+    while files.len() > 1 && count - files[0].entry_count >= remembered_count + remembered_count / 4
+    {
+        count -= files.remove(0).entry_count;
+    }
+}

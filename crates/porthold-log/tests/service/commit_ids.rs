@@ -1,0 +1,148 @@
+//! Outcomes that outlive both their records and the remembered ids.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use porthold_core::{CommitId, CommitIdEntry, IdAge, LogService, Lsn};
+use porthold_rpc::{AdminCommand, LogClient, NodeState};
+use tokio::time::Instant;
+
+use crate::cluster::{NODE_COUNT, TestCluster, create_deadline, wait_until};
+use crate::history::History;
+use crate::recovery::flip_byte;
+
+async fn start_cluster(
+    configure: impl FnOnce(&mut TestCluster),
+) -> (TestCluster, LogClient, History) {
+    let cluster = TestCluster::start_with(|cluster| {
+        cluster.options.remembered_commit_ids = 1000;
+        cluster.options.segment_bytes = 1 << 20;
+        cluster.config.settings.log_retention = Duration::ZERO;
+        configure(cluster);
+    })
+    .await;
+    let log = cluster.connect("primary");
+    let history = History::open(&log).await;
+    (cluster, log, history)
+}
+
+/// Writes outcomes of which two thirds are undated and a fifth are conflicts.
+async fn write_outcomes(history: &mut History, count: u32) {
+    for index in 0..count {
+        let age = if index % 3 == 0 { IdAge(1000 + index) } else { IdAge::UNDATED };
+        history.add_outcome(age, (index % 5 == 0).then_some(index));
+        if index % 1000 == 999 {
+            history.commit_batch().await;
+        }
+    }
+}
+
+/// Asserts that `log` finds exactly the undated ones among a sample of `entries`.
+async fn check_searches(log: &LogClient, entries: &[CommitIdEntry]) {
+    let through_lsn = entries.last().unwrap().lsn;
+    let check_entry = async |entry: &CommitIdEntry| {
+        let search = log.find_commit_id(entry.outcome.id, through_lsn, create_deadline());
+        let absent_id = CommitId(entry.outcome.id.0.map(|byte| byte ^ 1));
+        let absent = log.find_commit_id(absent_id, through_lsn, create_deadline());
+        let (search, absent) = tokio::try_join!(search, absent).unwrap();
+        assert!(search.through_lsn >= through_lsn && absent.entry.is_none());
+        assert!(
+            search.entry == Some(*entry)
+                || (search.entry.is_none() && entry.outcome.age != IdAge::UNDATED),
+            "{entry:?} gave {search:?}"
+        );
+    };
+    join_all(entries.iter().step_by(7).map(check_entry)).await;
+}
+
+fn list_archive_files(cluster: &TestCluster, index: usize) -> Vec<std::path::PathBuf> {
+    let mut paths = cluster.list_files(index, "ids");
+    paths.retain(|path| path.file_name().unwrap().to_str().unwrap().starts_with("archive"));
+    paths
+}
+
+#[tokio::test]
+async fn finds_forgotten_undated_ids_on_lagging_wiped_and_damaged_nodes() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    let [leader, lagging, wiped] = cluster.list_roles().await;
+    cluster.get_node(lagging).execute_command(AdminCommand::StopIngest).await.unwrap();
+    write_outcomes(&mut history, 150_000).await;
+    let end_lsn = history.get_end_lsn();
+    log.report_durable_lsn("page-0", end_lsn);
+    log.report_durable_lsn("page-1", end_lsn);
+    for index in [leader, wiped] {
+        let is_truncated = || cluster.get_metric(index, "log_start_lsn") > end_lsn.0 * 3 / 4;
+        wait_until("the log is truncated", is_truncated).await;
+    }
+    cluster.get_node(lagging).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
+    wait_until("the node has the log", || cluster.get_status(lagging).lsn == end_lsn).await;
+    // In the end, every disk holds only what it was sent as a snapshot.
+    for index in [wiped, leader] {
+        cluster.stop_node(index).await;
+        if index == wiped {
+            cluster.wipe_disk(index);
+        } else {
+            flip_byte(&list_archive_files(&cluster, index)[0], 5000);
+        }
+        cluster.start_node(index).await;
+        cluster.wait_until_running().await;
+    }
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    for index in 0..NODE_COUNT {
+        let log = cluster.connect_to_node(index);
+        check_searches(&log, &history.commits[..75_000]).await;
+        check_searches(&log, &history.commits[140_000..]).await;
+        let mut batches = log.read_commit_ids(Lsn(0), end_lsn, create_deadline());
+        let first = batches.try_next().await.unwrap().unwrap();
+        let forgotten = history.commits.iter().filter(|entry| entry.lsn <= first.after_lsn);
+        assert!(forgotten.clone().count() > 75_000);
+        assert_eq!(Some(first.forgotten_age), forgotten.map(|entry| entry.outcome.age).max());
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_archive_is_damaged_fails_instead_of_missing_an_id() {
+    let (cluster, _log, mut history) = start_cluster(|_| {}).await;
+    write_outcomes(&mut history, 15_000).await;
+    check_searches(&cluster.connect_to_node(0), &history.commits[..5000]).await;
+    let (entry, log) = (history.commits[1], cluster.connect_to_node(0));
+    let search = async || log.find_commit_id(entry.outcome.id, entry.lsn, create_deadline()).await;
+    // Until the ids are archived, a search reads the log to its end.
+    while search().await.unwrap().through_lsn == history.get_end_lsn() {}
+    let path = &list_archive_files(&cluster, 0)[0];
+    let bytes = std::fs::read(path).unwrap();
+    flip_byte(path, bytes.windows(16).position(|window| window == entry.outcome.id.0).unwrap());
+    tokio::select! {
+        search = search() => panic!("{search:?}"),
+        () = wait_until("the node fails", || cluster.get_status(0).state == NodeState::Failed) => {}
+    }
+}
+
+#[tokio::test]
+async fn only_undated_ids_fill_the_budget_and_they_free_it_when_they_expire() {
+    const RETENTION: Duration = Duration::from_secs(4);
+    let (cluster, _log, mut history) = start_cluster(|cluster| {
+        cluster.options.undated_id_retention = RETENTION;
+        cluster.config.settings.commit_id_budget.0 = 2000 * CommitIdEntry::BYTES as u64;
+    })
+    .await;
+    let start = Instant::now();
+    (0..20_000).for_each(|_| history.add_outcome(IdAge::SINCE, None));
+    (0..1999).for_each(|_| history.add_outcome(IdAge::UNDATED, None));
+    history.commit_batch().await;
+    let count_ids =
+        |index| cluster.get_metric(index, "log_undated_id_bytes") / CommitIdEntry::BYTES as u64;
+    wait_until("the ids are counted", || (0..NODE_COUNT).all(|index| count_ids(index) == 1999))
+        .await;
+    history.add_retention(&Default::default());
+    history.commit_batch().await;
+    assert!(!history.writer.is_id_budget_full());
+    history.add_outcome(IdAge::UNDATED, None);
+    history.commit_batch().await;
+    wait_until("the budget is full", || history.writer.is_id_budget_full()).await;
+    wait_until("the budget is free", || !history.writer.is_id_budget_full()).await;
+    assert!(start.elapsed() >= RETENTION);
+    wait_until("the files are removed", || list_archive_files(&cluster, 0).is_empty()).await;
+}
