@@ -80,7 +80,12 @@ impl UriOptions {
                         Some(parameter.select_value([("primary", true), ("replica", false)])?);
                 }
                 "takeover" => takes_over = parameter.parse_flag()?,
-                "cache_size" => cache_size = Some(parameter.parse_value("a size such as 4GiB")?),
+                "cache_size" => {
+                    let size = porthold_config::parse_size(parameter.value);
+                    cache_size = Some(
+                        size.map_err(|_| parameter.create_error("a size such as 4GiB or 48GB"))?,
+                    );
+                }
                 "lsn" => lsn = Some(Lsn(parameter.parse_value("an LSN")?)),
                 "consistency" => {
                     connection.position = parameter.select_value([

@@ -267,6 +267,7 @@ fn refuses_bad_uris_with_a_reason() {
         ("&takeover=1", "takeover=1 requires role=primary"),
         ("&dir=data", "exactly one of"),
         ("&timeout_ms=0", "timeout_ms=0 is not a positive number"),
+        ("&cache_size=16M", "cache_size=16M is not a size such as"),
         ("&lsn=999999999", "past the log's end"),
     ] {
         let error = primary.try_connect(parameters).unwrap_err();
