@@ -128,7 +128,9 @@ impl Sequencer {
     /// Returns the decision for a commit whose id has an outcome already.
     fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
         let Outcome { id, digest, .. } = commit.transaction.outcome;
-        let CommitIdEntry { outcome, lsn } = self.ids.find_entry(id).or(commit.search.entry)?;
+        // An entry above `end_lsn` is of a later epoch, so the log fences whatever this one appends.
+        let searched_entry = commit.search.entry.filter(|entry| entry.lsn <= self.queue.end_lsn);
+        let CommitIdEntry { outcome, lsn } = self.ids.find_entry(id).or(searched_entry)?;
         let verdict = if outcome.digest == digest {
             outcome.conflict.map_or(Verdict::Duplicate, Verdict::Conflict)
         } else {

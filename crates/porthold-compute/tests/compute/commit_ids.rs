@@ -212,6 +212,24 @@ async fn undated_id_that_is_forgotten_during_its_search_does_not_run_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deposed_primary_keeps_running_after_a_search_finds_an_outcome_of_its_successor() {
+    let (cluster, deposit) = (Cluster::new(), [create_add(1, 1)]);
+    let primary = cluster.start_primary_with(|config| config.remembered_commit_ids = 4).await;
+    for number in 0..4 {
+        primary.run_commit(&format!("other-{number}"), &deposit).await.unwrap();
+    }
+    let successor = cluster.start_replica().await;
+    primary.isolate();
+    successor.promote(create_deadline()).await.unwrap();
+    let lsn = successor.run_commit("payment", &deposit).await.unwrap();
+    assert_error!(primary.run_commit("payment", &deposit).await, Error::Unknown(_));
+    primary.heal();
+    assert!(!primary.is_stopped());
+    assert_eq!(primary.read_latest(1).await, 5);
+    assert_eq!(successor.run_commit("payment", &deposit).await, Ok(lsn));
+}
+
+#[tokio::test(start_paused = true)]
 async fn dated_id_is_refused_once_an_id_as_new_is_forgotten() {
     let seconds = [1000, 1001, 1005, 1002, 1003, 1006, 1004, 1007];
     let ids = Vec::from_iter(seconds.map(|seconds| format_dated_id(seconds, 0)));
