@@ -81,11 +81,15 @@ pub(crate) struct LogState {
     pub lineage: Lineage,
     /// How many epoch ids were drawn.
     epoch_id_count: u64,
+    /// Whether a restore has ended the last epoch, so that the next record needs a new epoch id.
+    needs_epoch_id: bool,
+    pub is_replaced: bool,
 }
 
 impl LogState {
     /// Gives the next records a new epoch id.
     fn extend_lineage(&mut self) {
+        self.needs_epoch_id = false;
         self.epoch_id_count += 1;
         let id = EpochId(self.options.seed.wrapping_add(self.epoch_id_count));
         self.lineage =
@@ -93,11 +97,21 @@ impl LogState {
     }
 
     fn append_record(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> usize) -> Lsn {
+        if self.needs_epoch_id {
+            self.extend_lineage();
+        }
         let mut bytes = Vec::new();
         encode(&mut bytes);
         let batch = LogBatch { start_lsn: self.history.end_lsn(), bytes: bytes.into() };
         self.history.append(&batch).expect("the record is well formed and at the end of the log");
         batch.end_lsn()
+    }
+
+    pub fn check_not_replaced(&self) -> Result<()> {
+        if self.is_replaced {
+            return Err(Error::Diverged("this log was replaced".into()));
+        }
+        Ok(())
     }
 
     pub fn check_retained(&self, lsn: Lsn) -> Result<()> {
@@ -136,6 +150,32 @@ impl MemoryLog {
     /// Returns another connection to the same log, with its own gates.
     pub fn connect(&self) -> Self {
         Self { state: self.state.clone(), gates: Arc::default() }
+    }
+
+    /// Returns a new log with the records through `lsn`, as a restore of old disks does. It repeats
+    /// this log's epochs and LSNs from there, with other epoch ids.
+    ///
+    /// Every connection to this log then fails with [`Error::Diverged`].
+    #[must_use]
+    pub fn restore(&self, lsn: Lsn) -> Self {
+        let restored = self.state.modify(|state| {
+            state.is_replaced = true;
+            let mut history = History::default();
+            let records = state.history.read_batch(Lsn(0), lsn, usize::MAX);
+            history.append(&records).expect("the records were validated");
+            let (end_lsn, epochs) = (history.end_lsn(), state.lineage.epochs().iter().copied());
+            LogState {
+                options: state.options,
+                start_lsn: state.start_lsn.min(end_lsn),
+                writer: state.writer.clone().filter(|_| history.epoch > Epoch(0)),
+                lineage: epochs.filter(|epoch| epoch.after_lsn < end_lsn).collect(),
+                epoch_id_count: state.epoch_id_count,
+                needs_epoch_id: true,
+                history,
+                ..LogState::default()
+            }
+        });
+        Self { state: Arc::new(Monitor::new(restored)), gates: Arc::default() }
     }
 
     /// Returns the gates of this connection.
@@ -222,9 +262,11 @@ impl MemoryLog {
     ///
     /// # Errors
     ///
-    /// [`Error::Fenced`] if the log's epoch is not `previous_epoch`.
+    /// [`Error::Fenced`] if the log's epoch is not `previous_epoch`, and [`Error::Diverged`]
+    /// after [`Self::restore`].
     pub fn open_epoch(&self, previous_epoch: Epoch, identity: WriterIdentity) -> Result<Lsn> {
         self.state.modify(|state| {
+            state.check_not_replaced()?;
             if state.history.epoch != previous_epoch {
                 return Err(Error::Fenced { epoch: state.history.epoch });
             }
@@ -240,9 +282,12 @@ impl MemoryLog {
     /// # Errors
     ///
     /// [`Error::Fenced`] if `epoch` is not current, [`Error::Invalid`] if `batch` does not start
-    /// at the end of the log, and [`Error::Corrupt`] if it is malformed.
+    /// at the end of the log, [`Error::Corrupt`] if it is malformed, and [`Error::Diverged`] after
+    /// [`Self::restore`].
     pub fn append_batch(&self, epoch: Epoch, batch: &LogBatch) -> Result<()> {
-        self.state.modify(|LogState { history, .. }| {
+        self.state.modify(|state| {
+            state.check_not_replaced()?;
+            let history = &mut state.history;
             if history.epoch != epoch {
                 Err(Error::Fenced { epoch: history.epoch })
             } else if history.read_batch(batch.start_lsn, batch.end_lsn(), usize::MAX) == *batch {
@@ -274,6 +319,11 @@ impl MemoryLog {
     /// Sets what [`LogWriter::is_id_budget_full`](porthold_core::LogWriter::is_id_budget_full) returns.
     pub fn set_id_budget_full(&self, is_full: bool) {
         self.state.modify(|state| state.is_id_budget_full = is_full);
+    }
+
+    /// Returns the value of [`Self::set_id_budget_full`].
+    pub fn is_id_budget_full(&self) -> bool {
+        self.state.lock().is_id_budget_full
     }
 
     /// Waits until the log ends at or above `lsn`. Cancel safe.

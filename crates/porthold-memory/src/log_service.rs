@@ -13,13 +13,22 @@ use tokio::sync::{mpsc, oneshot};
 use crate::MemoryLog;
 
 impl MemoryLog {
+    /// Runs `call` until the log is replaced (invariant 12).
+    async fn enforce_history<R>(&self, call: impl Future<Output = Result<R>>) -> Result<R> {
+        tokio::select! {
+            biased;
+            error = self.state.wait_for(|state| state.check_not_replaced().err()) => Err(error),
+            result = call => result,
+        }
+    }
+
     async fn enforce_deadline<R>(
         &self,
         deadline: Deadline,
         need_lsn: Lsn,
         call: impl Future<Output = Result<R>>,
     ) -> Result<R> {
-        tokio::time::timeout_at(deadline, call).await.unwrap_or_else(|_| {
+        tokio::time::timeout_at(deadline, self.enforce_history(call)).await.unwrap_or_else(|_| {
             Err(Error::Timeout { waiting_on: "log".into(), need_lsn, have_lsn: self.end_lsn() })
         })
     }
@@ -137,7 +146,7 @@ impl LogService for MemoryLog {
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
         stream::try_unfold((self.clone(), start_lsn), |(log, start_lsn)| async move {
-            let batch = log.read_next_batch(start_lsn).await?;
+            let batch = log.enforce_history(log.read_next_batch(start_lsn)).await?;
             let end_lsn = batch.end_lsn();
             Ok(Some((batch, (log, end_lsn))))
         })
@@ -244,7 +253,7 @@ impl LogWriter for Writer {
     }
 
     fn is_id_budget_full(&self) -> bool {
-        self.log.state.lock().is_id_budget_full
+        self.log.is_id_budget_full()
     }
 }
 

@@ -92,3 +92,19 @@ async fn commit_ids_cover_the_newest_commits_within_the_limit() {
         batches.iter().map(|batch| (batch.after_lsn, batch.through_lsn)).collect();
     assert_eq!(intervals, [(lsns[1], lsns[3]), (lsns[3], lsns[4])]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restored_log_repeats_lsns_in_another_history_and_ends_the_old_connections() {
+    let log = MemoryLog::default();
+    let [kept_lsn, lost_lsn] = [b"a", b"b"].map(|bytes| log.commit_writes(&[(1, 0, bytes)]));
+    let [kept, lost] = [kept_lsn, lost_lsn].map(|lsn| log.get_lineage().locate(lsn).unwrap());
+    let mut subscription = log.subscribe(lost_lsn);
+    assert!(futures::poll!(subscription.next()).is_pending());
+
+    let restored = log.restore(kept_lsn);
+    assert_eq!(restored.commit_writes(&[(1, 0, b"c")]), lost_lsn);
+    assert!(restored.get_lineage().contains(kept) && restored.get_lineage().contradicts(lost));
+    assert!(matches!(subscription.next().await, Some(Err(Error::Diverged(_)))));
+    assert!(matches!(log.read_status(make_deadline()).await, Err(Error::Diverged(_))));
+    assert!(matches!(log.open_epoch(Epoch(0), WriterIdentity::default()), Err(Error::Diverged(_))));
+}

@@ -17,8 +17,8 @@ const COUNTER_OFFSETS: [usize; 4] = [0, 8, 12, PAGE_SIZE - 8];
 
 impl World {
     /// Draws a transaction whose checks pass on a recent state, so that some pass and some fail.
-    pub fn draw_transaction(&self, id: String) -> Transaction {
-        let context = &self.context;
+    pub fn draw_transaction(&self, session_index: usize, number: u64) -> Transaction {
+        let (context, id) = (&self.context, self.draw_id(session_index, number));
         let checker = self.checker.lock();
         let recent_lsn = checker.acknowledged_lsn();
         let draw_operation = |_| {
@@ -60,9 +60,7 @@ impl World {
                 bytes: bytes.clone(),
             }));
         }
-        // A retry without `since` may run twice once its id is forgotten, as documented.
-        let has_since = self.parameters.forgets_commit_ids() || context.draw_bool(0.5);
-        Transaction { id: id.into(), since: has_since.then_some(recent_lsn), operations }
+        Transaction { operations, ..id }
     }
 }
 
@@ -79,12 +77,12 @@ impl Call {
         request: impl Future<Output = Result<Lsn>>,
     ) -> Result<Lsn> {
         let (world, node_index) = (&self.world, self.node_index);
-        world.checker.lock().start_commit(node_index, transaction);
+        let start = world.checker.lock().start_commit(node_index, transaction);
         trace!(world.context, "node-{node_index} commit {:?}", transaction.id);
         let result = self.enforce_deadline("commit", deadline, request).await;
         trace!(world.context, "node-{node_index} commit {:?} -> {result:?}", transaction.id);
         world.context.count_outcome("commit", &result);
-        world.checker.lock().check_commit(transaction, &result);
+        world.checker.lock().check_commit(start, transaction, &result);
         result
     }
 

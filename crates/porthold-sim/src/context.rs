@@ -121,6 +121,9 @@ impl Context {
             Err(Error::Conflict { .. }) => ".conflict",
             Err(Error::ReadOnly { .. }) => ".read_only",
             Err(Error::Fenced { .. } | Error::Unknown(_)) => ".unknown",
+            Err(Error::Expired(_)) => ".expired",
+            Err(Error::IdBudgetFull) => ".id_budget_full",
+            Err(Error::Diverged(_)) => ".diverged",
             Err(_) => ".invalid",
         };
         *self.state.lock().counts.entry((call, suffix)).or_default() += 1;

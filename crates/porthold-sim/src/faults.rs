@@ -10,6 +10,7 @@ use crate::context::trace;
 use crate::engine::Call;
 use crate::network::LinkConditions;
 use crate::parameters::draw_capacity_bytes;
+use crate::restore::MIN_HISTORY_DURATION;
 use crate::simulation::Simulation;
 
 macro_rules! define_faults {
@@ -51,6 +52,9 @@ define_faults! {
     Prefetch => "fault.prefetch",
     /// Loads the hot pages of another node.
     Prewarm => "fault.prewarm",
+    /// The log and the page copies go back to an earlier LSN. Shared memory survives.
+    Restore => "fault.restore",
+    IdBudgetFull => "fault.id_budget_full",
 }
 
 /// The end of a fault.
@@ -61,12 +65,16 @@ pub(crate) enum Repair {
     Reconnect { node_index: usize },
     ResumeReplay { node_index: usize },
     CatchUp { copy_index: usize },
+    FreeIdBudget,
 }
 
 impl Simulation {
     pub fn inject_fault(&mut self, fault: Fault) {
         let world = self.world.clone();
         let (context, parameters) = (&world.context, &world.parameters);
+        if fault == Fault::Restore && context.now() < world.start_time + MIN_HISTORY_DURATION {
+            return;
+        }
         let node_index = match context.draw_bool(0.3) {
             true => world.find_writer(),
             false => context.draw_index(parameters.node_count),
@@ -105,11 +113,13 @@ impl Simulation {
                 schedule(Repair::Reconnect { node_index });
             }
             Fault::Promote => {
-                let call = Call { world: world.clone(), node_index, engine: node.engine.clone() };
+                let call =
+                    Call { world: node.world.clone(), node_index, engine: node.engine.clone() };
                 tokio::spawn(async move { call.run_promotion(call.draw_deadline()).await });
             }
             Fault::Resign => {
-                let call = Call { world: world.clone(), node_index, engine: node.engine.clone() };
+                let call =
+                    Call { world: node.world.clone(), node_index, engine: node.engine.clone() };
                 tokio::spawn(async move { call.run_resignation(call.draw_deadline()).await });
             }
             Fault::MissedHeartbeats => self.heartbeats_ignored_until = repair_time,
@@ -149,6 +159,14 @@ impl Simulation {
                     tokio::spawn(async move { cache.prewarm(pages, concurrency).await });
                 }
             }
+            Fault::Restore => {
+                drop(runtime_guard);
+                self.restore_services();
+            }
+            Fault::IdBudgetFull => {
+                world.checker.lock().set_id_budget_full(true);
+                schedule(Repair::FreeIdBudget);
+            }
             Fault::Prefetch => {
                 let pages = (0..context.draw(1..=8)).map(|_| parameters.draw_page(context));
                 node.engine.cache().prefetch(pages.collect::<Vec<_>>());
@@ -182,6 +200,7 @@ impl Simulation {
                         compute.set_replay_paused(false);
                     }
                 }
+                Repair::FreeIdBudget => self.world.checker.lock().set_id_budget_full(false),
                 Repair::CatchUp { copy_index } => {
                     self.world.page_copies[copy_index].clear_applied_limit();
                 }

@@ -15,7 +15,7 @@ use crate::engine::{Call, ClientTimeout};
 use crate::world::World;
 
 /// How long a commit, and then each node's reads, may take to succeed again.
-const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const CLIENT_TIMEOUT: ClientTimeout = ClientTimeout::Detach(RECOVERY_LIMIT);
 

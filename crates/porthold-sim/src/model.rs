@@ -11,6 +11,7 @@ use porthold_core::{Lsn, PAGE_SIZE, PageId, fill_initial_page};
 /// A `page_lsn` and its image.
 type Version = (Lsn, Vec<u8>);
 
+#[derive(Clone)]
 pub(crate) struct Model {
     /// Each page's versions, oldest first.
     versions: BTreeMap<PageId, Vec<Version>>,
@@ -78,6 +79,13 @@ impl Model {
             }
         }
         Ok(changed)
+    }
+
+    /// Removes the versions above `lsn`.
+    pub fn truncate_versions(&mut self, lsn: Lsn) {
+        for versions in self.versions.values_mut() {
+            versions.retain(|(page_lsn, _)| *page_lsn <= lsn);
+        }
     }
 
     /// Adds the versions written by the commit at `lsn`, which is above every earlier one.

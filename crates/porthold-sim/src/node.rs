@@ -23,6 +23,8 @@ pub(crate) struct Node {
     /// Declared first, so that a crash drops the tasks before anything can wake them.
     pub process: Process,
     pub engine: Arc<Engine>,
+    /// The history in which the node started.
+    pub world: Arc<World>,
     pub log_link: Arc<Link>,
     pub page_link: Arc<Link>,
     pub is_paused: bool,
@@ -32,7 +34,7 @@ pub(crate) struct Node {
 impl Node {
     /// Starts a process and publishes its endpoint. Only shared memory survives from the last one.
     pub fn start(
-        world: &World,
+        world: &Arc<World>,
         node_index: usize,
         services: &Handle,
         conditions: LinkConditions,
@@ -93,7 +95,8 @@ impl Node {
             crashed: Arc::default(),
         };
         world.endpoints.lock()[node_index] = Some(endpoint);
-        Self { process, engine, log_link, page_link, is_paused: false, writer_slot }
+        let world = world.clone();
+        Self { process, engine, world, log_link, page_link, is_paused: false, writer_slot }
     }
 
     /// Returns whether the log now receives heartbeats from this node's writer of `epoch`.

@@ -12,6 +12,7 @@ use porthold_memory::LogOptions;
 
 use crate::context::Context;
 use crate::faults::Fault;
+use crate::ids::IdKind;
 use crate::network::LinkConditions;
 use crate::world::format_node_name;
 
@@ -40,6 +41,7 @@ pub(crate) struct Parameters {
     pub session_count: usize,
     pub max_think_time_ms: u64,
     pub commit_probability: f64,
+    pub id_kinds: &'static [IdKind],
     pub hot_page_probability: f64,
     pub discard_probability: f64,
     pub large_write_probability: f64,
@@ -64,6 +66,7 @@ impl Parameters {
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|_| context.draw_bool(fault_probability));
         faults.extend(has_shared_memory.then_some(Fault::Crash));
+        faults.extend((has_shared_memory && context.draw_bool(0.3)).then_some(Fault::Restore));
         let draw_probability = |probability| context.choose(&[0.0, 0.0, probability]);
         Self {
             duration: context.draw_millis(100..=context.choose(&[400, 800, 2500])),
@@ -90,6 +93,13 @@ impl Parameters {
             session_count: context.draw(2..=12) as usize,
             max_think_time_ms: context.choose(&[2, 10, 30]),
             commit_probability: context.choose(&[0.1, 0.4, 0.7]),
+            id_kinds: context.choose(&[
+                &[IdKind::Undated, IdKind::Since, IdKind::UuidV7][..],
+                &[IdKind::Undated, IdKind::Since, IdKind::UuidV7],
+                &[IdKind::Undated],
+                &[IdKind::Since],
+                &[IdKind::UuidV7],
+            ]),
             hot_page_probability: context.choose(&[0.0, 0.3, 0.7]),
             discard_probability: context.choose(&[0.0, 0.01, 0.1]),
             large_write_probability: draw_probability(0.2),
@@ -108,10 +118,6 @@ impl Parameters {
             faults,
             max_fault_interval_ms: context.choose(&[15, 80, 300]),
         }
-    }
-
-    pub fn forgets_commit_ids(&self) -> bool {
-        self.log_options.commit_id_limit < REMEMBERED_COMMIT_IDS
     }
 
     pub fn draw_page(&self, context: &Context) -> PageId {

@@ -76,7 +76,8 @@ impl RemoteLog {
                 let result = self.log.append_batch(epoch, &batch);
                 let end_lsn = batch.end_lsn();
                 trace!(context, "{node_name} append epoch={epoch} end_lsn={end_lsn} -> {result:?}");
-                let is_valid = matches!(result, Ok(()) | Err(Error::Fenced { .. }));
+                let is_valid =
+                    matches!(result, Ok(()) | Err(Error::Fenced { .. } | Error::Diverged(_)));
                 require!(context, is_valid, "invariant 8: append of {node_name} gave {result:?}");
                 tokio::spawn(self.clone().deliver_reply(epoch, (batch, reply), result));
             }
@@ -152,7 +153,8 @@ impl LogIndex for RemoteLog {
 impl LogService for RemoteLog {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
         Box::pin(async move {
-            let reply = self.call(deadline, |log, _| async move { Ok(log.get_status()) }).await;
+            let execute = |log: MemoryLog, deadline| async move { log.read_status(deadline).await };
+            let reply = self.call(deadline, execute).await;
             let summary = reply.as_ref().map(|status| (status.end_lsn, status.epoch));
             trace!(self.link.context, "{} read_status -> {summary:?}", self.link.node_name);
             reply
@@ -167,7 +169,7 @@ impl LogService for RemoteLog {
             let batch = receiver.recv().await?;
             let summary = batch.as_ref().map(LogBatch::end_lsn);
             trace!(link.context, "{} receives batch {summary:?}", link.node_name);
-            if batch.is_err() {
+            if matches!(batch, Err(Error::TooOld { .. })) {
                 link.context.count("log.subscription_truncated");
             }
             Some((batch, (receiver, link)))
@@ -193,7 +195,8 @@ impl LogService for RemoteLog {
             *self.writer_slot.lock() = Arc::downgrade(&epoch);
             let (appends, queue) = mpsc::unbounded_channel();
             services.spawn(self.clone().deliver_appends(*epoch, queue));
-            Ok(Box::new(RemoteWriter { link: self.link.clone(), epoch, start_lsn, appends }) as _)
+            let (link, log) = (self.link.clone(), self.log.clone());
+            Ok(Box::new(RemoteWriter { link, log, epoch, start_lsn, appends }) as _)
         })
     }
 
@@ -203,8 +206,12 @@ impl LogService for RemoteLog {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        // A log need not search above `through_lsn`.
+        let is_minimal = self.link.context.draw_bool(0.5);
         let execute = move |log: MemoryLog, deadline| async move {
-            log.find_commit_id(id, through_lsn, deadline).await
+            let search = log.find_commit_id(id, through_lsn, deadline).await?;
+            let entry = search.entry.filter(|entry| entry.lsn <= through_lsn);
+            Ok(if is_minimal { CommitIdSearch { entry, through_lsn } } else { search })
         };
         self.call(deadline, execute).boxed()
     }
@@ -244,6 +251,7 @@ type Append = (LogBatch, oneshot::Sender<Result<()>>);
 
 struct RemoteWriter {
     link: Arc<Link>,
+    log: MemoryLog,
     epoch: Arc<Epoch>,
     start_lsn: Lsn,
     appends: mpsc::UnboundedSender<Append>,
@@ -267,5 +275,9 @@ impl LogWriter for RemoteWriter {
     fn is_overloaded(&self) -> bool {
         let refusal_probability = self.link.get_conditions().refusal_probability;
         self.link.context.draw_fault("log.overloaded", refusal_probability)
+    }
+
+    fn is_id_budget_full(&self) -> bool {
+        self.log.is_id_budget_full()
     }
 }

@@ -22,28 +22,21 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(world: Arc<World>, session_index: usize) -> Self {
-        Self { world, session_index, transaction_count: 0, token: Lsn(0), history: Vec::new() }
+        let history = world.checker.lock().list_inherited_transactions();
+        Self { world, session_index, transaction_count: 0, token: Lsn(0), history }
     }
 
     /// Sends requests until the simulated time `end_time`.
     pub async fn run(mut self, end_time: Duration) {
         let world = self.world.clone();
         let (context, parameters) = (&world.context, &world.parameters);
-        while context.now() < end_time {
+        while context.now() < end_time && !world.has_ended() {
             if context.draw_bool(parameters.commit_probability) {
                 self.send_write().await;
             } else {
                 self.send_query().await;
             }
             sleep(context.draw_millis(1..=parameters.max_think_time_ms)).await;
-        }
-    }
-
-    fn draw_timeout(&self) -> ClientTimeout {
-        let World { context, parameters, .. } = &*self.world;
-        match context.draw_fault("client.cancel", parameters.cancel_probability) {
-            true => ClientTimeout::Cancel(context.draw_millis(0..=8)),
-            false => ClientTimeout::Detach(context.draw_millis(10..=100)),
         }
     }
 
@@ -72,40 +65,33 @@ impl Session {
             6 => Position::Min(Lsn(0)),
             _ => Position::At(self.draw_lsn()),
         };
-        let query =
-            endpoint.call(&self.world, self.draw_timeout(), move |call| call.run_query(position));
+        let query = endpoint
+            .call(&self.world, self.world.draw_timeout(), move |call| call.run_query(position));
         if let Some(Some(lsn)) = query.await {
             self.token = self.token.max(lsn);
         }
     }
 
-    /// Returns the writer, or sometimes another compute, which may be a deposed primary.
-    fn draw_compute(&self) -> Option<Endpoint> {
-        let World { context, parameters, .. } = &*self.world;
-        self.world.get_endpoint(match context.draw_bool(0.2) {
-            true => context.draw_index(parameters.compute_count),
-            false => self.world.find_writer(),
-        })
-    }
-
     fn draw_transaction(&mut self) -> Transaction {
         self.transaction_count += 1;
-        self.world.draw_transaction(format!("s{}-t{}", self.session_index, self.transaction_count))
+        self.world.draw_transaction(self.session_index, self.transaction_count)
     }
 
     async fn send_write(&mut self) {
         let world = self.world.clone();
         let context = &world.context;
-        match (context.draw(0..=19), self.draw_compute()) {
+        match (context.draw(0..=19), world.draw_compute()) {
             (_, None) => {}
             (0, Some(endpoint)) => {
                 let lsn = self.draw_lsn();
-                endpoint.call(&world, self.draw_timeout(), move |call| call.run_pin(lsn)).await;
+                endpoint
+                    .call(&world, self.world.draw_timeout(), move |call| call.run_pin(lsn))
+                    .await;
             }
             (1 | 2, Some(endpoint)) => {
                 let batch: Vec<_> =
                     (0..context.draw(2..=6)).map(|_| self.draw_transaction()).collect();
-                let timeout = self.draw_timeout();
+                let timeout = self.world.draw_timeout();
                 match context.draw_bool(0.5) {
                     true => endpoint.call(&world, timeout, |call| call.run_pipeline(batch)).await,
                     false => endpoint.call(&world, timeout, |call| call.run_chain(batch)).await,
@@ -113,13 +99,13 @@ impl Session {
             }
             (3 | 4, _) if !self.history.is_empty() => {
                 let mut transaction = self.history[context.draw_index(self.history.len())].clone();
-                if world.checker.lock().is_committed(&transaction)
+                if world.checker.lock().has_outcome(&transaction)
                     && context.draw_fault("client.reused_id", 0.3)
                 {
                     transaction.operations.push(transaction.operations[0].clone());
                 }
                 context.count("client.late_resend");
-                self.send_commit(&transaction).await;
+                world.send_commit(&transaction).await;
             }
             _ => self.settle_new_commit().await,
         }
@@ -128,31 +114,67 @@ impl Session {
     /// Sends a new transaction, and again while its outcome is open.
     async fn settle_new_commit(&mut self) {
         let transaction = self.draw_transaction();
-        let context = self.world.context.clone();
+        let (world, context) = (&self.world, &self.world.context);
+        if context.draw_fault("client.late_first_attempt", 0.15) {
+            tokio::spawn(world.clone().send_late_attempt(transaction.clone()));
+        }
         for _ in 0..4 {
             let result = if context.draw_fault("client.concurrent_resend", 0.1) {
-                let attempts = (self.send_commit(&transaction), self.send_commit(&transaction));
+                let attempts = (world.send_commit(&transaction), world.send_commit(&transaction));
                 futures::join!(attempts.0, attempts.1).1
             } else {
-                self.send_commit(&transaction).await
+                world.send_commit(&transaction).await
             };
             match result {
                 Some(Ok(lsn)) => {
                     self.token = self.token.max(lsn);
                     break;
                 }
-                Some(Err(Error::Conflict { .. })) => break,
+                Some(Err(Error::Conflict { .. } | Error::Expired(_))) => break,
                 _ => sleep(context.draw_millis(1..=20)).await,
             }
             context.count("client.retry");
         }
         self.history.push(transaction);
     }
+}
 
-    async fn send_commit(&self, transaction: &Transaction) -> Option<Result<Lsn>> {
+impl World {
+    fn draw_timeout(&self) -> ClientTimeout {
+        let World { context, parameters, .. } = self;
+        match context.draw_fault("client.cancel", parameters.cancel_probability) {
+            true => ClientTimeout::Cancel(context.draw_millis(0..=8)),
+            false => ClientTimeout::Detach(context.draw_millis(10..=100)),
+        }
+    }
+
+    /// Returns the writer, or sometimes another compute, which may be a deposed primary.
+    fn draw_compute(&self) -> Option<Endpoint> {
+        let World { context, parameters, .. } = self;
+        self.get_endpoint(match context.draw_bool(0.2) {
+            true => context.draw_index(parameters.compute_count),
+            false => self.find_writer(),
+        })
+    }
+
+    async fn send_commit(self: &Arc<Self>, transaction: &Transaction) -> Option<Result<Lsn>> {
         let transaction = transaction.clone();
         let serve =
             |call: Call| async move { call.run_commit(&transaction, call.draw_deadline()).await };
-        self.draw_compute()?.call(&self.world, self.draw_timeout(), serve).await
+        self.draw_compute()?.call(self, self.draw_timeout(), serve).await
+    }
+
+    /// Delivers a first attempt that the network has held while its client resends the id.
+    async fn send_late_attempt(self: Arc<Self>, transaction: Transaction) {
+        let (context, first_epoch) = (&self.context, self.log.get_status().epoch);
+        sleep(context.draw_millis(1..=context.choose(&[20, 100, 400]))).await;
+        let is_settled = self.checker.lock().has_outcome(&transaction);
+        let event = match self.log.get_status().epoch > first_epoch {
+            true => "late_attempt.after_failover",
+            false => "late_attempt",
+        };
+        if let Some(result) = self.send_commit(&transaction).await.filter(|_| is_settled) {
+            context.count_outcome(event, &result);
+        }
     }
 }

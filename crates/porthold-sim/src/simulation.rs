@@ -51,6 +51,7 @@ impl Simulation {
         (0..simulation.nodes.len()).for_each(|node_index| simulation.start_node(node_index));
         simulation.run_workload();
         simulation.heal();
+        simulation.wait_for_diverged_nodes();
         let check = simulation.services.handle().spawn(check_liveness(simulation.world.clone()));
         while !check.is_finished() && !context.has_violation() {
             simulation.run_step();
@@ -60,19 +61,27 @@ impl Simulation {
         simulation.coverage
     }
 
+    /// Starts the clients of the current history.
+    pub fn start_sessions(&self) {
+        let Parameters { session_count, duration, .. } = *self.world.parameters;
+        for index in 0..session_count {
+            let session_index = self.world.restore_count * session_count + index;
+            let session = Session::new(self.world.clone(), session_index);
+            self.services.handle().spawn(session.run(duration));
+        }
+    }
+
     fn run_workload(&mut self) {
         let world = self.world.clone();
         let World { context, parameters, .. } = &*world;
-        for session_index in 0..parameters.session_count {
-            let session = Session::new(world.clone(), session_index);
-            self.services.handle().spawn(session.run(parameters.duration));
-        }
+        self.start_sessions();
         let mut next_fault_time = context.draw_millis(0..=100);
         while context.now() < parameters.duration && !context.has_violation() {
             while next_fault_time <= context.now() && !parameters.faults.is_empty() {
                 self.inject_fault(context.choose(&parameters.faults));
                 next_fault_time += context.draw_millis(0..=parameters.max_fault_interval_ms);
             }
+            self.replace_diverged_nodes();
             self.apply_repairs(context.now());
             self.maintain_page_lag();
             self.run_step();
@@ -80,7 +89,7 @@ impl Simulation {
     }
 
     /// Advances every process by one step, in a random order.
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         let World { context, parameters, checker, .. } = &*self.world;
         context.advance_time(context.draw_millis(1..=parameters.max_step_ms));
         let running_nodes = self.nodes.iter_mut().flatten().filter(|node| !node.is_paused);
@@ -95,7 +104,9 @@ impl Simulation {
 
     fn detect_writer_silence(&mut self) {
         let (now, status) = (self.world.context.now(), self.world.log.get_status());
-        let is_heard = self.nodes.iter().flatten().any(|node| node.is_heartbeating(status.epoch));
+        let is_heard = (self.nodes.iter().flatten()).any(|node| {
+            Arc::ptr_eq(&node.world, &self.world) && node.is_heartbeating(status.epoch)
+        });
         if is_heard || status.epoch != std::mem::replace(&mut self.last_epoch, status.epoch) {
             self.last_heartbeat = now;
         }
@@ -114,11 +125,10 @@ impl Simulation {
     }
 
     pub fn stop_node(&mut self, node_index: usize) {
-        if let Some(endpoint) = self.world.endpoints.lock()[node_index].take() {
-            endpoint.crashed.set(()).expect("a process crashes once");
-        }
-        if let Some(node) = self.nodes[node_index].take() {
-            node.collect_coverage(&mut self.coverage);
-        }
+        let Some(node) = self.nodes[node_index].take() else { return };
+        let endpoint = node.world.endpoints.lock()[node_index].take();
+        endpoint.expect("a running node has one").crashed.set(()).expect("a process crashes once");
+        node.world.checker.lock().forget_node(node_index);
+        node.collect_coverage(&mut self.coverage);
     }
 }

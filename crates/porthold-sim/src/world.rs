@@ -1,8 +1,10 @@
-//! The state of one run that the clients and the fault injector share.
+//! The state of one history that the clients and the fault injector share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use porthold_core::Lsn;
 use porthold_memory::{MemoryLog, MemoryPages};
 
 use crate::checker::Checker;
@@ -14,11 +16,14 @@ use crate::shared_memory::SharedMemory;
 
 pub(crate) struct World {
     pub context: Arc<Context>,
-    pub parameters: Parameters,
+    pub parameters: Arc<Parameters>,
+    /// The number of restores before this history, and the time of the last.
+    pub restore_count: usize,
+    pub start_time: Duration,
     pub log: MemoryLog,
     pub page_copies: Vec<MemoryPages>,
     /// Present if caches survive their processes.
-    pub shared_memory: Option<SharedMemory>,
+    pub shared_memory: Option<Arc<SharedMemory>>,
     pub checker: Mutex<Checker>,
     /// How clients reach each node, or `None` while its process is down.
     pub endpoints: Mutex<Vec<Option<Endpoint>>>,
@@ -27,16 +32,38 @@ pub(crate) struct World {
 impl World {
     pub fn new(context: Arc<Context>, parameters: Parameters) -> Self {
         let log = MemoryLog::new(parameters.log_options);
-        let create_copy = |_| MemoryPages::new(&log, parameters.fill_seed);
         Self {
-            page_copies: (0..SHARD_COUNT * COPY_COUNT).map(create_copy).collect(),
-            shared_memory: parameters.has_shared_memory.then(SharedMemory::new),
+            page_copies: create_page_copies(&log, &parameters),
+            shared_memory: parameters.has_shared_memory.then(|| Arc::new(SharedMemory::new())),
             checker: Mutex::new(Checker::new(context.clone(), log.clone(), &parameters)),
             endpoints: Mutex::new(vec![None; parameters.node_count]),
             context,
-            parameters,
+            parameters: Arc::new(parameters),
+            restore_count: 0,
+            start_time: Duration::ZERO,
             log,
         }
+    }
+
+    /// Ends this history, and returns one that continues it from `lsn` with no node running.
+    pub fn restore(&self, lsn: Lsn) -> Self {
+        let log = self.log.restore(lsn);
+        Self {
+            page_copies: create_page_copies(&log, &self.parameters),
+            shared_memory: self.shared_memory.clone(),
+            checker: Mutex::new(self.checker.lock().restore(log.clone())),
+            endpoints: Mutex::new(vec![None; self.parameters.node_count]),
+            context: self.context.clone(),
+            parameters: self.parameters.clone(),
+            restore_count: self.restore_count + 1,
+            start_time: self.context.now(),
+            log,
+        }
+    }
+
+    /// Returns whether this history was replaced and its last node has exited.
+    pub fn has_ended(&self) -> bool {
+        self.checker.lock().is_replaced() && self.endpoints.lock().iter().all(Option::is_none)
     }
 
     pub fn get_endpoint(&self, node_index: usize) -> Option<Endpoint> {
@@ -51,6 +78,10 @@ impl World {
         };
         (0..self.parameters.node_count).find(is_writer).unwrap_or(0)
     }
+}
+
+fn create_page_copies(log: &MemoryLog, parameters: &Parameters) -> Vec<MemoryPages> {
+    (0..SHARD_COUNT * COPY_COUNT).map(|_| MemoryPages::new(log, parameters.fill_seed)).collect()
 }
 
 pub(crate) fn format_node_name(node_index: usize) -> String {

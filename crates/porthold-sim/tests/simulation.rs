@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use porthold_sim::run_seeds;
 
-const SEED_COUNT: u64 = 1500;
+const SEED_COUNT: u64 = 2000;
 
 /// Events that the seeds must produce, besides every counter of the cache and the compute.
 const EXPECTED_EVENTS: &str = "
@@ -20,6 +20,11 @@ const EXPECTED_EVENTS: &str = "
     pin.ok pin.too_old renew_pin.ok unpin.ok promote.ok promote.unknown
     read.ok read.overloaded read.timeout read.too_old read.without_waiting read_page.ok
     shared_memory.damaged_block shared_memory.other_database shared_memory.truncated
+    fault.restore restore.compute_stopped restore.empty_log snapshot.diverged
+    fault.id_budget_full commit.id_budget_full expired.since expired.uuid_v7
+    forgotten.dated.expired forgotten.undated.conflict forgotten.undated.ok
+    late_attempt.conflict late_attempt.expired late_attempt.ok
+    late_attempt.after_failover.conflict late_attempt.after_failover.ok
     replay.abandoned replay.suspended run.audited
     snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
 ";

@@ -3,30 +3,21 @@
 //! The checker takes only the order of commits from the log. Calls arrive in real-time order,
 //! because a run has one thread.
 
+mod outcomes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_compute::{Position, Transaction, hash_commit_id};
-use porthold_core::{CommitId, Error, Lsn, PageId, Record, Result, Retention};
+use porthold_compute::Position;
+use porthold_core::{Error, Lsn, PageId, Record, Retention};
 use porthold_memory::MemoryLog;
-use rustc_hash::FxHashMap;
 
+use self::outcomes::Outcomes;
 use crate::context::{Context, require, trace};
 use crate::counting_redo::extend_image;
 use crate::model::Model;
 use crate::parameters::{MAX_STEP, Parameters};
-
-struct TransactionState {
-    transaction: Transaction,
-    /// Attempts that are in flight, succeeded or ended with an open outcome.
-    live_attempt_count: u32,
-    commit_lsn: Option<Lsn>,
-    /// What the first attempt must respect.
-    first_start: CallStart,
-    /// The LSN at which the log says that a check failed.
-    conflict_lsn: Option<Lsn>,
-}
 
 /// What a call must respect, as of its start.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +28,8 @@ pub(crate) struct CallStart {
     node_lsn: Lsn,
     /// The log's end `max_staleness` ago.
     stale_lsn: Lsn,
+    /// How long ago this history was replaced, if it was.
+    replacement_age: Option<Duration>,
 }
 
 impl CallStart {
@@ -58,9 +51,8 @@ pub(crate) struct Checker {
     record_times: Vec<(Duration, Lsn)>,
     /// The horizon from each LSN on.
     horizons: BTreeMap<Lsn, Lsn>,
-    transactions: FxHashMap<CommitId, TransactionState>,
-    /// For each commit of a chain, the commit that must precede it.
-    dependencies: FxHashMap<CommitId, CommitId>,
+    outcomes: Outcomes,
+    replaced_at: Option<Duration>,
     acknowledged_lsn: Lsn,
     node_lsns: Vec<Lsn>,
     /// The LSN of each acknowledged pin, and the earliest time at which it may expire.
@@ -78,12 +70,46 @@ impl Checker {
             end_lsn: Lsn(0),
             record_times: Vec::new(),
             horizons: BTreeMap::from([(Lsn(0), Lsn(0))]),
-            transactions: FxHashMap::default(),
-            dependencies: FxHashMap::default(),
+            outcomes: Outcomes::new(parameters.log_options.commit_id_limit),
+            replaced_at: None,
             acknowledged_lsn: Lsn(0),
             node_lsns: vec![Lsn(0); parameters.node_count],
             pins: BTreeMap::new(),
         }
+    }
+
+    /// Ends this history, and returns the checker of `log`, which is a prefix of it.
+    pub fn restore(&mut self, log: MemoryLog) -> Self {
+        self.replaced_at = Some(self.context.now());
+        let (end_lsn, mut model) = (log.end_lsn(), self.model.clone());
+        model.truncate_versions(end_lsn);
+        Self {
+            context: self.context.clone(),
+            log,
+            model,
+            end_lsn,
+            record_times: self
+                .record_times
+                .iter()
+                .copied()
+                .filter(|(_, lsn)| *lsn <= end_lsn)
+                .collect(),
+            horizons: self
+                .horizons
+                .range(..=end_lsn)
+                .map(|(lsn, horizon)| (*lsn, *horizon))
+                .collect(),
+            outcomes: self.outcomes.restore(end_lsn),
+            replaced_at: None,
+            acknowledged_lsn: self.acknowledged_lsn.min(end_lsn),
+            node_lsns: self.node_lsns.iter().map(|lsn| end_lsn.min(*lsn)).collect(),
+            pins: BTreeMap::new(),
+            ..*self
+        }
+    }
+
+    pub fn is_replaced(&self) -> bool {
+        self.replaced_at.is_some()
     }
 
     pub fn model(&self) -> &Model {
@@ -92,11 +118,6 @@ impl Checker {
 
     pub fn acknowledged_lsn(&self) -> Lsn {
         self.acknowledged_lsn
-    }
-
-    pub fn is_committed(&self, transaction: &Transaction) -> bool {
-        let state = self.transactions.get(&hash_commit_id(&transaction.id));
-        state.is_some_and(|state| state.commit_lsn.is_some())
     }
 
     pub fn get_horizon(&self, lsn: Lsn) -> Lsn {
@@ -119,64 +140,13 @@ impl Checker {
         for record in batch.records() {
             let (lsn, record) = record.expect("the log validated the record");
             match record {
-                Record::Commit(commit) if commit.outcome.conflict.is_some() => {
-                    self.apply_conflict(commit.outcome.id)
-                }
-                Record::Commit(commit) => self.apply_commit(lsn, commit.outcome.id),
+                Record::Commit(commit) => self.apply_outcome(lsn, commit.outcome),
                 Record::Retention(retention) => self.apply_retention(lsn, &retention),
                 Record::Epoch(_) => self.context.count("log.epoch"),
             }
             self.end_lsn = lsn;
             self.record_times.push((self.context.now(), lsn));
         }
-    }
-
-    fn apply_commit(&mut self, lsn: Lsn, id: CommitId) {
-        let context = &self.context;
-        let is_ready = (self.dependencies.get(&id))
-            .is_none_or(|predecessor| self.transactions[predecessor].commit_lsn.is_some());
-        require!(
-            context,
-            is_ready,
-            "a chain committed at lsn={lsn} after an earlier commit failed"
-        );
-        let Some(state) = self.transactions.get_mut(&id) else {
-            return context.report_violation(format!("no client sent the commit at lsn={lsn}"));
-        };
-        let Transaction { id, operations, .. } = &state.transaction;
-        if let Some(first_lsn) = state.commit_lsn.replace(lsn) {
-            context.report_violation(format!("at most once: {id:?} is at {first_lsn} and {lsn}"));
-        }
-        require!(
-            context,
-            state.conflict_lsn.is_none(),
-            "invariant 13: {id:?} commits after a conflict"
-        );
-        require!(context, state.live_attempt_count > 0, "{id:?} was refused but is at lsn={lsn}");
-        match self.model.execute(operations, self.end_lsn) {
-            Ok(changed) => {
-                trace!(context, "log has {id:?} at lsn={lsn}, changing {:?}", changed.keys());
-                self.model.add_versions(lsn, changed);
-            }
-            Err(index) => context.report_violation(format!(
-                "serializability: {id:?} committed at lsn={lsn}, but {:?} fails there",
-                operations[index]
-            )),
-        }
-    }
-
-    fn apply_conflict(&mut self, id: CommitId) {
-        let (context, lsn) = (&self.context, self.end_lsn);
-        let Some(state) = self.transactions.get_mut(&id) else {
-            return context.report_violation(format!("no client sent the conflict at lsn={lsn}"));
-        };
-        let is_first = state.conflict_lsn.replace(lsn).or(state.commit_lsn).is_none();
-        require!(
-            context,
-            is_first,
-            "invariant 13: {:?} has a second outcome",
-            state.transaction.id
-        );
     }
 
     fn apply_retention(&mut self, lsn: Lsn, retention: &Retention) {
@@ -205,76 +175,8 @@ impl Checker {
             acknowledged_lsn: self.acknowledged_lsn,
             node_lsn: self.node_lsns[node_index],
             stale_lsn: self.get_past_end_lsn(self.max_staleness + 2 * MAX_STEP),
+            replacement_age: self.replaced_at.map(|time| self.context.now() - time),
         }
-    }
-
-    pub fn add_dependency(&mut self, transaction: &Transaction, predecessor: &Transaction) {
-        self.dependencies.insert(hash_commit_id(&transaction.id), hash_commit_id(&predecessor.id));
-    }
-
-    /// Records an attempt to commit `transaction`, before it is sent.
-    pub fn start_commit(&mut self, node_index: usize, transaction: &Transaction) {
-        let start = self.start_call(node_index);
-        let state = self.transactions.entry(hash_commit_id(&transaction.id)).or_insert_with(|| {
-            TransactionState {
-                transaction: transaction.clone(),
-                live_attempt_count: 0,
-                commit_lsn: None,
-                first_start: start,
-                conflict_lsn: None,
-            }
-        });
-        state.live_attempt_count += 1;
-    }
-
-    pub fn check_commit(&mut self, sent: &Transaction, result: &Result<Lsn>) {
-        self.follow_log();
-        let (context, id) = (&self.context, &sent.id);
-        let state = self.transactions.get_mut(&hash_commit_id(id)).expect("start_commit ran");
-        let commit_lsn = state.commit_lsn;
-        if sent.operations != state.transaction.operations {
-            require!(context, result.is_err(), "{id:?} with other operations gave {result:?}");
-            return;
-        }
-        match *result {
-            Ok(lsn) => {
-                require!(
-                    context,
-                    commit_lsn == Some(lsn),
-                    "P2: {id:?} was acknowledged at lsn={lsn}, but the log has it at {commit_lsn:?}"
-                );
-                self.acknowledged_lsn = self.acknowledged_lsn.max(lsn);
-                return;
-            }
-            Err(Error::Unknown(_) | Error::Fenced { .. } | Error::Expired(_)) => return,
-            Err(Error::Conflict { operation, lsn }) => {
-                let (low, high) = (state.first_start.acknowledged_lsn, self.end_lsn);
-                require!(
-                    context,
-                    (low..=high).contains(&lsn),
-                    "invariant 7: {id:?} conflicts at lsn={lsn}, outside {low}..={high}"
-                );
-                require!(
-                    context,
-                    commit_lsn.is_none() && state.conflict_lsn == Some(lsn),
-                    "invariant 13: {id:?} conflicts at lsn={lsn}, but the log has a conflict at {:?} and a commit at {commit_lsn:?}",
-                    state.conflict_lsn
-                );
-                let expected = self.model.execute(&sent.operations, lsn).err();
-                require!(
-                    context,
-                    expected == Some(operation),
-                    "serializability: {id:?} conflicts on operation={operation} at lsn={lsn}, expected {expected:?}"
-                );
-            }
-            Err(Error::Invalid(ref message)) => {
-                context.report_violation(format!("valid commit {id:?} was rejected: {message}"));
-            }
-            Err(_) => {}
-        }
-        state.live_attempt_count -= 1;
-        let is_possible = commit_lsn.is_none() || state.live_attempt_count > 0;
-        require!(context, is_possible, "{id:?} gave {result:?}, but is at {commit_lsn:?}");
     }
 
     /// Checks the LSN that a node chose for `position`.
@@ -301,6 +203,15 @@ impl Checker {
             Position::Min(token) if token >= start.stale_lsn => ("P3", token),
             Position::Min(_) => ("max_staleness", start.stale_lsn),
         };
+        if let Some(age) = start.replacement_age {
+            let is_allowed =
+                matches!(position, Position::Min(_)) && age <= self.max_staleness + 2 * MAX_STEP;
+            require!(
+                context,
+                is_allowed,
+                "invariant 12: {position:?} read {age:?} after a restore"
+            );
+        }
         require!(context, lsn >= minimum, "{rule}: {position:?} read at {lsn}, below {minimum}");
         require!(
             context,
@@ -350,6 +261,7 @@ impl Checker {
         let is_allowed = match error {
             Error::Timeout { .. } | Error::Overloaded { .. } | Error::Unavailable(_) => true,
             Error::TooOld { .. } => lsn.is_some_and(|lsn| lsn < horizon),
+            Error::Diverged(_) => self.is_replaced(),
             _ => false,
         };
         require!(self.context, is_allowed, "read at {lsn:?} with horizon={horizon} gave: {error}");

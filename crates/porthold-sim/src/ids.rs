@@ -1,0 +1,44 @@
+//! The three kinds of commit id.
+
+use porthold_compute::Transaction;
+
+use crate::world::World;
+
+/// The time of the oldest id, which is in the past of every compute's clock.
+const FIRST_UNIX_SECONDS: u64 = 1_700_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum IdKind {
+    Undated,
+    Since,
+    UuidV7,
+}
+
+impl World {
+    /// Returns a transaction with no operations, whose id is unique for these arguments.
+    pub fn draw_id(&self, session_index: usize, number: u64) -> Transaction {
+        let (context, kind) = (&self.context, self.context.choose(self.parameters.id_kinds));
+        let id = if kind == IdKind::UuidV7 {
+            // The clients' clocks are skewed, and fast so that a run spans many seconds.
+            let seconds = context.now().as_millis() as u64 / 4 + context.draw(0..=3);
+            let unix_ms = 1000 * (FIRST_UNIX_SECONDS + seconds);
+            let (high, low) = (unix_ms >> 16, unix_ms & 0xFFFF);
+            format!("{high:08x}-{low:04x}-7000-8000-{session_index:04x}{number:08x}")
+        } else {
+            format!("s{session_index}-t{number}")
+        };
+        let has_since = kind == IdKind::Since || (kind == IdKind::UuidV7 && context.draw_bool(0.1));
+        let since = has_since.then(|| self.checker.lock().acknowledged_lsn());
+        Transaction { id: id.into(), since, operations: Vec::new() }
+    }
+}
+
+/// Returns the time in an id from [`World::draw_id`], if it is a UUIDv7.
+pub(crate) fn parse_unix_seconds(transaction: &Transaction) -> Option<u64> {
+    let id = str::from_utf8(&transaction.id).ok().filter(|id| id.len() == 36)?;
+    Some(u64::from_str_radix(&id[..13].replace('-', ""), 16).ok()? / 1000)
+}
+
+pub(crate) fn is_undated(transaction: &Transaction) -> bool {
+    transaction.since.is_none() && parse_unix_seconds(transaction).is_none()
+}

@@ -1,0 +1,83 @@
+//! The fault that replaces the services with an old copy of their disks (invariant 12).
+//!
+//! Each history has its own [`World`]. The nodes that keep running, and their clients, stay in the
+//! old one and are checked against it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_core::Lsn;
+
+use crate::context::trace;
+use crate::faults::Repair;
+use crate::liveness::RECOVERY_LIMIT;
+use crate::simulation::Simulation;
+
+/// The time that a history has to grow before it is replaced.
+pub(crate) const MIN_HISTORY_DURATION: Duration = Duration::from_millis(150);
+
+impl Simulation {
+    pub fn restore_services(&mut self) {
+        let context = self.world.context.clone();
+        let lsn = match context.draw_fault("restore.empty_log", 0.1) {
+            true => Lsn(0),
+            false => {
+                let age = context.draw_millis(0..=context.choose(&[10, 40, 150]));
+                self.world.checker.lock().get_past_end_lsn(age)
+            }
+        };
+        trace!(context, "services are restored to lsn={lsn}");
+        self.world = Arc::new(self.world.restore(lsn));
+        self.start_sessions();
+        for node_index in 0..self.nodes.len() {
+            let Some(node) = &self.nodes[node_index] else { continue };
+            if node.engine.as_compute().is_none() || context.draw_bool(0.6) {
+                self.stop_node(node_index);
+                self.schedule_restart(node_index);
+            }
+        }
+    }
+
+    /// The delay lets the new history grow past the position of the node's saved cache.
+    fn schedule_restart(&mut self, node_index: usize) {
+        let context = &self.world.context;
+        let delay = context.draw_millis(0..=context.choose(&[5, 100, 400]));
+        self.repairs.push((context.now() + delay, Repair::Restart { node_index }));
+    }
+
+    fn list_diverged_nodes(&self) -> Vec<usize> {
+        let is_diverged = |index: &usize| {
+            self.nodes[*index].as_ref().is_some_and(|node| !Arc::ptr_eq(&node.world, &self.world))
+        };
+        (0..self.nodes.len()).filter(is_diverged).collect()
+    }
+
+    /// Replaces, after a delay, the computes of an old history that have stopped by themselves.
+    pub fn replace_diverged_nodes(&mut self) {
+        for node_index in self.list_diverged_nodes() {
+            let node = self.nodes[node_index].as_ref().expect("the node is running");
+            let restart = Repair::Restart { node_index };
+            if node.engine.as_compute().is_some_and(|compute| compute.is_stopped())
+                && self.repairs.iter().all(|(_, repair)| *repair != restart)
+            {
+                self.world.context.count("restore.compute_stopped");
+                self.schedule_restart(node_index);
+            }
+        }
+    }
+
+    /// Runs the healed cluster until every compute of an old history has stopped and been replaced.
+    pub fn wait_for_diverged_nodes(&mut self) {
+        let context = self.world.context.clone();
+        let limit = context.now() + RECOVERY_LIMIT;
+        while let Some(node_index) = self.list_diverged_nodes().first() {
+            if context.now() >= limit || context.has_violation() {
+                let text = format!("invariant 12: node-{node_index} still runs after a restore");
+                return context.report_violation(text);
+            }
+            self.run_step();
+            self.replace_diverged_nodes();
+            self.apply_repairs(Duration::MAX);
+        }
+    }
+}
