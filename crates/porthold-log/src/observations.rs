@@ -82,8 +82,13 @@ impl Shared {
     /// Describes a report that the recovery of a majority still waits for.
     pub fn find_missing_report(&self) -> Option<String> {
         let Observations { reported_lsns, waits_for_shards, started_at, .. } = &self.observations;
+        let durable_reports = self.durable_reports.lock().clone();
         let reported_lsns = reported_lsns.lock();
-        let get_report = |node: &NodeConfig| reported_lsns.get(&node.name).copied();
+        // The requests that precede a page node's durable report may not cover its runs.
+        let get_report = |node: &NodeConfig| {
+            let is_complete = node.role != Role::Page || durable_reports.contains_key(&node.name);
+            reported_lsns.get(&node.name).copied().filter(|_| is_complete)
+        };
         // A copy that reports nothing may have lost its disk, and speaks only for itself.
         let is_unheard = |shard: &u32| {
             let copies =

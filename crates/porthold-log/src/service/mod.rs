@@ -160,8 +160,9 @@ impl Log for LogService {
         if !self.shared.cluster.list_nodes(Role::Page).any(|page_node| page_node.name == node) {
             return Err(encode_status(Error::Invalid(format!("{node:?} is not a page node"))));
         }
-        self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
+        // In this order, so that recovery sees the observation of every node that has reported.
         let observation = self.shared.record_observation(observation, true);
+        self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
         let committed =
             self.shared.storage.get().map(|storage| storage.table.read().get_committed().clone());
         if let Some(committed) =

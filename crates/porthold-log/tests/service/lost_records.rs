@@ -277,6 +277,22 @@ async fn recovery_of_a_majority_waits_without_a_timeout_for_a_copy_of_every_shar
 }
 
 #[tokio::test]
+async fn a_request_that_precedes_the_durable_report_of_a_page_node_does_not_end_the_wait() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.options.waits_for_shards = true;
+    cluster.start_all().await;
+    // Without a `last-record` file, the first requests of a page node have `committed_lsn=0`.
+    let page_nodes = ["page-0", "page-1"].map(|name| cluster.connect(name));
+    let statuses = page_nodes.iter().map(|page_node| page_node.read_status(create_deadline()));
+    tokio::select! {
+        statuses = futures::future::join_all(statuses) => panic!("{statuses:?}"),
+        () = assert_refuses_service(&cluster, &[0, 1, 2]) => {}
+    }
+}
+
+#[tokio::test]
 async fn the_lineage_outlives_truncation_restarts_and_lost_disks() {
     let mut cluster =
         TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
