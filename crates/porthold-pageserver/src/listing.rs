@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use porthold_core::{Lsn, PageId};
+use porthold_core::{EpochId, Error, Lsn, PageId};
 use porthold_rpc::wire::page_listing_server::PageListing;
 use porthold_rpc::wire::{DiscardedRange, ListPagesReply, ListPagesRequest, encode_status};
 use tonic::{Request, Response, Status};
@@ -19,10 +19,15 @@ impl PageListing for PageLister {
         &self,
         request: Request<ListPagesRequest>,
     ) -> Result<Response<ListPagesReply>, Status> {
-        let ListPagesRequest { lsn, first_page, includes_discards } = request.into_inner();
+        let ListPagesRequest { lsn, first_page, includes_discards, epoch_id } =
+            request.into_inner();
         let store = self.0.get();
         let reply = run_blocking(move || {
             let pages = store.list_pages(Lsn(lsn), PageId(first_page), MAX_REPLY_PAGES)?;
+            // Only an applied `lsn` has a known epoch, so this follows the listing (invariant 12).
+            if store.find_epoch_id(Lsn(lsn))? != EpochId(epoch_id) {
+                return Err(Error::Unavailable(format!("a node has another history at lsn={lsn}")));
+            }
             let discards =
                 if includes_discards { store.list_discards(Lsn(lsn))? } else { Vec::new() };
             Ok(ListPagesReply {

@@ -153,7 +153,7 @@ impl Cluster {
         let mut writer = BackupWriter::new(file, &manifest).describe("write", path)?;
         // Without a fill seed, a discarded page equals an unwritten one.
         let discards = match fill_seed {
-            Some(_) => ShardListing::new(self, transport, 0, lsn)?.list_discards().await?,
+            Some(_) => ShardListing::new(self, transport, log, 0, lsn)?.list_discards().await?,
             None => RangeSet::new(),
         };
         let ranges =
@@ -174,7 +174,7 @@ impl Cluster {
         };
         let mut written_count = 0;
         for shard in 0..config.shard_count {
-            let mut listing = ShardListing::new(self, transport, shard, lsn)?;
+            let mut listing = ShardListing::new(self, transport, log, shard, lsn)?;
             let (mut first_page, mut listed_count) = (0, 0);
             while let (pages, remaining_count) = listing.list_pages(first_page).await?
                 && let Some(&last_page) = pages.last()

@@ -165,9 +165,9 @@ impl Cluster {
             ));
         }
         let transport = Transport::new(self.credentials.clone());
-        let (_, lsn) = self.resolve_lsn(&transport, None).await?;
+        let (log, lsn) = self.resolve_lsn(&transport, None).await?;
         for shard in 0..self.config.shard_count {
-            let mut listing = ShardListing::new(self, &transport, shard, lsn)?;
+            let mut listing = ShardListing::new(self, &transport, &log, shard, lsn)?;
             let written_page = listing.list_pages(0).await?.0.first().copied();
             if let Some(page) =
                 written_page.or(listing.list_discards().await?.first().map(|range| range.start))

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{EpochId, Error, LogService, Lsn, Result};
 use porthold_rpc::wire::page_listing_client::PageListingClient;
 use porthold_rpc::wire::{ListPagesReply, ListPagesRequest, decode_status};
-use porthold_rpc::{Channel, Transport};
+use porthold_rpc::{Channel, LogClient, Transport};
 use rangemap::RangeSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,16 +17,18 @@ pub(super) const SHARD_TIMEOUT: Duration = Duration::from_secs(60);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
-/// The copies of one shard, at one LSN.
+/// The copies of one shard, at one LSN of the log's history (invariant 12).
 pub(super) struct ShardListing {
     copies: Vec<PageListingClient<Channel>>,
     lsn: Lsn,
+    epoch_id: EpochId,
 }
 
 impl ShardListing {
     pub(super) fn new(
         cluster: &Cluster,
         transport: &Transport,
+        log: &LogClient,
         shard: u32,
         lsn: Lsn,
     ) -> Result<Self> {
@@ -35,26 +37,26 @@ impl ShardListing {
                 Ok(PageListingClient::new(transport.connect(&node.address)?)
                     .max_decoding_message_size(MAX_REPLY_BYTES))
             });
-        Ok(Self { copies: copies.collect::<Result<_>>()?, lsn })
+        let epoch_id = log.get_lineage().find_epoch_id(lsn)?;
+        Ok(Self { copies: copies.collect::<Result<_>>()?, lsn, epoch_id })
     }
 
     /// Returns the next pages, from `first_page`, that may have been written, and an estimate of
     /// how many follow. An empty list is the end.
     pub(super) async fn list_pages(&mut self, first_page: u64) -> Result<(Vec<u64>, u64)> {
-        let request = ListPagesRequest { lsn: self.lsn.0, first_page, includes_discards: false };
-        let reply = self.call(request).await?;
+        let reply = self.call(first_page, false).await?;
         Ok((reply.pages, reply.remaining_page_count))
     }
 
     /// Returns the discarded pages of every shard.
     pub(super) async fn list_discards(&mut self) -> Result<RangeSet<u64>> {
-        let request =
-            ListPagesRequest { lsn: self.lsn.0, first_page: u64::MAX, includes_discards: true };
-        let discards = self.call(request).await?.discards.into_iter();
+        let discards = self.call(u64::MAX, true).await?.discards.into_iter();
         Ok(discards.map(|range| range.first_page..range.first_page + range.page_count).collect())
     }
 
-    async fn call(&mut self, request: ListPagesRequest) -> Result<ListPagesReply> {
+    async fn call(&mut self, first_page: u64, includes_discards: bool) -> Result<ListPagesReply> {
+        let (Lsn(lsn), EpochId(epoch_id)) = (self.lsn, self.epoch_id);
+        let request = ListPagesRequest { lsn, first_page, includes_discards, epoch_id };
         let deadline = Instant::now() + SHARD_TIMEOUT;
         loop {
             let error = match timeout(ATTEMPT_TIMEOUT, self.copies[0].list_pages(request)).await {

@@ -2,5 +2,6 @@
 
 mod failures;
 mod fixture;
+mod listing;
 mod protocol;
 mod reads;
