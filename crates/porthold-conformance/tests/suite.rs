@@ -40,6 +40,7 @@ enum Defect {
     StaleStatus,
     SkippedBatch,
     MissingCommitId,
+    MissingUndatedId,
     UnconditionalEpoch,
     MissingDiscard,
     MissingPage,
@@ -107,7 +108,10 @@ impl LogService for BrokenServices {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
-        self.log.find_commit_id(id, through_lsn, deadline)
+        let is_found = self.defect != Defect::MissingUndatedId || id.0[0] != 5;
+        Box::pin(self.log.find_commit_id(id, through_lsn, deadline).map_ok(move |search| {
+            CommitIdSearch { entry: search.entry.filter(|_| is_found), ..search }
+        }))
     }
 
     fn read_commit_ids(
@@ -158,6 +162,7 @@ async fn catches_each_defect() {
         (Defect::StaleStatus, "log: status covers every acknowledged append"),
         (Defect::SkippedBatch, "log: subscriptions have no gaps"),
         (Defect::MissingCommitId, "log: commit ids are complete"),
+        (Defect::MissingUndatedId, "log: undated ids are found"),
         (Defect::UnconditionalEpoch, "log: a new epoch fences the old writer"),
         (Defect::MissingDiscard, "log index: page changes roll forward"),
         (Defect::MissingPage, "log index: page sets miss no change"),

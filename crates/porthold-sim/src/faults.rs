@@ -60,11 +60,26 @@ define_faults! {
 /// The end of a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Repair {
-    Restart { node_index: usize },
-    Resume { node_index: usize },
-    Reconnect { node_index: usize },
-    ResumeReplay { node_index: usize },
-    CatchUp { copy_index: usize },
+    Restart {
+        node_index: usize,
+    },
+    /// Is due early once the log reaches `lsn`, and so the position of the node's saved cache.
+    RestartAtLsn {
+        node_index: usize,
+        lsn: Lsn,
+    },
+    Resume {
+        node_index: usize,
+    },
+    Reconnect {
+        node_index: usize,
+    },
+    ResumeReplay {
+        node_index: usize,
+    },
+    CatchUp {
+        copy_index: usize,
+    },
     FreeIdBudget,
 }
 
@@ -176,11 +191,16 @@ impl Simulation {
 
     /// Applies the repairs that are due at `time`.
     pub fn apply_repairs(&mut self, time: Duration) {
-        let due: Vec<_> = self.repairs.extract_if(.., |(due_time, _)| *due_time <= time).collect();
+        let end_lsn = self.world.log.end_lsn();
+        let is_due = |(due_time, repair): &mut (Duration, Repair)| {
+            *due_time <= time
+                || matches!(*repair, Repair::RestartAtLsn { lsn, .. } if lsn <= end_lsn)
+        };
+        let due: Vec<_> = self.repairs.extract_if(.., is_due).collect();
         for (_, repair) in due {
             trace!(self.world.context, "{repair:?}");
             match repair {
-                Repair::Restart { node_index } => {
+                Repair::Restart { node_index } | Repair::RestartAtLsn { node_index, .. } => {
                     self.stop_node(node_index);
                     self.start_node(node_index);
                 }

@@ -66,10 +66,17 @@ impl Parameters {
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|_| context.draw_bool(fault_probability));
         faults.extend(has_shared_memory.then_some(Fault::Crash));
-        faults.extend((has_shared_memory && context.draw_bool(0.3)).then_some(Fault::Restore));
+        // A saved cache seldom meets another history unless the run has no other fault.
+        let only_restores = has_shared_memory && context.draw_bool(0.3);
+        if only_restores {
+            faults = vec![Fault::Restore];
+        }
         let draw_probability = |probability| context.choose(&[0.0, 0.0, probability]);
         Self {
-            duration: context.draw_millis(100..=context.choose(&[400, 800, 2500])),
+            duration: match only_restores {
+                true => Duration::from_millis(1500),
+                false => context.draw_millis(100..=context.choose(&[400, 800, 2500])),
+            },
             max_step_ms: context.choose(&[1, 2, MAX_STEP.as_millis() as u64]),
             page_count: first_page + pages.len() as u64 * page_stride,
             pages,
@@ -89,7 +96,7 @@ impl Parameters {
             max_staleness: Duration::from_millis(context.choose(&[60, 200, 5000])),
             retention: Duration::from_millis(context.choose(&[20, 100, 60_000])),
             compute_count,
-            node_count: compute_count + context.draw(0..=1) as usize,
+            node_count: compute_count + context.draw(only_restores.into()..=1) as usize,
             session_count: context.draw(2..=12) as usize,
             max_think_time_ms: context.choose(&[2, 10, 30]),
             commit_probability: context.choose(&[0.1, 0.4, 0.7]),

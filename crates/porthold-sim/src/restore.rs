@@ -14,7 +14,7 @@ use crate::liveness::RECOVERY_LIMIT;
 use crate::simulation::Simulation;
 
 /// The time that a history has to grow before it is replaced.
-pub(crate) const MIN_HISTORY_DURATION: Duration = Duration::from_millis(150);
+pub(crate) const MIN_HISTORY_DURATION: Duration = Duration::from_millis(250);
 
 impl Simulation {
     pub fn restore_services(&mut self) {
@@ -22,26 +22,33 @@ impl Simulation {
         let lsn = match context.draw_fault("restore.empty_log", 0.1) {
             true => Lsn(0),
             false => {
-                let age = context.draw_millis(0..=context.choose(&[10, 40, 150]));
+                let age = context.draw_millis(0..=context.choose(&[10, 40, 40, 150]));
                 self.world.checker.lock().get_past_end_lsn(age)
             }
         };
         trace!(context, "services are restored to lsn={lsn}");
+        let lost_lsn = self.world.log.end_lsn();
         self.world = Arc::new(self.world.restore(lsn));
         self.start_sessions();
         for node_index in 0..self.nodes.len() {
             let Some(node) = &self.nodes[node_index] else { continue };
-            if node.engine.as_compute().is_none() || context.draw_bool(0.6) {
-                self.stop_node(node_index);
+            if node.engine.as_compute().is_some() && context.draw_bool(0.3) {
+                continue;
+            }
+            self.stop_node(node_index);
+            // Node 0 becomes the primary, unless it is late.
+            if node_index > 0 && context.draw_bool(0.8) {
+                let repair = Repair::RestartAtLsn { node_index, lsn: lost_lsn };
+                self.repairs.push((context.now() + Duration::from_secs(1), repair));
+            } else {
                 self.schedule_restart(node_index);
             }
         }
     }
 
-    /// The delay lets the new history grow past the position of the node's saved cache.
     fn schedule_restart(&mut self, node_index: usize) {
         let context = &self.world.context;
-        let delay = context.draw_millis(0..=context.choose(&[5, 100, 400]));
+        let delay = context.draw_millis(0..=context.choose(&[5, 5, 5, 200]));
         self.repairs.push((context.now() + delay, Repair::Restart { node_index }));
     }
 
