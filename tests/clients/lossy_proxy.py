@@ -1,4 +1,7 @@
-"""A loopback proxy that drops the reply to one commit and closes that connection."""
+"""A loopback proxy that drops the reply to one commit and closes that connection.
+
+With `commit_reply`, it instead answers every commit with those bytes, and forwards none.
+"""
 
 import select
 import socket
@@ -9,10 +12,11 @@ import threading
 class LossyProxy(socketserver.ThreadingTCPServer):
     daemon_threads = True
 
-    def __init__(self, upstream_address):
+    def __init__(self, upstream_address, commit_reply=None):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.upstream_port = int(upstream_address.rsplit(":", 1)[1])
         self.address = f"127.0.0.1:{self.server_address[1]}"
+        self.commit_reply = commit_reply
         self.commit_count = 0
         self.dropped_reply = None
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -36,7 +40,10 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                     commit_count = data.upper().count(b"TXN.COMMIT")
                     proxy.commit_count += commit_count
                     has_committed |= commit_count > 0
-                    upstream.sendall(data)
+                    if commit_count and proxy.commit_reply:
+                        client.sendall(proxy.commit_reply * commit_count)
+                    else:
+                        upstream.sendall(data)
                 elif has_committed and proxy.dropped_reply is None and data.startswith(b":"):
                     proxy.dropped_reply = data
                     return

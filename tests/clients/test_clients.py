@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 import uuid
 
@@ -17,6 +18,8 @@ from lossy_proxy import LossyProxy
 EXAMPLES = pathlib.Path(__file__).parents[2] / "examples"
 NODE_DIRECTORY = pathlib.Path(os.environ["NODE_DIRECTORY"])
 TIMEOUT_MS = 30_000
+# A real one takes 4 million commits: see tests/independent/forgotten_ids.py.
+EXPIRED_REPLY = b"-EXPIRED id_unix_seconds=1 is too old to check\r\n"
 addresses = {}
 unused_pages = itertools.count(1000)
 
@@ -33,6 +36,10 @@ def run_example(language, name, *arguments, check=True):
     if language == "python":
         return run_program(sys.executable, EXAMPLES / f"{name}.py", *arguments, check=check)
     return run_program("node", NODE_DIRECTORY / f"{name}.mjs", *arguments, check=check)
+
+
+def create_payment_id(language):
+    return run_example(language, "safe_payment", "--new-id").stdout.strip()
 
 
 def run_ioredis(address, body):
@@ -150,8 +157,8 @@ class IoredisTest(AccountTest):
 
 
 class ExampleTest(AccountTest):
-    def run_payment(self, language, address, amount, check=True):
-        arguments = (address, uuid.uuid4().hex, self.payer, self.payee, amount)
+    def run_payment(self, language, address, amount, payment_id=None, check=True):
+        arguments = (address, payment_id or create_payment_id(language), self.payer, self.payee, amount)
         return run_example(language, "safe_payment", *arguments, check=check)
 
     def test_payment_survives_a_lost_reply(self):
@@ -164,6 +171,40 @@ class ExampleTest(AccountTest):
         for language in ("python", "node"):
             result = self.run_payment(language, addresses["primary"], 101, check=False)
             self.assertEqual((result.returncode, result.stderr), (1, "insufficient funds\n"))
+        self.assert_balances([100, 0])
+
+    def test_new_id_is_a_unique_uuid_v7_of_the_current_time(self):
+        for language in ("python", "node"):
+            start_ms = time.time_ns() // 1_000_000
+            text = create_payment_id(language)
+            parsed = uuid.UUID(text)
+            self.assertEqual((str(parsed), parsed.version, parsed.variant), (text, 7, uuid.RFC_4122))
+            self.assertTrue(start_ms <= parsed.int >> 80 <= time.time_ns() // 1_000_000, text)
+            self.assertNotEqual(text[14:], create_payment_id(language)[14:])
+
+    def test_payment_runs_once_for_an_id_in_either_language(self):
+        for payment_id in (create_payment_id("python"), create_payment_id("node"), uuid.uuid4().hex):
+            results = [self.run_payment(name, addresses["primary"], 10, payment_id) for name in ("python", "node")]
+            self.assertEqual(int(results[0].stdout), int(results[1].stdout))
+        self.assert_balances([70, 30])
+
+    def test_refused_payment_stays_refused_after_a_deposit(self):
+        for language in ("python", "node"):
+            payment_id = create_payment_id(language)
+            for deposit in (0, 50):
+                commit_operations("ADD", self.payer, 0, deposit)
+                result = self.run_payment(language, addresses["primary"], 150, payment_id, check=False)
+                self.assertEqual((result.returncode, result.stderr), (1, "insufficient funds\n"))
+            self.run_payment(language, addresses["primary"], 150)
+            commit_operations("ADD", self.payer, 0, 100)
+        self.assert_balances([100, 300])
+
+    def test_expired_payment_is_reported_and_not_resent(self):
+        for language in ("python", "node"):
+            with LossyProxy(addresses["primary"], commit_reply=EXPIRED_REPLY) as proxy:
+                result = self.run_payment(language, proxy.address, 10, check=False)
+            self.assertEqual((result.returncode, result.stderr), (1, "expired: the outcome is unknown\n"))
+            self.assertEqual(proxy.commit_count, 1)
         self.assert_balances([100, 0])
 
     def test_session_sees_its_payment_on_every_replica(self):

@@ -3,6 +3,7 @@
 Commit n requires the counter page to hold n and stores n + 1, so its outcome is known in advance.
 """
 
+import itertools
 import random
 import struct
 import time
@@ -15,6 +16,8 @@ from retention import pinned_lsn
 
 PAGE_SIZE = 8192
 PAGE_COUNT = 2048
+# Replies that show that an attempt was not evaluated.
+REFUSALS = "UNSENT", "LOADING", "OVERLOADED"
 PIPELINE_DEPTH = 6
 ZERO_PAGE = bytes(PAGE_SIZE)
 
@@ -51,18 +54,24 @@ def hash_slices(reply):
 
 
 def run_chain_writer(record, options):
-    """A request is ("commit", number, operations) or ("read", position, pages)."""
+    """A request is ("commit", number, id, operations) or ("read", position, pages).
+
+    A commit that overtakes a failed predecessor conflicts, which uses up its id.
+    """
     clients, pages = options.cluster.create_clients(), list_pages(options)
     node_index, next_number, open_commits = 0, 0, []
+    ids, conflicts = (f"{pages[0]}-chain-{index}" for index in itertools.count()), []
     for _ in continue_until_settled(lambda: open_commits):
         while len(open_commits) < PIPELINE_DEPTH and not is_stopping.value:
-            open_commits.append(("commit", next_number, draw_operations(pages, next_number)))
+            operations = draw_operations(pages, next_number)
+            open_commits.append(("commit", next_number, next(ids), operations))
             next_number += 1
         requests, commands = [], []
-        for commit in open_commits:
-            _, number, operations = commit
+        # The last conflict is sent again, since its CHECK may be true by now.
+        for commit in conflicts[-1:] + open_commits:
+            _, _, commit_id, operations = commit
             words = [word for operation in operations for word in operation]
-            header = "TXN.COMMIT", f"{pages[0]}-chain-{number}", "TIMEOUT", TIMEOUT_MS
+            header = "TXN.COMMIT", commit_id, "TIMEOUT", TIMEOUT_MS
             requests.append(commit)
             commands.append(encode_command(*header, *words))
             for _ in range(random.choice([0, 0, 1, 2])):
@@ -72,8 +81,14 @@ def run_chain_writer(record, options):
         sent = time.monotonic()
         replies = list(zip(requests, map(hash_slices, clients[node_index].send_commands(commands))))
         record("pipeline", node_index, sent, replies)
-        open_commits = [r for r, reply in replies if r[0] == "commit" and isinstance(reply, str)]
-        if replies and isinstance(replies[0][1], str):
+        outcomes = [(request, reply) for request, reply in replies if request in open_commits]
+        conflicts += [commit for commit, reply in outcomes if reply == "CONFLICT"]
+        open_commits = [
+            (*commit[:2], next(ids), commit[3]) if reply == "CONFLICT" else commit
+            for commit, reply in outcomes
+            if isinstance(reply, str)
+        ]
+        if outcomes and isinstance(outcomes[0][1], str):
             node_index = (node_index + 1) % len(clients)
         time.sleep(0.02)
 
@@ -100,6 +115,7 @@ def run_chain_reader(record, options, node_index):
 def check_pipelines(pipelines, verdict):
     """Returns each commit's LSN and operations, and the pipelined reads as read events."""
     commits, first_pipelines, reads = {}, {}, []
+    conflicted_ids, early_ids = set(), set()
     for index, (node, sent, received, replies) in enumerate(pipelines):
         lowest_lsn, highest_read_lsn = 0, 0
         for (kind, *request), reply in replies:
@@ -110,9 +126,17 @@ def check_pipelines(pipelines, verdict):
                     verdict.require(promise, reply[0] >= lowest_lsn, node, reply[0], lowest_lsn)
                     lowest_lsn = highest_read_lsn = reply[0]
                 continue
-            number, operations = request
+            number, commit_id, operations = request
             is_first_attempt = first_pipelines.setdefault(number, index) == index
-            if number == 0 or number - 1 in commits:
+            if commit_id in conflicted_ids:
+                is_final = not isinstance(reply, int) and reply != "ERR"
+                verdict.require("a pipelined conflict is final", is_final, commit_id, reply)
+            elif reply == "CONFLICT":
+                conflicted_ids.add(commit_id)
+            if number > 0 and number - 1 not in commits and reply not in REFUSALS:
+                # The CHECK of this attempt may fail, and a later attempt is then told so.
+                early_ids.add(commit_id)
+            elif commit_id not in early_ids and reply not in REFUSALS:
                 is_justified = reply not in ("CONFLICT", "ERR")
                 verdict.require("a true CHECK gives no CONFLICT", is_justified, number, reply)
             if isinstance(reply, int):

@@ -59,11 +59,23 @@ def shift_lsn(offset):
     return lambda reply: [reply[0] + offset, *reply[1:]]
 
 
+def repeat_attempt(events, is_selected, replace_reply):
+    """Answers the first attempt whose reply is selected again, with `replace_reply(reply)`."""
+    attempts = (attempt for batch in events["commits"] for attempt in batch[3])
+    transfer, reply = next(attempt for attempt in attempts if is_selected(attempt[1]))
+    events["commits"].append([*events["commits"][-1][:3], [(transfer, replace_reply(reply))]])
+
+
 def repeat_commit(events):
     """Acknowledges the first committed id again, with another LSN."""
-    attempts = (attempt for batch in events["commits"] for attempt in batch[3])
-    transfer, lsn = next(attempt for attempt in attempts if isinstance(attempt[1], int))
-    events["commits"].append([*events["commits"][-1][:3], [(transfer, lsn + 1)]])
+    repeat_attempt(events, lambda reply: isinstance(reply, int), lambda lsn: lsn + 1)
+
+
+def commit_after_conflict(events):
+    def add_conflicts(pairs):
+        return [(request, "CONFLICT") for request, _ in pairs if request[0] == "commit"] + pairs
+
+    replace_all(events, "pipeline", 3, add_conflicts)
 
 
 def corrupt_slices(value):
@@ -83,6 +95,10 @@ def answer_expired_reads(events):
 COMMAND_MUTATIONS = {
     "a repeat returns the original LSN": repeat_commit,
     "SINCE stops a forgotten id": repeat_commit,
+    "a conflict is final": lambda e: repeat_attempt(e, lambda r: r == "CONFLICT", lambda _: 1 << 60),
+    "only an old id expires": lambda e: repeat_attempt(
+        e, lambda r: isinstance(r, int), lambda _: "EXPIRED"
+    ),
     "resending an id settles it": lambda e: replace_commits(
         e, lambda t, r: r if t[3] > 1 else "LOST"
     ),
@@ -107,6 +123,7 @@ COMMAND_MUTATIONS = {
     "a pipelined read sees no later commit": lambda e: replace_pipelined(
         e, "read", shift_lsn(9999)
     ),
+    "a pipelined conflict is final": commit_after_conflict,
     "a true CHECK gives no CONFLICT": lambda e: replace_pipelined(
         e, "commit", lambda _: "CONFLICT"
     ),

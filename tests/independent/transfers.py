@@ -16,6 +16,8 @@ PAIR_COUNT = 4
 MINIMUM_BALANCE = -150
 # An id that this many commits have followed is no longer remembered.
 FORGOTTEN_ID_DISTANCE = 4_300_000
+# One that only this many have followed still is. Conflicts and the other writers count as well.
+REMEMBERED_ID_DISTANCE = 3_000_000
 
 recent_pages = multiprocessing.RawArray("q", 256)
 
@@ -55,7 +57,7 @@ def encode_transfer(options, transfer):
 def run_writer(record, options, writer_index, batch_size, home_index):
     """Follows the primary. With `home_index`, new commits go to that compute, primary or not."""
     clients = options.cluster.create_clients()
-    node_index, number, unsettled, acknowledged = 0, writer_index << 40, [], []
+    node_index, number, unsettled, settled = 0, writer_index << 40, [], []
     send_time = time.monotonic() + random.random() * BATCH_INTERVAL_SECONDS
     for _ in continue_until_settled(lambda: unsettled):
         send_time = max(send_time + BATCH_INTERVAL_SECONDS, time.monotonic() - 0.2)
@@ -65,19 +67,20 @@ def run_writer(record, options, writer_index, batch_size, home_index):
             node_index = node_index if home_index is None else home_index
             batch = [draw_transfer(options, number + index) for index in range(batch_size)]
             number += batch_size
-            if acknowledged and home_index is None:
+            if settled and home_index is None:
                 # In a long run, the primary has forgotten the second id.
-                repeats = [random.choice(acknowledged[-500:]), random.choice(acknowledged[:50])]
+                repeats = [random.choice(settled[-500:]), random.choice(settled[:50])]
         commands = [encode_transfer(options, transfer) for transfer in batch + repeats]
         sent = time.monotonic()
         replies = clients[node_index].send_commands(commands)
         record("commits", node_index, sent, list(zip(batch + repeats, replies)))
         for transfer, reply in zip(batch, replies):
-            is_settled = isinstance(reply, int) or reply == "CONFLICT"
+            is_settled = isinstance(reply, int) or reply in ("CONFLICT", "EXPIRED")
             if not is_settled and (is_resend or reply in (LOST, "UNKNOWN")):
                 unsettled.append(transfer)
+        settled += [t for t, reply in zip(batch, replies) if reply == "CONFLICT"]
         if isinstance(replies[0], int):
-            acknowledged.append(batch[0])
+            settled.append(batch[0])
             session_token.value = max(session_token.value, replies[0])
             recent_pages[random.randrange(len(recent_pages))] = batch[0][1]
         elif replies[0] in (LOST, UNSENT, "READONLY", "LOADING", "UNKNOWN", "TIMEOUT"):
@@ -142,11 +145,18 @@ def read_back(record, options, node_index, read_function, pages):
 def check_commits(batches, verdict):
     """Returns each committed transfer's LSN and first send time, and all (reply time, LSN)."""
     lsns, first_send_times, unsettled, errors = {}, {}, set(), Counter()
-    seen, complete_batch_times, commit_indexes = [], [], {}
+    seen, complete_batch_times, commit_indexes, conflicts = [], [], {}, set()
+    first_commit_counts = {}
     for _, sent, received, attempts in batches:
         highest_lsn, known_count = 0, len(lsns)
         for transfer, reply in attempts:
             first_send_times.setdefault(transfer, sent)
+            first_commit_count = first_commit_counts.setdefault(transfer[0], len(lsns))
+            if transfer in conflicts and (isinstance(reply, int) or reply in ("CONFLICT", "ERR")):
+                verdict.require("a conflict is final", reply == "CONFLICT", transfer, reply)
+            if transfer in lsns or transfer in conflicts:
+                is_old = len(lsns) - first_commit_count > REMEMBERED_ID_DISTANCE
+                verdict.require("only an old id expires", is_old or reply != "EXPIRED", transfer)
             if transfer in lsns and (isinstance(reply, int) or reply in ("CONFLICT", "ERR")):
                 is_original = reply == lsns[transfer]
                 verdict.require("a repeat returns the original LSN", is_original, transfer, reply)
@@ -162,13 +172,13 @@ def check_commits(batches, verdict):
             if reply in (LOST, "UNKNOWN"):
                 unsettled.add(transfer)
             elif reply == "CONFLICT":
-                unsettled.discard(transfer)
+                conflicts.add(transfer)
         seen.append((received, highest_lsn))
         # A batch that ends in a timeout is received long after its first commits were acknowledged.
         is_complete = all(t in lsns or reply == "CONFLICT" for t, reply in attempts)
         if len(lsns) > known_count and is_complete and attempts[-1][1] != LOST:
             complete_batch_times.append(received)
-    for transfer in unsettled:
+    for transfer in unsettled - conflicts:
         verdict.require("resending an id settles it", transfer in lsns, transfer)
     verdict.add_line(f"commits={len(lsns)} errors={dict(sorted(errors.items()))}")
     verdict.add_gaps("commits", complete_batch_times, batches[0][1])
