@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::config::check_memory_size;
 use crate::frames::{FramePool, FrameTable};
+use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::miss::{Admission, FlightTable, Prefetcher, ScanDetector};
@@ -117,7 +118,7 @@ impl Cache {
             scans: CachePadded::new(Mutex::new(ScanDetector::new())),
             has_page_reads: AtomicBool::new(services.log.is_some()),
             metrics: Metrics::new(),
-            services,
+            services: CacheServices { redo: Arc::new(GuardedRedo(services.redo)), ..services },
             runtime: Handle::current(),
             resize_lock: Mutex::default(),
             config,

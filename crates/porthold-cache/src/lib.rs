@@ -19,11 +19,14 @@ mod discard;
 mod eviction;
 mod explain;
 mod frames;
+mod guarded_redo;
 mod hash;
 mod history;
 mod hot_set;
 mod metrics;
 mod miss;
+#[cfg(test)]
+mod model_checking;
 mod replay;
 mod sampling;
 mod snapshot;

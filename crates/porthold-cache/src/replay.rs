@@ -105,8 +105,8 @@ impl CacheWriter {
     /// # Errors
     ///
     /// [`Error::Invalid`], with nothing applied, if a change is out of order or already published.
-    /// If [`Redo`](porthold_core::Redo) fails, its page is dropped from the cache, the other changes
-    /// are still applied, and the first such error is returned.
+    /// If [`Redo`](porthold_core::Redo) fails or panics, its page is dropped from the cache, the
+    /// other changes are still applied, and the first such error is returned.
     pub fn apply(&mut self, changes: &[Change<'_>]) -> Result<()> {
         let shared = &*self.cache.0;
         let Some(first) = changes.first() else { return Ok(()) };
@@ -160,6 +160,10 @@ impl CacheWriter {
     /// there. `lsn` must be at or above every applied change.
     ///
     /// Cached pages are kept if the log's page sets prove them unchanged, or else rolled forward.
+    ///
+    /// # Panics
+    ///
+    /// With nothing changed, if `lsn` is below an applied change, or after 2^28 skips.
     pub fn skip_to(&mut self, lsn: Lsn) {
         if lsn <= self.cache.visible_lsn() {
             return;
@@ -168,8 +172,8 @@ impl CacheWriter {
         let history = History::new(config.last_written, config.log_memory_bytes as usize, lsn);
         let mut state = self.cache.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
-        let old_history = std::mem::replace(&mut state.history, history);
         state.pool.begin_generation(self.cache.visible_lsn());
+        let old_history = std::mem::replace(&mut state.history, history);
         if std::mem::take(&mut self.has_diverged) {
             state.pool.abandon_survivors();
         }

@@ -1,22 +1,10 @@
-//! Synchronization primitives. In this crate's unit tests each operation is also a scheduling
-//! point, so that Shuttle explores the interleavings of the code that ships.
+//! Synchronization primitives. In this crate's unit tests each operation goes through
+//! `model_checking`, so that Shuttle and loom explore the code that ships.
 
 use std::sync::atomic::{self, Ordering};
 
 #[cfg(test)]
-thread_local! {
-    /// Set on the thread that runs a Shuttle test.
-    pub(crate) static IS_MODEL_CHECKING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
-
-/// Lets Shuttle switch threads. Does nothing outside a Shuttle test.
-#[inline(always)]
-pub(crate) fn allow_preemption() {
-    #[cfg(test)]
-    if IS_MODEL_CHECKING.get() {
-        shuttle::thread::sleep(std::time::Duration::ZERO);
-    }
-}
+use crate::model_checking as model;
 
 macro_rules! define_atomic {
     ($name:ident, $integer:ty) => {
@@ -26,14 +14,20 @@ macro_rules! define_atomic {
 
         impl $name {
             #[inline(always)]
+            #[cfg_attr(test, track_caller)]
             pub(crate) fn load(&self, ordering: Ordering) -> $integer {
-                allow_preemption();
+                #[cfg(test)]
+                if let Some(value) = model::load(&self.0, ordering) {
+                    return value as $integer;
+                }
                 self.0.load(ordering)
             }
 
             #[inline(always)]
+            #[cfg_attr(test, track_caller)]
             pub(crate) fn store(&self, value: $integer, ordering: Ordering) {
-                allow_preemption();
+                #[cfg(test)]
+                model::store(&self.0, value.into(), ordering);
                 self.0.store(value, ordering);
             }
 
@@ -49,6 +43,13 @@ macro_rules! define_atomic {
                 self.store(value, Ordering::Relaxed);
             }
         }
+
+        #[cfg(test)]
+        impl model::Memory for atomic::$name {
+            fn get_value(&self) -> u64 {
+                self.load(Ordering::Relaxed).into()
+            }
+        }
     };
 }
 
@@ -58,12 +59,22 @@ define_atomic!(AtomicU32, u32);
 define_atomic!(AtomicU64, u64);
 
 impl AtomicU32 {
-    /// Adds `delta` with sequentially consistent ordering.
+    /// Adds `delta`, and returns the previous value.
     #[inline(always)]
-    pub(crate) fn add(&self, delta: i32) {
-        allow_preemption();
-        self.0.fetch_add(delta.cast_unsigned(), Ordering::SeqCst);
+    #[cfg_attr(test, track_caller)]
+    pub(crate) fn fetch_add(&self, delta: i32, ordering: Ordering) -> u32 {
+        #[cfg(test)]
+        model::add(&self.0, delta.into(), ordering);
+        self.0.fetch_add(delta.cast_unsigned(), ordering)
     }
+}
+
+#[inline(always)]
+#[cfg_attr(test, track_caller)]
+pub(crate) fn fence(ordering: Ordering) {
+    #[cfg(test)]
+    model::fence(ordering);
+    atomic::fence(ordering);
 }
 
 #[derive(Debug, Default)]
@@ -74,11 +85,8 @@ impl<T> Mutex<T> {
         Self(parking_lot::Mutex::new(value))
     }
 
+    /// A model checker does not see this lock, so only one of its threads may take it.
     pub(crate) fn lock(&self) -> parking_lot::MutexGuard<'_, T> {
-        #[cfg(test)]
-        while IS_MODEL_CHECKING.get() && self.0.is_locked() {
-            shuttle::thread::yield_now();
-        }
         porthold_core::lock_spinning(&self.0)
     }
 }

@@ -168,10 +168,10 @@ impl Redo for PatchRedo {
     fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
         let patch = PatchView::parse(record)?;
         if patch.is_zeroing() {
-            page.modify(0..PAGE_SIZE).fill(0);
+            page.write(0, &[0; PAGE_SIZE]);
         }
         for (offset, run) in patch.runs() {
-            page.modify(offset..offset + run.len()).copy_from_slice(run);
+            page.write(offset, run);
         }
         Ok(())
     }

@@ -28,6 +28,12 @@ pub trait PageMut {
 
     /// Returns `range` of the image for writing. Panics if it is out of bounds.
     fn modify(&mut self, range: Range<usize>) -> &mut [u8];
+
+    /// Overwrites the image from `offset` with `bytes`. Panics if they are out of bounds. In the
+    /// cache this is faster than [`Self::modify`], which lends a copy of the range.
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.modify(offset..offset + bytes.len()).copy_from_slice(bytes);
+    }
 }
 
 impl PageMut for &mut [u8] {

@@ -1,5 +1,6 @@
 //! Replay of many large discards, beside a thread that measures its waits for the cache's lock.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -48,6 +49,12 @@ fn report_commits(name: &str, handles: &CacheHandles, commits: &[&[PageRange]]) 
 
 /// Leaves the cache empty.
 pub fn report_discards(handles: &CacheHandles, discard_count: u64) {
+    // The threads that commit memory would otherwise compete with the first measurement.
+    let mut metrics = BTreeMap::new();
+    while metrics.get("cache_uncommitted_bytes") != Some(&0.0) {
+        std::thread::sleep(Duration::from_millis(100));
+        handles.cache.collect_metrics(&mut metrics);
+    }
     let create_range = |index| PageRange {
         first: PageId(FIRST_ABSENT_PAGE + index * (PAGES_PER_DISCARD + 1)),
         count: PAGES_PER_DISCARD,

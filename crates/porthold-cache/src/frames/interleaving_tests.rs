@@ -1,34 +1,32 @@
 //! Shuttle explores interleavings of lock-free readers with the writer, on the real structures.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use porthold_core::{Lsn, PageId, PageImage, PageMut, Redo, Result};
+use porthold_core::{Lsn, PageId};
 use shuttle::scheduler::{PctScheduler, RandomScheduler};
 
+use super::test_pages::{FillRedo, PAGE_SIZE, compute_byte, install_page};
 use super::{FramePool, FrameTable};
 use crate::CacheConfig;
-use crate::eviction::Placement;
-use crate::sync::{AtomicU64, IS_MODEL_CHECKING};
+use crate::model_checking::IS_UNDER_SHUTTLE;
+use crate::sync::AtomicU64;
 
-const PAGE_SIZE: usize = 64;
 const PAGE_COUNT: u64 = 3;
 const ITERATION_COUNT: usize = 3000;
 
-/// Fills the page with the record's one byte, in two writes.
-struct FillRedo;
-
-impl Redo for FillRedo {
-    fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
-        page.modify(0..PAGE_SIZE / 2).fill(record[0]);
-        page.modify(PAGE_SIZE / 2..PAGE_SIZE).fill(record[0]);
-        Ok(())
-    }
+/// The reads that returned a page.
+#[derive(Clone, Copy, Debug, Default)]
+struct HitCounts {
+    newest: usize,
+    older: usize,
+    pinned: usize,
 }
 
-/// Every LSN changes every page, to this byte.
-fn compute_byte(page: u64, lsn: u64) -> u8 {
-    (page * 80 + lsn) as u8
+thread_local! {
+    /// Shuttle runs its threads on the test's thread.
+    static HIT_COUNTS: RefCell<HitCounts> = RefCell::default();
 }
 
 fn check_reads(table: &FrameTable, visible_lsn: &AtomicU64) {
@@ -43,17 +41,21 @@ fn check_reads(table: &FrameTable, visible_lsn: &AtomicU64) {
                     (page_lsn.0, bytes),
                     (read_lsn, [compute_byte(page, read_lsn); PAGE_SIZE])
                 );
+                HIT_COUNTS.with_borrow_mut(|counts| {
+                    *if read_lsn == lsn { &mut counts.newest } else { &mut counts.older } += 1;
+                });
             }
         }
         if let Some(guard) = guard {
             assert_eq!((guard.page_lsn().0, &guard[..]), (lsn, &expected[..]));
+            HIT_COUNTS.with_borrow_mut(|counts| counts.pinned += 1);
         }
     }
 }
 
 /// Replays `last_lsn` changes, the last four of them beside two readers. `disturb` runs after each.
 fn run_scenario(capacity_bytes: u64, last_lsn: u64, disturb: fn(&mut FramePool, u64)) {
-    IS_MODEL_CHECKING.set(false);
+    IS_UNDER_SHUTTLE.set(false);
     let mut pool = FramePool::new(&CacheConfig {
         page_size: PAGE_SIZE,
         capacity_bytes,
@@ -64,52 +66,54 @@ fn run_scenario(capacity_bytes: u64, last_lsn: u64, disturb: fn(&mut FramePool, 
     let mut readers = Vec::new();
     for lsn in 1..=last_lsn {
         if lsn + 3 == last_lsn {
-            IS_MODEL_CHECKING.set(true);
+            IS_UNDER_SHUTTLE.set(true);
             for _ in 0..2 {
                 let (table, visible_lsn) = (pool.table().clone(), visible_lsn.clone());
                 readers.push(shuttle::thread::spawn(move || check_reads(&table, &visible_lsn)));
             }
         }
         for page in 0..PAGE_COUNT {
-            let (page_lsn, bytes) =
-                (Lsn(lsn - 1), vec![compute_byte(page, lsn - 1); PAGE_SIZE].into());
-            let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };
-            pool.install(&image, None, [], &FillRedo, Placement::Ordinary).unwrap();
+            install_page(&mut pool, page, lsn - 1);
             pool.apply(PageId(page), Lsn(lsn), &[compute_byte(page, lsn)], &FillRedo).unwrap();
         }
         visible_lsn.store(lsn, Release);
         disturb(&mut pool, lsn);
     }
     readers.into_iter().for_each(|reader| reader.join().unwrap());
-    IS_MODEL_CHECKING.set(false);
+    IS_UNDER_SHUTTLE.set(false);
 }
 
-fn explore(scenario: fn()) {
+/// Asserts that, on average, each execution hit in each way that the scenario allows.
+fn explore(has_undo_log: bool, scenario: fn()) {
     let config = shuttle::Config::new;
     shuttle::Runner::new(RandomScheduler::new_from_seed(1, ITERATION_COUNT), config())
         .run(scenario);
     shuttle::Runner::new(PctScheduler::new_from_seed(1, 4, ITERATION_COUNT), config())
         .run(scenario);
+    let counts @ HitCounts { newest, older, pinned } = HIT_COUNTS.take();
+    let execution_count = 2 * ITERATION_COUNT;
+    assert!(newest.min(pinned) >= execution_count, "{counts:?}");
+    assert!(older >= execution_count || !has_undo_log, "{counts:?}");
 }
 
 #[test]
 fn reads_are_exact_while_the_undo_ring_wraps() {
-    explore(|| run_scenario(8 << 10, 6, |_, _| {}));
+    explore(true, || run_scenario(8 << 10, 6, |_, _| {}));
 }
 
 #[test]
 fn reads_are_exact_while_checkpoints_are_written() {
-    explore(|| run_scenario(128 << 10, 66, |_, _| {}));
+    explore(true, || run_scenario(128 << 10, 66, |_, _| {}));
 }
 
 #[test]
 fn reads_are_exact_while_frames_are_reused() {
-    explore(|| run_scenario(3 * PAGE_SIZE as u64, 5, |_, _| {}));
+    explore(false, || run_scenario(3 * PAGE_SIZE as u64, 5, |_, _| {}));
 }
 
 #[test]
 fn reads_are_exact_while_the_cache_is_resized() {
-    explore(|| {
+    explore(true, || {
         run_scenario(8 << 10, 5, |pool, lsn| {
             pool.set_capacity(if lsn % 2 == 0 { 128 } else { lsn << 13 }).unwrap();
             pool.release_frames(pool.frame_limit()..pool.allocated_count().max(pool.frame_limit()));

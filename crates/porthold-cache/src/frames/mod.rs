@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `region` | Raw mapped memory |
+//! | `atomic_copy` | Copies that may race |
 //! | `table` | Frame headers, the hash table and the read side of the sequence lock |
 //! | `writer` | The write side: the only code that changes a frame |
 //! | `undo` | Previous contents of changed bytes |
@@ -12,9 +13,12 @@
 //! | `shared_file`, `checksum` | The shared memory that outlives the process |
 //! | `prefault` | Commits memory ahead of use |
 
+mod atomic_copy;
 mod checksum;
 #[cfg(test)]
 mod interleaving_tests;
+#[cfg(test)]
+mod ordering_tests;
 mod pool;
 mod prefault;
 mod region;
@@ -22,6 +26,8 @@ mod shared_file;
 mod stamp;
 mod survivors;
 mod table;
+#[cfg(test)]
+mod test_pages;
 mod undo;
 mod versions;
 mod writer;

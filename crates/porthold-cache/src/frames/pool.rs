@@ -8,7 +8,7 @@ use porthold_core::{Error, LogPosition, PageId, Result};
 
 use super::prefault::Prefaulter;
 use super::shared_file::{Marker, SharedFile};
-use super::stamp::{GENERATION_STEP, UNLINKED};
+use super::stamp::{UNLINKED, get_next_generation};
 use super::survivors::Survivors;
 use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable};
 use super::undo::MAX_UNDO_BYTES;
@@ -92,7 +92,7 @@ impl FramePool {
         };
         pool.set_capacity(capacity_bytes)?;
         if let Some(marker) = pool.saved_marker {
-            pool.table().stamp.set(marker.generation + GENERATION_STEP);
+            pool.table().stamp.set(get_next_generation(marker.generation));
             pool.writer.release_unused_images(pool.frame_limit);
         }
         Ok(pool)

@@ -8,7 +8,8 @@ use std::ops::Range;
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::sync::{AtomicU32, AtomicU64, allow_preemption};
+use super::atomic_copy;
+use crate::sync::{AtomicU32, AtomicU64};
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A multiple of the base page size of every supported kernel.
@@ -94,7 +95,7 @@ impl Region {
     ///
     /// # Safety
     ///
-    /// No reference from [`Self::get_bytes`] or [`Self::get_bytes_mut`] may overlap `range`.
+    /// No reference from [`Self::get_bytes`] may overlap `range`.
     pub(super) unsafe fn release(&self, range: Range<usize>) {
         let start = range.start.next_multiple_of(RELEASE_ALIGNMENT);
         let end = range.end.min(self.length) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT;
@@ -126,18 +127,9 @@ impl Region {
     /// fence, that no write overlapped the copy, and must otherwise ignore `output`.
     #[inline(always)]
     pub(super) fn copy_optimistically(&self, offset: usize, output: &mut [u8]) {
-        let source = self.get_pointer(offset, output.len());
-        // Under Shuttle a write can land between the two halves, which makes torn reads visible.
-        let split = if cfg!(test) { output.len() / 2 } else { 0 };
-        // SAFETY: both ranges are in bounds and distinct. This is the read side of a sequence lock:
-        // Rust has no bytewise atomic copy, so it is a plain copy whose result is used only after
-        // the caller's validation proves that it did not race. Any value is a valid `u8`.
-        unsafe {
-            source.copy_to_nonoverlapping(output.as_mut_ptr(), split);
-            allow_preemption();
-            let rest = &mut output[split..];
-            source.add(split).copy_to_nonoverlapping(rest.as_mut_ptr(), rest.len());
-        }
+        // SAFETY: the range is in bounds, and the bytes of a region are written only by the stores
+        // below, which are atomic too.
+        unsafe { atomic_copy::load_bytes(self.get_pointer(offset, output.len()), output) }
     }
 
     /// Borrows bytes.
@@ -148,21 +140,32 @@ impl Region {
     #[inline(always)]
     pub(super) unsafe fn get_bytes(&self, offset: usize, length: usize) -> &[u8] {
         // SAFETY: the range is in bounds, and the caller excludes writers.
-        unsafe { std::slice::from_raw_parts(self.get_pointer(offset, length), length) }
+        let bytes = unsafe { std::slice::from_raw_parts(self.get_pointer(offset, length), length) };
+        #[cfg(test)]
+        crate::model_checking::check_plain_read(bytes);
+        bytes
     }
 
-    /// Borrows bytes for writing.
+    /// Writes bytes that readers may be copying.
     ///
     /// # Safety
     ///
-    /// No other reference to the range may exist, and optimistic readers must be able to detect the
-    /// write.
+    /// No other thread may write to the region, and no reference from [`Self::get_bytes`] may
+    /// overlap the aligned 8-byte words that cover the range.
     #[inline(always)]
-    #[allow(clippy::mut_from_ref)]
-    pub(super) unsafe fn get_bytes_mut(&self, offset: usize, length: usize) -> &mut [u8] {
-        allow_preemption();
-        // SAFETY: the range is in bounds, and the caller guarantees exclusive access.
-        unsafe { std::slice::from_raw_parts_mut(self.get_pointer(offset, length), length) }
+    pub(super) unsafe fn store(&self, offset: usize, bytes: &[u8]) {
+        // SAFETY: the range is in bounds, and the caller excludes other writers and references.
+        unsafe { atomic_copy::store_bytes(self.get_pointer(offset, bytes.len()), bytes) }
+    }
+
+    /// As [`Self::store`], for bytes that are in no CPU cache and will not be read soon.
+    ///
+    /// # Safety
+    ///
+    /// As [`Self::store`]. Only a sequentially consistent store is ordered before these.
+    pub(super) unsafe fn store_bypassing_cache(&self, offset: usize, bytes: &[u8]) {
+        // SAFETY: as in `store`.
+        unsafe { atomic_copy::store_bypassing_cache(self.get_pointer(offset, bytes.len()), bytes) }
     }
 
     /// Starts loading the cache line at `offset`.
@@ -182,21 +185,4 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
-}
-
-/// Copies `source` over `target`, which is not in any CPU cache and will not be read soon. Ordinary
-/// stores would first load each line from memory, and would evict lines that are in use.
-pub(super) fn copy_bypassing_cache(source: &[u8], target: &mut [u8]) {
-    #[cfg(target_arch = "x86_64")]
-    if let Ok(target) = bytemuck::try_cast_slice_mut::<_, std::arch::x86_64::__m128i>(target) {
-        assert_eq!(source.len(), size_of_val(target));
-        for (target, source) in target.iter_mut().zip(source.as_chunks::<16>().0) {
-            // SAFETY: `target` is an aligned, exclusive reference, and x86-64 includes SSE2. The
-            // fence below precedes any other access, as non-temporal stores require.
-            unsafe { std::arch::x86_64::_mm_stream_si128(target, bytemuck::cast(*source)) };
-        }
-        // SAFETY: x86-64 includes SSE.
-        return unsafe { std::arch::x86_64::_mm_sfence() };
-    }
-    target.copy_from_slice(source);
 }

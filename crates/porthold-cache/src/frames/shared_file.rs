@@ -19,6 +19,7 @@ use rustix::fs::{FallocateFlags, OFlags};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::region::{HUGE_PAGE_BYTES, Region};
+use super::stamp::MAX_SAVED_GENERATION;
 use super::table::FrameHeader;
 use crate::SharedMemoryConfig;
 use crate::sync::AtomicU64;
@@ -96,6 +97,7 @@ impl SharedFile {
             && header == expected_header
             && shared.allocate(MARKER_OFFSET, MARKER_BYTES).is_ok();
         let marker = is_intact.then(|| shared.read_marker()).flatten();
+        let marker = marker.filter(|marker| marker.generation <= MAX_SAVED_GENERATION);
         if marker.is_none() {
             shared.file.set_len(0)?;
             shared.file.set_len(length)?;
@@ -181,6 +183,19 @@ impl SharedFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn file_is_emptied_before_its_generation_can_wrap() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = porthold_core::DatabaseId(1);
+        let config = SharedMemoryConfig { path: directory.path().join("cache"), database };
+        let open_file = || SharedFile::open(&config, 8192, 16, 0).unwrap();
+        for (generation, is_kept) in [(MAX_SAVED_GENERATION, true), (u32::MAX - 7, false)] {
+            let marker = Marker { generation, frame_count: 1, position: LogPosition::default() };
+            open_file().0.write_marker(Some(marker));
+            assert_eq!(open_file().1.is_some(), is_kept);
+        }
+    }
 
     #[test]
     fn lock_ends_with_its_descriptor_although_a_mapping_remains() {

@@ -17,6 +17,18 @@ pub(super) const UNREAD: u32 = 4;
 /// The difference between consecutive generations, and the first one.
 pub(super) const GENERATION_STEP: u32 = 8;
 
+/// A file at a higher generation is emptied, which leaves each process 2^28 of them.
+pub(super) const MAX_SAVED_GENERATION: u32 = u32::MAX / 2 - 4 * GENERATION_STEP;
+
+/// Returns the generation after `generation`. Wrapping around would make stale frames current.
+pub(super) fn get_next_generation(generation: u32) -> u32 {
+    assert!(
+        generation < get_generation(POISONED) - GENERATION_STEP,
+        "too many skips in one process"
+    );
+    generation + GENERATION_STEP
+}
+
 pub(super) fn get_generation(stamp: u32) -> u32 {
     stamp & !(GENERATION_STEP - 1)
 }

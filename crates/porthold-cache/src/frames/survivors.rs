@@ -9,7 +9,7 @@ use rangemap::RangeInclusiveSet;
 
 use super::pool::FramePool;
 use super::shared_file::Marker;
-use super::stamp::{CHANGED, GENERATION_STEP, UNVERIFIED, get_generation};
+use super::stamp::{CHANGED, UNVERIFIED, get_generation, get_next_generation};
 use super::table::FrameId;
 use crate::eviction::FrameUsage;
 
@@ -28,7 +28,7 @@ impl FramePool {
     /// Starts a generation. The frames that were current at `old_lsn` become survivors.
     pub(crate) fn begin_generation(&mut self, old_lsn: Lsn) {
         let generation = self.table().stamp.get();
-        self.table().stamp.set(generation + GENERATION_STEP);
+        self.table().stamp.set(get_next_generation(generation));
         if self.survivors.is_none_or(|survivors| survivors.is_promoted) {
             let survivors =
                 Survivors { generation, lsn: old_lsn, restore_end: 0, is_promoted: false };

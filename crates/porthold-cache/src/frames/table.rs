@@ -6,8 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::ops::Deref;
-use std::sync::atomic::Ordering::{Acquire, SeqCst};
-use std::sync::atomic::fence;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 use porthold_core::{Lsn, PageId};
 
@@ -17,28 +16,30 @@ use super::stamp::{GENERATION_STEP, UNLINKED};
 use super::undo::{UndoLog, Version};
 use crate::eviction::{FrameUsage, Usage};
 use crate::hash::hash_to_index;
-use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64};
+use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, fence};
 
 pub(super) const BUCKETS_PER_FRAME: usize = 8;
 /// Bounds a reader's walk of a chain that is being relinked.
 const MAX_CHAIN_STEPS: usize = 64;
 /// Bounds a reader's retries against a descheduled writer. It then takes the lock instead.
-const MAX_READ_ATTEMPTS: usize = 128;
+/// Unit tests retry less, because a model checker bounds the length of an execution.
+const MAX_READ_ATTEMPTS: usize = if cfg!(test) { 2 } else { 128 };
+/// Leaked guards must not wrap `pin_count`. Each thread can exceed this by one, for a moment.
+const MAX_PIN_COUNT: u32 = u32::MAX / 2;
 
 /// The index of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FrameId(pub(crate) u32);
 
-impl FrameId {
-    /// Decodes a chain link, in which zero ends the chain.
-    #[inline(always)]
-    pub(super) fn from_link(link: u32) -> Option<Self> {
-        link.checked_sub(1).map(Self)
-    }
+/// Returns the frame that a link of a hash chain leads to. The acquire load keeps a reader from
+/// seeing what an earlier process left in that frame's header.
+#[inline(always)]
+pub(super) fn load_link(link: &AtomicU32) -> Option<FrameId> {
+    link.load(Acquire).checked_sub(1).map(FrameId)
+}
 
-    pub(super) fn to_link(self) -> u32 {
-        self.0 + 1
-    }
+pub(super) fn store_link(link: &AtomicU32, frame: Option<FrameId>) {
+    link.store(frame.map_or(0, |frame| frame.0 + 1), Release);
 }
 
 /// One cache line of metadata for a frame.
@@ -67,6 +68,10 @@ pub(super) struct FrameHeader {
 unsafe impl Atomics for FrameHeader {}
 
 impl FrameHeader {
+    pub(super) fn is_pinned(&self) -> bool {
+        self.pin_count.load(SeqCst) != 0
+    }
+
     #[inline(always)]
     pub(super) fn load_version(&self) -> Version {
         Version {
@@ -159,8 +164,8 @@ impl FrameTable {
     }
 
     #[inline(always)]
-    fn record_read(&self, frame: FrameId) {
-        let (header, tick) = (self.get_header(frame), self.tick.get());
+    fn record_read(&self, header: &FrameHeader) {
+        let tick = self.tick.get();
         if header.tick.get() != tick {
             header.store_usage(header.load_usage().add_read(tick));
         }
@@ -171,7 +176,7 @@ impl FrameTable {
     pub(super) fn walk_chain(&self, page: PageId) -> impl Iterator<Item = FrameId> {
         let mut link = self.get_bucket(page);
         std::iter::from_fn(move || {
-            let frame = FrameId::from_link(link.get())?;
+            let frame = load_link(link)?;
             link = &self.get_header(frame).next_link;
             Some(frame)
         })
@@ -201,7 +206,7 @@ impl FrameTable {
     /// Starts loading the headers of `pages`, with their memory accesses overlapped.
     pub(crate) fn prefetch_headers(&self, pages: impl Iterator<Item = PageId> + Clone) {
         pages.clone().for_each(|page| self.prefetch_bucket(page));
-        for frame in pages.filter_map(|page| FrameId::from_link(self.get_bucket(page).get())) {
+        for frame in pages.filter_map(|page| load_link(self.get_bucket(page))) {
             prefetch_line(self.get_header(frame));
         }
     }
@@ -221,7 +226,7 @@ impl FrameTable {
     /// The third stage: does the same for the chain's second frame, if the first holds another page.
     #[inline(always)]
     pub(crate) fn prefetch_collision(&self, page: PageId, offset: usize, length: usize) {
-        let first = FrameId::from_link(self.get_bucket(page).get());
+        let first = load_link(self.get_bucket(page));
         let header = first.map(|frame| self.get_header(frame));
         if let Some(header) = header.filter(|header| header.page.get() != page.0) {
             self.prefetch_link(&header.next_link, offset, length);
@@ -230,7 +235,7 @@ impl FrameTable {
 
     #[inline(always)]
     fn prefetch_link(&self, link: &AtomicU32, offset: usize, length: usize) {
-        if let Some(frame) = FrameId::from_link(link.get()) {
+        if let Some(frame) = load_link(link) {
             prefetch_line(self.get_header(frame));
             let start = self.get_image_offset(frame).wrapping_add(offset);
             self.images.prefetch(start);
@@ -252,10 +257,11 @@ impl FrameTable {
     ) -> Option<Lsn> {
         // The common case is kept short and free of loops, so that the processor overlaps the memory
         // accesses of consecutive reads: the newest version, in the first frame of its chain.
-        let frame = FrameId::from_link(self.get_bucket(page).get())?;
-        match self.copy_newest(frame, page, offset, output) {
+        let frame = load_link(self.get_bucket(page))?;
+        let header = self.get_header(frame);
+        match self.copy_newest((frame, header), page, offset, output) {
             Some((true, version)) if version.page_lsn <= lsn => {
-                self.record_read(frame);
+                self.record_read(header);
                 Some(version.page_lsn)
             }
             _ => self.read_any_version(page, lsn, offset, output),
@@ -267,18 +273,22 @@ impl FrameTable {
     #[inline(always)]
     fn copy_newest(
         &self,
-        frame: FrameId,
+        (frame, header): (FrameId, &FrameHeader),
         page: PageId,
         offset: usize,
         output: &mut [u8],
     ) -> Option<(bool, Version)> {
-        let header = self.get_header(frame);
         let sequence = header.sequence.load(Acquire);
         self.images.copy_optimistically(self.get_image_offset(frame) + offset, output);
         let is_current = (header.page.get() == page.0) & (header.stamp.get() == self.stamp.get());
         let version = header.load_version();
         fence(Acquire);
-        (header.sequence.get() == sequence & !1).then_some((is_current, version))
+        let is_intact = header.sequence.get() == sequence & !1;
+        #[cfg(test)]
+        if !is_intact {
+            crate::model_checking::skip_retries();
+        }
+        is_intact.then_some((is_current, version))
     }
 
     #[inline(never)]
@@ -290,12 +300,15 @@ impl FrameTable {
         output: &mut [u8],
     ) -> Option<Lsn> {
         let frame = self.find_frame(page)?;
+        let header = self.get_header(frame);
         for _ in 0..MAX_READ_ATTEMPTS {
-            let Some((is_current, version)) = self.copy_newest(frame, page, offset, output) else {
+            let Some((is_current, version)) =
+                self.copy_newest((frame, header), page, offset, output)
+            else {
                 std::hint::spin_loop();
                 continue;
             };
-            is_current.then(|| self.record_read(frame))?;
+            is_current.then(|| self.record_read(header))?;
             if version.page_lsn <= lsn {
                 return Some(version.page_lsn);
             }
@@ -304,7 +317,8 @@ impl FrameTable {
         None
     }
 
-    /// Pins the frame of `page` if its newest version is the one at the published `lsn`.
+    /// Pins the frame of `page` if its newest version is the one at the published `lsn`, and it has
+    /// fewer than [`MAX_PIN_COUNT`] guards.
     #[inline]
     pub(crate) fn pin(&self, page: PageId, lsn: Lsn) -> Option<PageGuard<'_>> {
         let frame = self.find_frame(page)?;
@@ -318,10 +332,10 @@ impl FrameTable {
         fence(Acquire);
         // The writer makes `sequence` odd and then loads `pin_count`, all sequentially consistent.
         // So either it sees this pin, or the load below sees its store.
-        header.pin_count.add(1);
+        let pin_count = header.pin_count.fetch_add(1, SeqCst);
         let guard = PageGuard { table: self, frame, page_lsn };
-        (header.sequence.load(SeqCst) == sequence).then(|| {
-            self.record_read(frame);
+        (header.sequence.load(SeqCst) == sequence && pin_count < MAX_PIN_COUNT).then(|| {
+            self.record_read(header);
             guard
         })
     }
@@ -368,12 +382,42 @@ impl Deref for PageGuard<'_> {
 impl Drop for PageGuard<'_> {
     #[inline]
     fn drop(&mut self) {
-        self.table.get_header(self.frame).pin_count.add(-1);
+        self.table.get_header(self.frame).pin_count.fetch_add(-1, Release);
     }
 }
 
 impl std::fmt::Debug for PageGuard<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("PageGuard").field("page_lsn", &self.page_lsn).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::FramePool;
+    use super::super::test_pages::{FillRedo, PAGE_SIZE, compute_byte, install_page};
+    use super::*;
+    use crate::CacheConfig;
+
+    #[test]
+    fn leaked_guards_cannot_wrap_the_pin_count() {
+        let config =
+            CacheConfig { page_size: PAGE_SIZE, capacity_bytes: 1 << 10, ..CacheConfig::default() };
+        let mut pool = FramePool::new(&config).unwrap();
+        install_page(&mut pool, 0, 1);
+        let table = pool.table().clone();
+        let guard = table.pin(PageId(0), Lsn(1)).unwrap();
+        let pin_count = &table.get_header(guard.frame).pin_count;
+        // Each stands for that many leaked guards.
+        for (initial_count, expected_count) in
+            [(MAX_PIN_COUNT - 2, MAX_PIN_COUNT), (u32::MAX - 2, u32::MAX - 2)]
+        {
+            pin_count.set(initial_count);
+            (0..3).for_each(|_| std::mem::forget(table.pin(PageId(0), Lsn(1))));
+            assert_eq!(pin_count.get(), expected_count);
+        }
+        pool.apply(PageId(0), Lsn(2), &[compute_byte(0, 2)], &FillRedo).unwrap();
+        assert_eq!(*guard, [compute_byte(0, 1); PAGE_SIZE]);
+        assert_eq!(*table.pin(PageId(0), Lsn(2)).unwrap(), [compute_byte(0, 2); PAGE_SIZE]);
     }
 }

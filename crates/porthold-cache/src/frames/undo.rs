@@ -9,14 +9,13 @@
 #![allow(unsafe_code)]
 
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::fence;
 
 use bytemuck::{Pod, Zeroable};
 use crossbeam_utils::CachePadded;
 use porthold_core::Lsn;
 
 use super::region::Region;
-use crate::sync::AtomicU64;
+use crate::sync::{AtomicU64, fence};
 
 pub(super) const MAX_UNDO_BYTES: u64 = 256 << 20;
 pub(super) const CHECKPOINT_INTERVAL: u8 = 64;
@@ -91,6 +90,9 @@ impl UndoLog {
     }
 
     fn read_header<T: Pod>(&self, position: u64) -> Option<T> {
+        if position == NO_POSITION {
+            return None;
+        }
         let mut header = T::zeroed();
         self.ring
             .copy_optimistically(self.get_offset(position), bytemuck::bytes_of_mut(&mut header));
@@ -162,12 +164,13 @@ impl UndoWriter {
             log.live_position.set(self.end_position);
             fence(Release);
             log.capacity.set(capacity);
-            // SAFETY: only `append` borrows the ring, and it needs `&mut self`.
+            // SAFETY: nothing borrows the ring.
             unsafe { log.ring.release(capacity as usize..previous_capacity as usize) };
         }
     }
 
     /// Returns the entry's position, or `NO_POSITION` if it is too large for the ring.
+    #[inline(always)]
     fn append(&mut self, log: &UndoLog, header: &[u8], body: &[u8]) -> u64 {
         let capacity = log.capacity.get();
         let length = (header.len() + body.len()).next_multiple_of(8) as u64;
@@ -184,15 +187,17 @@ impl UndoWriter {
             log.live_position.set(self.end_position - capacity + capacity / 64);
             fence(Release);
         }
-        // SAFETY: this is the ring's only writer, readers never borrow it, and the entries being
-        // overwritten are below `live_position`.
-        let output = unsafe { log.ring.get_bytes_mut(log.get_offset(position), length as usize) };
-        output[..header.len()].copy_from_slice(header);
-        output[header.len()..][..body.len()].copy_from_slice(body);
+        let offset = log.get_offset(position);
+        // SAFETY: this is the ring's only writer, and nothing borrows the ring.
+        unsafe {
+            log.ring.store(offset, header);
+            log.ring.store(offset + header.len(), body);
+        }
         position
     }
 
     /// Saves `old_bytes`, which are at `offset` in `version`, and advances `version` to `lsn`.
+    #[inline(always)]
     pub(super) fn save_bytes(
         &mut self,
         log: &UndoLog,

@@ -35,10 +35,13 @@ impl FramePool {
     }
 
     /// Returns whether a linked frame is intact, and removes it if not.
+    #[inline(always)]
     pub(super) fn verify_frame(&mut self, frame: FrameId) -> bool {
-        if self.table().get_header(frame).stamp.get() & UNVERIFIED == 0 {
-            return true;
-        }
+        self.table().get_header(frame).stamp.get() & UNVERIFIED == 0 || self.verify_checksum(frame)
+    }
+
+    #[cold]
+    fn verify_checksum(&mut self, frame: FrameId) -> bool {
         let is_intact = self.writer.is_checksum_valid(frame);
         if is_intact {
             self.writer.update_stamp(frame, |stamp| stamp & !UNVERIFIED);

@@ -3,24 +3,25 @@
 //! A table has one `FrameWriter`, so `&mut self` proves that no other write is in progress.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Release, SeqCst};
-use std::sync::atomic::fence;
 
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
 use super::checksum::{hash_blocks, hash_identity, hash_image};
-use super::region::copy_bypassing_cache;
 use super::shared_file::SharedFile;
 use super::stamp::{POISONED, UNLINKED};
-use super::table::{FrameHeader, FrameId, FrameTable, PageGuard};
+use super::table::{FrameHeader, FrameId, FrameTable, PageGuard, load_link, store_link};
 use super::undo::{CHECKPOINT_INTERVAL, UndoWriter, Version};
-use crate::sync::AtomicU32;
+use crate::sync::{AtomicU32, fence};
 
 pub(super) struct FrameWriter {
     table: Arc<FrameTable>,
     undo: UndoWriter,
+    /// One page, in which a `Redo` makes its changes.
+    staging: Box<[u8]>,
     /// Present if the frames are in shared memory, and so carry checksums.
     checksum_seed: Option<u64>,
 }
@@ -32,7 +33,13 @@ impl FrameWriter {
         file: Option<&SharedFile>,
     ) -> std::io::Result<Self> {
         let table = Arc::new(FrameTable::reserve(page_size, max_frame_count, file)?);
-        Ok(Self { table, undo: UndoWriter::new(), checksum_seed: file.map(|file| file.seed) })
+        let staging = vec![0; page_size].into();
+        Ok(Self {
+            table,
+            undo: UndoWriter::new(),
+            staging,
+            checksum_seed: file.map(|file| file.seed),
+        })
     }
 
     pub(super) fn table(&self) -> &Arc<FrameTable> {
@@ -52,23 +59,26 @@ impl FrameWriter {
     }
 
     /// Opens `frame` for writing, unless it is pinned.
+    #[inline(always)]
     pub(super) fn edit(&mut self, frame: FrameId) -> Option<FrameEditor<'_>> {
         let section = WriteSection::begin(self.table.get_header(frame));
-        if section.is_pinned() {
+        if section.0.is_pinned() {
             return None;
         }
-        let offset = self.table.get_image_offset(frame);
-        // SAFETY: `&mut self` excludes the writer's other borrows. The frame has no guard, and the
-        // odd sequence number stops new ones and invalidates optimistic reads.
-        let image = unsafe { self.table.images.get_bytes_mut(offset, self.table.page_size) };
         let version = section.0.load_version();
         let checksum = self.checksum_seed.map(|seed| RunningChecksum {
             seed,
             block_sum: section.0.checksum.get().wrapping_sub(hash_identity(section.0, seed)),
             open_range: 0..0,
         });
-        let (table, undo) = (&*self.table, &mut self.undo);
-        Some(FrameEditor { table, undo, image, version, lsn: version.page_lsn, checksum, section })
+        let image = OpenImage {
+            table: &self.table,
+            frame,
+            staging: &mut self.staging,
+            staged_range: Cell::default(),
+        };
+        let undo = &mut self.undo;
+        Some(FrameEditor { undo, image, version, lsn: version.page_lsn, checksum, section })
     }
 
     /// Takes over a frame that this process has never used, and leaves it unlinked. Returns the
@@ -104,8 +114,8 @@ impl FrameWriter {
     pub(super) fn link(&mut self, frame: FrameId) {
         let header = self.table.get_header(frame);
         let bucket = self.table.get_bucket(PageId(header.page.get()));
-        header.next_link.set(bucket.get());
-        bucket.set(frame.to_link());
+        store_link(&header.next_link, load_link(bucket));
+        store_link(bucket, Some(frame));
     }
 
     /// Removes a linked frame from its chain. No read or pin of it succeeds afterwards.
@@ -114,15 +124,15 @@ impl FrameWriter {
         section.0.stamp.set(UNLINKED);
         section.0.checksum.set(0);
         let mut link = self.table.get_bucket(PageId(section.0.page.get()));
-        while link.get() != frame.to_link() {
-            let next = FrameId::from_link(link.get()).expect("a linked frame is in its chain");
+        while load_link(link) != Some(frame) {
+            let next = load_link(link).expect("a linked frame is in its chain");
             link = &self.table.get_header(next).next_link;
         }
-        link.set(section.0.next_link.get());
+        store_link(link, load_link(&section.0.next_link));
     }
 
     pub(super) fn is_pinned(&self, frame: FrameId) -> bool {
-        self.table.get_header(frame).pin_count.load(SeqCst) != 0
+        self.table.get_header(frame).is_pinned()
     }
 
     /// Pins an unlinked frame that the caller has filled. `table` is this writer's table.
@@ -133,7 +143,7 @@ impl FrameWriter {
         page_lsn: Lsn,
     ) -> PageGuard<'a> {
         assert!(std::ptr::eq(table, &*self.table));
-        table.get_header(frame).pin_count.add(1);
+        table.get_header(frame).pin_count.fetch_add(1, SeqCst);
         PageGuard { table, frame, page_lsn }
     }
 
@@ -141,7 +151,7 @@ impl FrameWriter {
     pub(super) fn rehash(&mut self, bucket_count: usize, frame_count: u32) {
         let buckets = self.table.buckets.as_atomics::<AtomicU32>();
         for bucket in &buckets[..self.table.bucket_count.get() as usize] {
-            bucket.set(0);
+            store_link(bucket, None);
         }
         self.table.bucket_count.set(bucket_count as u64);
         for frame in (0..frame_count).map(FrameId) {
@@ -189,27 +199,74 @@ impl<'a> WriteSection<'a> {
         fence(Release);
         Self(header)
     }
-
-    fn is_pinned(&self) -> bool {
-        self.0.pin_count.load(SeqCst) != 0
-    }
 }
 
 impl Drop for WriteSection<'_> {
     fn drop(&mut self) {
-        // A frame that a panic left half written must never be read or pinned again.
-        if std::thread::panicking() {
-            self.0.stamp.set(POISONED);
-        }
         self.0.sequence.store(self.0.sequence.get() + 1, Release);
+    }
+}
+
+/// The bytes of a frame that has no guard and an odd sequence number, which stops new guards.
+///
+/// Readers may be copying them, so no `&mut` ever covers them. A change is made in `staging`, and is
+/// stored before the next access.
+struct OpenImage<'a> {
+    table: &'a FrameTable,
+    frame: FrameId,
+    /// Borrowing it excludes the writer's other accesses to the frame.
+    staging: &'a mut [u8],
+    /// Where the first bytes of `staging` belong. Only `&mut self` makes it non-empty.
+    staged_range: Cell<Range<usize>>,
+}
+
+impl OpenImage<'_> {
+    /// Stores any staged bytes, and returns the image.
+    #[inline(always)]
+    fn flush(&self) -> &[u8] {
+        let (offset, range) = (self.table.get_image_offset(self.frame), self.staged_range.take());
+        // SAFETY: the frame has no guard. Bytes are staged only if nothing has been returned from here
+        // since `&mut self` was last borrowed, and no store follows until it is borrowed again.
+        unsafe {
+            if !range.is_empty() {
+                self.table.images.store(offset + range.start, &self.staging[..range.len()]);
+            }
+            self.table.images.get_bytes(offset, self.table.page_size)
+        }
+    }
+
+    /// Returns a copy of `range`, whose changes the next flush stores.
+    #[inline(always)]
+    fn stage(&mut self, range: Range<usize>) -> &mut [u8] {
+        assert!(range.start <= range.end && range.end <= self.flush().len());
+        let bytes = &mut self.staging[..range.len()];
+        // This thread is the only writer, so the copy is exact.
+        let offset = self.table.get_image_offset(self.frame) + range.start;
+        self.table.images.copy_optimistically(offset, bytes);
+        self.staged_range.set(range);
+        bytes
+    }
+
+    #[inline(always)]
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        assert!(bytes.len() <= self.flush()[offset..].len());
+        // SAFETY: the frame has no guard, and `&mut self` excludes the references from `flush`.
+        unsafe { self.table.images.store(self.table.get_image_offset(self.frame) + offset, bytes) };
+    }
+
+    fn replace(&mut self, image: &[u8]) {
+        assert_eq!(image.len(), self.flush().len());
+        let offset = self.table.get_image_offset(self.frame);
+        // SAFETY: the frame has no guard, and `&mut self` excludes the references from `flush`. The
+        // sequence number was stored with sequentially consistent ordering.
+        unsafe { self.table.images.store_bypassing_cache(offset, image) };
     }
 }
 
 /// An unpinned frame, open for writing. Readers retry until it is dropped.
 pub(super) struct FrameEditor<'a> {
-    table: &'a FrameTable,
     undo: &'a mut UndoWriter,
-    image: &'a mut [u8],
+    image: OpenImage<'a>,
     version: Version,
     /// The LSN of the record being applied.
     lsn: Lsn,
@@ -236,9 +293,11 @@ impl RunningChecksum {
 }
 
 impl Drop for FrameEditor<'_> {
+    #[inline(always)]
     fn drop(&mut self) {
+        let image = self.image.flush();
         if let Some(checksum) = &mut self.checksum {
-            checksum.open(self.image, 0..0);
+            checksum.open(image, 0..0);
             let header = self.section.0;
             header
                 .checksum
@@ -256,7 +315,7 @@ impl FrameEditor<'_> {
         image: &[u8],
         block_sum: Option<u64>,
     ) {
-        copy_bypassing_cache(image, self.image);
+        self.image.replace(image);
         if let Some(checksum) = &mut self.checksum {
             checksum.block_sum = block_sum.unwrap_or_else(|| hash_image(image));
             checksum.open_range = 0..0;
@@ -273,19 +332,28 @@ impl FrameEditor<'_> {
 
     /// Runs `redo` on the image as the change at `lsn`, and saves what it overwrites. After an
     /// error the frame is stale.
+    #[inline(always)]
     pub(super) fn apply(
         &mut self,
         lsn: Lsn,
         redo: impl FnOnce(&mut dyn PageMut) -> Result<()>,
     ) -> Result<()> {
         self.lsn = lsn;
-        redo(self).inspect_err(|_| self.set_stamp(POISONED))?;
+        // A frame that an error or a panic leaves half written must never be read or pinned again.
+        let stamp = self.section.0.stamp.get();
+        self.set_stamp(POISONED);
+        redo(self)?;
+        self.set_stamp(stamp);
         if self.version.page_lsn != lsn {
-            self.modify(0..0);
+            self.begin_change(0..0);
         }
         if self.section.0.undo_depth.get() >= CHECKPOINT_INTERVAL {
             self.section.0.undo_depth.set(0);
-            self.undo.save_checkpoint(&self.table.undo, &mut self.version, self.image);
+            self.undo.save_checkpoint(
+                &self.image.table.undo,
+                &mut self.version,
+                self.image.flush(),
+            );
         }
         self.store_version();
         Ok(())
@@ -301,17 +369,30 @@ impl FrameEditor<'_> {
 
 impl PageMut for FrameEditor<'_> {
     fn as_bytes(&self) -> &[u8] {
-        self.image
+        self.image.flush()
     }
 
     fn modify(&mut self, range: Range<usize>) -> &mut [u8] {
-        let old_bytes = &self.image[range.clone()];
-        self.undo.save_bytes(&self.table.undo, &mut self.version, self.lsn, range.start, old_bytes);
+        self.begin_change(range.clone());
+        self.image.stage(range)
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.begin_change(offset..offset + bytes.len());
+        self.image.write(offset, bytes);
+    }
+}
+
+impl FrameEditor<'_> {
+    /// Saves what is in `range`. Panics, with nothing changed, if it is out of bounds.
+    #[inline(always)]
+    fn begin_change(&mut self, range: Range<usize>) {
+        let (image, log) = (self.image.flush(), &self.image.table.undo);
+        self.undo.save_bytes(log, &mut self.version, self.lsn, range.start, &image[range.clone()]);
         let depth = &self.section.0.undo_depth;
         depth.set(depth.get().saturating_add(1));
         if let Some(checksum) = &mut self.checksum {
-            checksum.open(self.image, range.clone());
+            checksum.open(image, range);
         }
-        &mut self.image[range]
     }
 }

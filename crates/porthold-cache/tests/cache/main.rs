@@ -5,6 +5,7 @@ mod fetch_ordering;
 mod fetch_sharing;
 mod fixture;
 mod lineage;
+mod misuse;
 mod model;
 mod overload;
 mod prefetch;

@@ -1,0 +1,31 @@
+//! Pages whose every byte identifies the page and its LSN.
+
+use porthold_core::{Lsn, PageId, PageImage, PageMut, Redo, Result};
+
+use super::FramePool;
+use crate::eviction::Placement;
+
+pub(super) const PAGE_SIZE: usize = 64;
+
+/// Fills the page with the record's one byte, half in each way.
+pub(super) struct FillRedo;
+
+impl Redo for FillRedo {
+    fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
+        page.modify(0..PAGE_SIZE / 2).fill(record[0]);
+        page.write(PAGE_SIZE / 2, &[record[0]; PAGE_SIZE / 2]);
+        Ok(())
+    }
+}
+
+/// Every LSN changes every page, to this byte.
+pub(super) fn compute_byte(page: u64, lsn: u64) -> u8 {
+    (page * 80 + lsn) as u8
+}
+
+/// Caches `page` as of `lsn`, unless it is resident.
+pub(super) fn install_page(pool: &mut FramePool, page: u64, lsn: u64) {
+    let (page_lsn, bytes) = (Lsn(lsn), vec![compute_byte(page, lsn); PAGE_SIZE].into());
+    let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };
+    pool.install(&image, None, [], &FillRedo, Placement::Ordinary).unwrap();
+}
