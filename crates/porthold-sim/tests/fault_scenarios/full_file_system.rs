@@ -20,20 +20,21 @@ const PAGE_COUNT: u64 = 800;
 
 fn run_in_namespace() {
     let directory = tempfile::tempdir().unwrap();
-    let create_command = || {
-        let mut command = Command::new("unshare");
-        let script = r#"mount -t tmpfs -o size=12m tmpfs "$0" && exec "$@""#;
-        command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(directory.path());
-        command
-    };
-    if !create_command().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this system allows no mount namespace");
-    }
-    let mut command = create_command();
+    let script = r#"mount -t tmpfs -o size=12m tmpfs "$0" && exec "$@""#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(directory.path());
     command.arg(std::env::current_exe().unwrap()).args(["--exact", TEST_NAME]);
-    let output = command.env(DIRECTORY_VARIABLE, directory.path()).output().unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && text.contains("1 passed"), "{}: {text}", output.status);
+    command.env(DIRECTORY_VARIABLE, directory.path());
+    let output = command.output().expect("this test needs `unshare`, from util-linux");
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(
+        stdout.contains("running 1 test"),
+        "the test did not start. It needs user and mount namespaces: allow them, or pass `--skip \
+         full_file_system`. {}: {stderr}",
+        output.status
+    );
+    assert!(output.status.success() && stdout.contains("1 passed"), "{}: {stdout}", output.status);
 }
 
 fn fill_file_system(filler_path: &Path) {
