@@ -6,7 +6,7 @@ use porthold_cache::CacheConfig;
 use porthold_core::{DatabaseId, FileFormat, Lsn};
 use porthold_memory::{MemoryLog, MemoryPages};
 
-use crate::fixture::{Fixture, create_config, create_lineage};
+use crate::fixture::{Fixture, create_config, create_lineage, wait_until_idle};
 use crate::restart::{PAGE_COUNT, Services, count_fetches_to_read_all};
 
 /// Replaces the services with those of a longer log that never changed the cached pages.
@@ -40,12 +40,17 @@ async fn file_of_another_history_gives_misses_and_is_then_reused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_frames_stay_refused_after_a_process_that_used_no_frame() {
-    for start in STARTS {
+async fn refused_frames_stay_refused_after_a_process_that_overwrote_few_or_none() {
+    for (start, read_count) in STARTS.into_iter().flat_map(|start| [(start, 0), (start, 3)]) {
         let mut services = Services::create_warm().await;
         replace_history(&mut services);
-        drop(start(&services));
-        assert_eq!(count_fetches_to_read_all(&start(&services)).await, PAGE_COUNT);
+        let fixture = start(&services);
+        wait_until_idle().await;
+        for page in (0..read_count).map(|index| 10 * index) {
+            fixture.read_value(page, services.log.end_lsn()).await.unwrap();
+        }
+        drop(fixture);
+        assert_eq!(count_fetches_to_read_all(&start(&services)).await, PAGE_COUNT - read_count);
     }
 }
 
