@@ -41,7 +41,11 @@ impl ByteQueue {
         if self.start > 0 && 2 * self.start >= self.bytes.len() {
             self.bytes.drain(..self.start);
             self.start = 0;
-            self.bytes.shrink_to((2 * self.bytes.len()).max(RECEIVE_BYTES));
+            // A buffer that a large request or reply grew is freed once it is empty: an allocator may
+            // not release any memory when a block shrinks by half.
+            let is_oversized = self.bytes.is_empty() && self.bytes.capacity() > RECEIVE_BYTES;
+            let min_capacity = if is_oversized { 0 } else { RECEIVE_BYTES };
+            self.bytes.shrink_to((2 * self.bytes.len()).max(min_capacity));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The limits of a client port, and the budget that bounds its buffers.
+//! The limits of a client port, and the budgets that bound its buffers and its waiting commands.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -23,6 +23,11 @@ pub(crate) const MAX_RUNNING_BYTES: usize = 8 << 20;
 pub(crate) const PRIVATE_BUFFER_BYTES: usize = 128 << 10;
 /// Connections that hold more than this cannot take the last quarter of the shared budget.
 const LARGE_RESERVATION_BYTES: usize = 1 << 20;
+/// The part of [`PRIVATE_BUFFER_BYTES`] that commands can hold while they wait, whatever other
+/// connections do. The rest of it counts against the waiting budget.
+pub(crate) const PRIVATE_WAITING_BYTES: usize = 16 << 10;
+/// Connections whose waiting commands hold more than this cannot take that budget's last quarter.
+const LARGE_WAITING_BYTES: usize = 64 << 10;
 
 /// The adjustable limits of a client port.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +36,8 @@ pub struct Limits {
     pub max_connections: usize,
     /// The longest request, and the most unexecuted input that one connection holds.
     pub max_request_bytes: usize,
-    /// The requests and replies that all connections hold together, beyond 128 KiB each.
+    /// The requests and replies that all connections hold together, beyond 128 KiB each. Within
+    /// those 128 KiB, waiting commands hold at most half of this together, beyond 16 KiB each.
     pub shared_buffer_bytes: usize,
     /// How long a client may stall while it holds shared buffers, is unauthenticated or is closing.
     pub stall_timeout: Duration,
@@ -52,12 +58,27 @@ impl Default for Limits {
 #[derive(Debug)]
 pub(crate) struct BufferBudget {
     capacity_bytes: usize,
+    /// What each connection holds before it counts against `capacity_bytes`.
+    private_bytes: usize,
+    /// Connections that hold more than this cannot take the last quarter of `capacity_bytes`.
+    large_bytes: usize,
     used_bytes: AtomicUsize,
 }
 
 impl BufferBudget {
-    pub(crate) fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, used_bytes: AtomicUsize::new(0) }
+    /// Returns the budget of all requests and replies.
+    pub(crate) fn for_buffers(limits: &Limits) -> Self {
+        Self::new(limits.shared_buffer_bytes, PRIVATE_BUFFER_BYTES, LARGE_RESERVATION_BYTES)
+    }
+
+    /// Returns the budget of the commands that wait within their connections' private buffers. It is
+    /// separate, so that they cannot exclude a command that needs no wait.
+    pub(crate) fn for_waiting_commands(limits: &Limits) -> Self {
+        Self::new(limits.shared_buffer_bytes / 2, PRIVATE_WAITING_BYTES, LARGE_WAITING_BYTES)
+    }
+
+    fn new(capacity_bytes: usize, private_bytes: usize, large_bytes: usize) -> Self {
+        Self { capacity_bytes, private_bytes, large_bytes, used_bytes: AtomicUsize::new(0) }
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
@@ -83,14 +104,14 @@ impl<'a> Reservation<'a> {
 
     /// Returns whether the connection may hold `total_bytes`, and reserves them if so.
     ///
-    /// Up to [`PRIVATE_BUFFER_BYTES`], it succeeds and touches no shared memory.
+    /// Up to the budget's `private_bytes`, it succeeds and touches no shared memory.
     pub(crate) fn try_grow(&mut self, total_bytes: usize) -> bool {
-        let shared_bytes = total_bytes.saturating_sub(PRIVATE_BUFFER_BYTES);
+        let shared_bytes = total_bytes.saturating_sub(self.budget.private_bytes);
         if shared_bytes <= self.shared_bytes {
             return true;
         }
         let mut limit = self.budget.capacity_bytes;
-        if total_bytes > LARGE_RESERVATION_BYTES {
+        if total_bytes > self.budget.large_bytes {
             limit -= limit / 4;
         }
         let add_growth = |used: usize| {
@@ -106,7 +127,7 @@ impl<'a> Reservation<'a> {
 
     /// Returns whatever is reserved beyond `total_bytes`.
     pub(crate) fn shrink_to(&mut self, total_bytes: usize) {
-        let shared_bytes = total_bytes.saturating_sub(PRIVATE_BUFFER_BYTES);
+        let shared_bytes = total_bytes.saturating_sub(self.budget.private_bytes);
         if shared_bytes < self.shared_bytes {
             self.budget.used_bytes.fetch_sub(self.shared_bytes - shared_bytes, Ordering::Relaxed);
             self.shared_bytes = shared_bytes;

@@ -41,6 +41,7 @@ pub(crate) struct PortState {
     pub(crate) credentials: Credentials,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
+    pub(crate) waiting_budget: BufferBudget,
     pub(crate) loops: Vec<LoopState>,
     /// Each loop's queue of new connections. Only the acceptor keeps them open.
     pub(crate) arrivals: Vec<mpsc::WeakSender<NewConnection>>,
@@ -57,6 +58,7 @@ impl PortState {
         let mut metrics = BTreeMap::from([
             ("port_connections".into(), self.count_connections() as f64),
             ("port_shared_buffer_bytes".into(), self.budget.get_used_bytes() as f64),
+            ("port_shared_waiting_bytes".into(), self.waiting_budget.get_used_bytes() as f64),
             (
                 "port_accepted_connections_total".into(),
                 self.accepted_count.load(Ordering::Relaxed) as f64,
@@ -102,7 +104,8 @@ impl ClientPort {
         let state = Arc::new(PortState {
             compute,
             credentials: transport.credentials().clone(),
-            budget: BufferBudget::new(limits.shared_buffer_bytes),
+            budget: BufferBudget::for_buffers(&limits),
+            waiting_budget: BufferBudget::for_waiting_commands(&limits),
             limits,
             loops: runtimes.iter().map(|_| LoopState::default()).collect(),
             arrivals: senders.iter().map(mpsc::Sender::downgrade).collect(),

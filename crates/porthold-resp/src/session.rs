@@ -25,7 +25,10 @@ use crate::commit::parse_commit;
 use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
 use crate::handshake::Handshake;
-use crate::limits::{MAX_OPERATIONS, MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS, Reservation};
+use crate::limits::{
+    MAX_OPERATIONS, MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS, PRIVATE_BUFFER_BYTES,
+    PRIVATE_WAITING_BYTES, Reservation,
+};
 use crate::metrics::{Counter, Counters};
 use crate::parser::Arguments;
 use crate::port::PortState;
@@ -34,7 +37,10 @@ use crate::reply::ReplyBuffer;
 
 /// An estimate of the memory of a running command, besides its request and reply.
 const COMMAND_OVERHEAD_BYTES: usize = 2048;
-/// The refusal of a command that the buffer budget has no room for.
+/// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
+/// operation has four, and needs its parsed form, its slice and its entry in the overlay.
+const COMMIT_ARGUMENT_BYTES: usize = 48;
+/// The refusal of a command that a budget has no room for.
 pub(crate) const BUFFERS_EXHAUSTED: Error = Error::Overloaded { retry_after_ms: 100 };
 const MULTI_REFUSAL: &str = "MULTI is not supported, and nothing was executed: TXN.COMMIT is \
     atomic by itself, so use a plain pipeline (in redis-py, transaction=False)";
@@ -110,6 +116,7 @@ pub(crate) struct Session<'a> {
     /// What the connection holds in its own input and output buffers.
     buffered_bytes: usize,
     reservation: Reservation<'a>,
+    waiting_reservation: Reservation<'a>,
 }
 
 impl<'a> Session<'a> {
@@ -124,6 +131,7 @@ impl<'a> Session<'a> {
             running_bytes: 0,
             buffered_bytes: 0,
             reservation: Reservation::new(&port.budget),
+            waiting_reservation: Reservation::new(&port.waiting_budget),
         }
     }
 
@@ -150,11 +158,17 @@ impl<'a> Session<'a> {
         self.reservation.try_grow(self.buffered_bytes + self.running_bytes + extra_bytes)
     }
 
+    /// Returns whether commands of `extra_bytes` more may wait, and reserves them if so.
+    fn try_reserve_waiting(&mut self, extra_bytes: usize) -> bool {
+        self.waiting_reservation.try_grow(compute_waiting_bytes(self.running_bytes + extra_bytes))
+    }
+
     /// Records the size of the connection's buffers, and releases any excess reservation.
     #[inline]
     pub(crate) fn set_buffered_bytes(&mut self, buffered_bytes: usize) {
         self.buffered_bytes = buffered_bytes;
         self.reservation.shrink_to(buffered_bytes + self.running_bytes);
+        self.waiting_reservation.shrink_to(compute_waiting_bytes(self.running_bytes));
     }
 
     /// Records that more input has arrived, which no earlier confirmation covers (invariant 9).
@@ -180,11 +194,7 @@ impl<'a> Session<'a> {
             () if name.eq_ignore_ascii_case(b"TXN.COMMIT") => Class::Commit,
             () => Class::Other,
         };
-        let can_overlap = class == self.running_class
-            && class != Class::Other
-            && self.running.len() < MAX_RUNNING_COMMANDS
-            && self.running_bytes < MAX_RUNNING_BYTES;
-        if !self.is_idle() && !can_overlap {
+        if !self.is_idle() && !self.try_overlap(class) {
             return Admission::Deferred;
         }
         self.running_class = class;
@@ -201,6 +211,17 @@ impl<'a> Session<'a> {
             self.counters.increment(Counter::Commands);
         }
         admission
+    }
+
+    /// Returns whether a command of `class` may start behind the running ones. If so, reserves the
+    /// room that its error needs if it is invalid.
+    fn try_overlap(&mut self, class: Class) -> bool {
+        class == self.running_class
+            && class != Class::Other
+            && self.running.len() < MAX_RUNNING_COMMANDS
+            && self.running_bytes < MAX_RUNNING_BYTES
+            && self.try_reserve(COMMAND_OVERHEAD_BYTES)
+            && self.try_reserve_waiting(COMMAND_OVERHEAD_BYTES)
     }
 
     /// Sends `error` after the replies of the running commands.
@@ -279,6 +300,8 @@ impl<'a> Session<'a> {
         if self.is_idle() && request.try_execute(&self.port.compute, read_data)? {
             self.counters.increment(Counter::ImmediateReads);
             self.put_read(request, read_data, output);
+        } else if !self.reserve_for_wait(reply_bytes, output)? {
+            return Ok(Admission::Deferred);
         } else {
             self.counters.increment(Counter::DeferredReads);
             let started_at = started_at.unwrap_or_else(Deadline::now);
@@ -305,7 +328,10 @@ impl<'a> Session<'a> {
         scratch: &Scratch,
     ) -> Result<Admission> {
         self.state.handshake.require_access(Access::ReadWrite)?;
-        if !self.reserve_for_command(request_bytes, &scratch.output)? {
+        let commit_bytes = request_bytes + arguments.len() * COMMIT_ARGUMENT_BYTES;
+        if !self.reserve_for_command(commit_bytes, &scratch.output)?
+            || !self.reserve_for_wait(commit_bytes, &scratch.output)?
+        {
             return Ok(Admission::Deferred);
         }
         let compute = &self.port.compute;
@@ -316,7 +342,7 @@ impl<'a> Session<'a> {
             Deadline::now() + timeout,
         );
         self.counters.increment(Counter::Commits);
-        self.push_command(request_bytes, commit.map(|result| result.map(Outcome::Commit)));
+        self.push_command(commit_bytes, commit.map(|result| result.map(Outcome::Commit)));
         Ok(Admission::Accepted)
     }
 
@@ -380,6 +406,18 @@ impl<'a> Session<'a> {
     #[inline]
     fn reserve_for_command(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
         let is_reserved = self.try_reserve(output.len() + bytes + COMMAND_OVERHEAD_BYTES);
+        self.check_reservation(is_reserved, output)
+    }
+
+    /// As [`Self::reserve_for_command`], for the further limit on a command that will wait.
+    fn reserve_for_wait(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
+        let is_reserved = self.try_reserve_waiting(bytes + COMMAND_OVERHEAD_BYTES);
+        self.check_reservation(is_reserved, output)
+    }
+
+    /// Refuses a command that has no reservation, unless this connection has memory to free first.
+    #[inline]
+    fn check_reservation(&self, is_reserved: bool, output: &[u8]) -> Result<bool> {
         if !is_reserved && self.is_idle() && output.is_empty() {
             return Err(BUFFERS_EXHAUSTED);
         }
@@ -409,6 +447,13 @@ impl<'a> Session<'a> {
         self.counters.count_error(error);
         output.put_error(error);
     }
+}
+
+/// Returns the part of `running_bytes` that the budget of buffers does not bound. It is rounded up, so
+/// that a pipeline changes the shared counter only once in several commands.
+#[inline]
+fn compute_waiting_bytes(running_bytes: usize) -> usize {
+    running_bytes.next_multiple_of(PRIVATE_WAITING_BYTES).min(PRIVATE_BUFFER_BYTES)
 }
 
 async fn execute_read(

@@ -126,6 +126,27 @@ async fn refuses_only_large_work_while_half_sent_requests_hold_the_budget() {
 }
 
 #[tokio::test]
+async fn defers_a_pipeline_behind_a_waiting_read_when_the_waiting_budget_is_full() {
+    for (command, is_valid) in [("PAGE.READ TIMEOUT 60000 1 0 8\n", true), ("PAGE.READ 1\n", false)]
+    {
+        let limits = Limits { shared_buffer_bytes: 0, ..Limits::default() };
+        let server = Server::start_with_limits(limits).await;
+        let requests = &server.pages.gates().requests;
+        requests.hold_all();
+        let mut client = server.connect().await;
+        client.send(&format!("PAGE.READ MIN 0 TIMEOUT 60000 1 0 8\n{}", command.repeat(100))).await;
+        wait_until(|| requests.get_held_count() == 1).await;
+        // As many as fit in the connection's own 16 KiB.
+        assert_eq!(server.get_metric("port_commands_total"), 7);
+        requests.open();
+        client.receive().await.into_read();
+        for reply in client.receive_many(100).await {
+            if is_valid { drop(reply.into_read()) } else { reply.expect_error("ERR") }
+        }
+    }
+}
+
+#[tokio::test]
 async fn closes_stalled_and_departed_clients_but_not_idle_ones() {
     let stall_timeout = Duration::from_millis(500);
     let server = Server::start_with_limits(Limits { stall_timeout, ..Limits::default() }).await;
