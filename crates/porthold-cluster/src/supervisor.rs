@@ -13,7 +13,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use porthold_config::{ClusterConfig, NodeConfig};
+use porthold_rpc::{
+    ConnectionLimits, ConnectionPermit, ConnectionTable, DescriptorBudget, Listener,
+};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
@@ -104,7 +108,11 @@ impl Supervisor {
         let _ignored_hangups = signal(SignalKind::hangup())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let _ = fs::remove_file(socket_path);
-        let listener = UnixListener::bind(socket_path)?;
+        let limits = ConnectionLimits::new(DescriptorBudget::default().admin_connections);
+        let socket = UnixListener::bind(socket_path)?;
+        let mut listener =
+            Listener::new(socket, ConnectionTable::new(limits), Some(CLIENT_TIMEOUT));
+        let mut receptions = FuturesUnordered::new();
         io::stdout().write_all(b"\n")?;
         let mut is_attached = true;
         loop {
@@ -116,20 +124,24 @@ impl Supervisor {
                 },
                 _ = terminations.recv() => return Ok(()),
                 _ = child_exits.recv() => self.reap_children(),
-                connection = listener.accept() => match self.serve_connection(connection?.0).await {
+                Some(reception) = receptions.next() => match self.serve_request(reception).await {
                     Ok(Operation::Exit) => return Ok(()),
                     Ok(_) => {}
                     Err(error) => tracing::warn!(%error, "dropped a request"),
                 },
+                (stream, permit) = listener.accept_connection() => {
+                    receptions.push(receive_request(stream, permit));
+                }
             }
         }
     }
 
     /// Requests run one at a time, so that no start overlaps a wipe or the exit.
-    async fn serve_connection(&mut self, mut stream: UnixStream) -> io::Result<Operation> {
-        let mut bytes = Vec::new();
-        tokio::time::timeout(CLIENT_TIMEOUT, stream.read_to_end(&mut bytes)).await??;
-        let Request { operation, nodes } = serde_json::from_slice(&bytes)?;
+    async fn serve_request(
+        &mut self,
+        reception: io::Result<(Request, UnixStream)>,
+    ) -> io::Result<Operation> {
+        let (Request { operation, nodes }, mut stream) = reception?;
         self.reap_children();
         let reply = self.execute_operation(operation, &nodes).map(|()| self.list_processes());
         let _ =
@@ -269,6 +281,19 @@ impl Supervisor {
         let describe = |child: &Child| Process { pid: child.id(), is_paused: is_paused(child) };
         self.children.iter().map(|(name, child)| (name.clone(), describe(child))).collect()
     }
+}
+
+/// Reads a request. Many are read at a time, so that a silent connection delays no other.
+async fn receive_request(
+    mut stream: UnixStream,
+    permit: ConnectionPermit,
+) -> io::Result<(Request, UnixStream)> {
+    let mut bytes = Vec::new();
+    permit
+        .run_until_evicted(stream.read_to_end(&mut bytes))
+        .await
+        .ok_or(io::ErrorKind::TimedOut)??;
+    Ok((serde_json::from_slice(&bytes)?, stream))
 }
 
 /// Asks the kernel, so that a `SIGSTOP` from elsewhere is seen too.

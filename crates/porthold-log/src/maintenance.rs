@@ -22,9 +22,19 @@ impl Maintenance {
     pub fn run_step(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
         self.step_count += 1;
         let free_bytes = storage.directory.measure_free_bytes()?;
-        shared
-            .is_disk_low
-            .store(free_bytes < shared.options.min_free_disk_bytes, Ordering::Relaxed);
+        // Each segment stays open, so the open-file limit bounds the log as the disk's size does.
+        let segment_count = storage.table.read().count_segments();
+        let max_segments = shared.transport.descriptor_budget().data_files;
+        let is_low =
+            free_bytes < shared.options.min_free_disk_bytes || segment_count >= max_segments;
+        if !shared.is_disk_low.swap(is_low, Ordering::Relaxed) && is_low {
+            tracing::warn!(
+                free_bytes,
+                segment_count,
+                max_segments,
+                "refusing commits: the disk or the open-file limit has no room for more log"
+            );
+        }
         let commit_lsn = storage.table.read().find_recent_commit_lsn().unwrap_or_default();
         let Lsn(expired_lsn) = shared.retention_clocks.lock().committed.advance(commit_lsn);
         shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);

@@ -68,6 +68,8 @@ pub(crate) struct Connection<'a> {
     limits: &'a Limits,
     waker: Waker,
     is_scheduled: bool,
+    /// A copy of the permit's state, which saves each request a cache miss.
+    is_established: bool,
     parser: RequestParser,
     input: ByteQueue,
     /// Replies that the socket has not accepted. No request starts until it is empty.
@@ -89,6 +91,7 @@ impl<'a> Connection<'a> {
         waker: Waker,
     ) -> Self {
         Self {
+            is_established: socket.permit.is_established(),
             socket,
             session,
             limits,
@@ -126,7 +129,7 @@ impl<'a> Connection<'a> {
     pub(crate) fn is_between_requests(&self) -> bool {
         self.phase == Phase::Open
             && self.session.is_idle()
-            && self.session.is_authenticated()
+            && self.is_established
             && self.input.is_empty()
             && self.unsent.is_empty()
             && self.socket.is_flushed()
@@ -147,15 +150,11 @@ impl<'a> Connection<'a> {
     ///
     /// An idle client, and one that stays within its private buffers, never stalls.
     pub(crate) fn check_stall(&mut self, elapsed: Duration) -> bool {
-        let is_unestablished = !self.session.is_authenticated() || self.socket.is_handshaking();
         let is_waiting_for_client = self.session.is_idle() || !self.unsent.is_empty();
         let is_suspect = self.socket.has_peer_closed()
             || is_waiting_for_client
                 && (self.phase == Phase::Closing || self.session.uses_shared_buffers());
-        if is_unestablished
-            || self.is_lingering()
-            || is_suspect && self.progress_bytes < MIN_PROGRESS_BYTES
-        {
+        if self.is_lingering() || is_suspect && self.progress_bytes < MIN_PROGRESS_BYTES {
             self.stalled_duration += elapsed;
         } else {
             (self.stalled_duration, self.progress_bytes) = (Duration::ZERO, 0);
@@ -187,6 +186,12 @@ impl<'a> Connection<'a> {
         let has_finished = self.session.poll_replies(&mut context, &mut scratch.output);
         let has_replied = has_finished || !scratch.output.is_empty();
         self.send_output(scratch)?;
+        // After the turn's work, so that a request that has arrived is served or refused.
+        if !self.is_established
+            && self.socket.permit.poll_eviction(&mut Context::from_waker(&self.waker)).is_ready()
+        {
+            return Ok(false);
+        }
 
         let is_drained =
             self.session.is_idle() && self.unsent.is_empty() && self.socket.is_flushed();
@@ -266,8 +271,20 @@ impl<'a> Connection<'a> {
                 }
                 Ok(Some((arguments, length))) => {
                     let is_pipelined = length < input.len();
-                    let admission =
-                        self.session.offer_request(arguments, length, is_pipelined, scratch);
+                    let admission = if self.is_established {
+                        self.session.offer_request(arguments, length, is_pipelined, scratch)
+                    } else {
+                        let permit = &self.socket.permit;
+                        let admission = self.session.offer_pending_request(
+                            permit,
+                            arguments,
+                            length,
+                            is_pipelined,
+                            scratch,
+                        );
+                        self.is_established = permit.is_established();
+                        admission
+                    };
                     if admission == Admission::Deferred {
                         break;
                     }

@@ -32,7 +32,7 @@ const LARGE_WAITING_BYTES: usize = 64 << 10;
 /// The adjustable limits of a client port.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// The most open connections.
+    /// The most authenticated connections. A low open-file limit allows fewer.
     pub max_connections: usize,
     /// The longest request, and the most unexecuted input that one connection holds.
     pub max_request_bytes: usize,

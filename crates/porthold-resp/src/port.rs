@@ -1,15 +1,15 @@
 //! Accepts connections and spreads them over the event loops.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::{self};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_core::Deadline;
-use porthold_rpc::{Credentials, Transport, Workers, accept_connection};
+use porthold_rpc::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -45,8 +45,7 @@ pub(crate) struct PortState {
     pub(crate) loops: Vec<LoopState>,
     /// Each loop's queue of new connections. Only the acceptor keeps them open.
     pub(crate) arrivals: Vec<mpsc::WeakSender<NewConnection>>,
-    accepted_count: AtomicU64,
-    refused_count: AtomicU64,
+    connections: ConnectionTable,
 }
 
 impl PortState {
@@ -59,15 +58,8 @@ impl PortState {
             ("port_connections".into(), self.count_connections() as f64),
             ("port_shared_buffer_bytes".into(), self.budget.get_used_bytes() as f64),
             ("port_shared_waiting_bytes".into(), self.waiting_budget.get_used_bytes() as f64),
-            (
-                "port_accepted_connections_total".into(),
-                self.accepted_count.load(Ordering::Relaxed) as f64,
-            ),
-            (
-                "port_refused_connections_total".into(),
-                self.refused_count.load(Ordering::Relaxed) as f64,
-            ),
         ]);
+        self.connections.collect_metrics("port", &mut metrics);
         self.loops.iter().for_each(|state| state.counters.accumulate(&mut metrics));
         output.append(&mut metrics);
     }
@@ -97,7 +89,16 @@ impl ClientPort {
         // Accepted sockets inherit the option.
         SockRef::from(&listener)
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-        let listener = TcpListener::from_std(listener)?;
+        let capacity = transport.descriptor_budget().port_connections;
+        let connections = ConnectionTable::new(
+            ConnectionLimits::new(capacity).limit_clients(limits.max_connections),
+        );
+        // Without tokens, a connection that has sent nothing is an idle client. It stays open unless
+        // the port is full.
+        let has_tokens = transport.credentials().get_token().is_some();
+        let pending_timeout = has_tokens.then_some(limits.stall_timeout);
+        let listener =
+            Listener::new(TcpListener::from_std(listener)?, connections.clone(), pending_timeout);
         let runtimes = transport.workers().list_runtimes();
         let (senders, receivers): (Vec<_>, Vec<_>) =
             runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
@@ -109,8 +110,7 @@ impl ClientPort {
             limits,
             loops: runtimes.iter().map(|_| LoopState::default()).collect(),
             arrivals: senders.iter().map(mpsc::Sender::downgrade).collect(),
-            accepted_count: AtomicU64::new(0),
-            refused_count: AtomicU64::new(0),
+            connections,
         });
         let mut tasks = JoinSet::new();
         for (index, (runtime, arrivals)) in runtimes.iter().zip(receivers).enumerate() {
@@ -148,22 +148,15 @@ impl ClientPort {
 }
 
 async fn accept_clients(
-    listener: TcpListener,
+    mut listener: Listener<TcpListener>,
     port: Arc<PortState>,
     senders: Vec<mpsc::Sender<NewConnection>>,
 ) {
     loop {
-        let Ok(mut stream) = accept_connection(&listener).await.into_std() else { continue };
-        let max_connections = port.limits.max_connections;
-        if port.count_connections() >= max_connections {
-            port.refused_count.fetch_add(1, Ordering::Relaxed);
-            // A new socket's buffer has room for it. A TLS client sees a failed handshake.
-            let refusal =
-                format!("-OVERLOADED retry_after_ms=1000 max_connections={max_connections}\r\n");
-            let _ = stream.write(refusal.as_bytes());
-            continue;
-        }
-        let socket = Socket::new(stream, port.credentials.get_server_config());
+        let (stream, permit) = listener.accept_connection().await;
+        let id = permit.get_id();
+        let socket = (stream.into_std())
+            .and_then(|stream| Socket::new(stream, permit, port.credentials.get_server_config()));
         let Ok(socket) =
             socket.inspect_err(|error| tracing::warn!(%error, "cannot set up a client connection"))
         else {
@@ -173,7 +166,6 @@ async fn accept_clients(
             .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
             .expect("a port has a loop");
         state.connection_count.fetch_add(1, Ordering::Relaxed);
-        let id = port.accepted_count.fetch_add(1, Ordering::Relaxed) + 1;
         // It fails only after that loop has panicked.
         let _ = sender.send((socket, SessionState::new(id, &port))).await;
     }

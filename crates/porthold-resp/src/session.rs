@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use porthold_compute::{CommitOrder, Position};
 use porthold_core::{Deadline, Error, Lsn, Result};
-use porthold_rpc::Access;
+use porthold_rpc::{Access, ConnectionPermit, PeerKind};
 
 use crate::arguments::{Keyword, check_limit};
 use crate::commit::parse_commit;
@@ -42,6 +42,7 @@ const COMMAND_OVERHEAD_BYTES: usize = 2048;
 const COMMIT_ARGUMENT_BYTES: usize = 48;
 /// The refusal of a command that a budget has no room for.
 pub(crate) const BUFFERS_EXHAUSTED: Error = Error::Overloaded { retry_after_ms: 100 };
+const PORT_FULL: Error = Error::Overloaded { retry_after_ms: 1000 };
 const MULTI_REFUSAL: &str = "MULTI is not supported, and nothing was executed: TXN.COMMIT is \
     atomic by itself, so use a plain pipeline (in redis-py, transaction=False)";
 
@@ -222,6 +223,32 @@ impl<'a> Session<'a> {
             && self.running_bytes < MAX_RUNNING_BYTES
             && self.try_reserve(COMMAND_OVERHEAD_BYTES)
             && self.try_reserve_waiting(COMMAND_OVERHEAD_BYTES)
+    }
+
+    /// As [`Self::offer_request`], on a connection that is not established. Its first authenticated
+    /// request establishes it, or is refused without effect if the port is full.
+    #[cold]
+    pub(crate) fn offer_pending_request(
+        &mut self,
+        permit: &ConnectionPermit,
+        arguments: Arguments<'_>,
+        request_bytes: usize,
+        is_pipelined: bool,
+        scratch: &mut Scratch,
+    ) -> Admission {
+        // No command runs before authentication, so a reply is produced at once.
+        let reply_start = scratch.output.len();
+        let admission = (!self.is_authenticated())
+            .then(|| self.offer_request(arguments.clone(), request_bytes, is_pipelined, scratch));
+        if self.is_authenticated()
+            && let Err(full) = permit.establish(PeerKind::Client)
+        {
+            scratch.output.truncate(reply_start);
+            scratch.output.put_line(b'-', &format!("{PORT_FULL} {full}"));
+            return Admission::Quit;
+        }
+        admission
+            .unwrap_or_else(|| self.offer_request(arguments, request_bytes, is_pipelined, scratch))
     }
 
     /// Sends `error` after the replies of the running commands.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use porthold_rpc::configure_socket;
+use porthold_rpc::{ConnectionPermit, configure_socket};
 use rustls::{ServerConfig, ServerConnection};
 
 /// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
@@ -52,12 +52,15 @@ impl Write for TrackedStream {
 pub(crate) struct Socket {
     tcp: TrackedStream,
     tls: Option<Box<ServerConnection>>,
+    /// Last, so that it is released after the descriptor.
+    pub(crate) permit: ConnectionPermit,
 }
 
 impl Socket {
     /// Sets up an accepted, non-blocking `stream`.
     pub(crate) fn new(
         stream: std::net::TcpStream,
+        permit: ConnectionPermit,
         tls: Option<Arc<ServerConfig>>,
     ) -> io::Result<Self> {
         configure_socket(&stream)?;
@@ -65,7 +68,7 @@ impl Socket {
         let stream = TcpStream::from_std(stream);
         let tcp =
             TrackedStream { stream, is_readable: false, is_writable: true, has_peer_closed: false };
-        Ok(Self { tcp, tls: tls.map(Box::new) })
+        Ok(Self { tcp, tls: tls.map(Box::new), permit })
     }
 
     /// Input that has already arrived causes an event too.

@@ -2,8 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use futures::future::BoxFuture;
@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
-use crate::Stream;
+use crate::{ConnectionPermit, Stream};
 
 /// Whether the process is isolated.
 #[derive(Debug, Default)]
@@ -45,19 +45,29 @@ impl Isolation {
 /// A connection whose reads and writes stay pending during isolation. As with TCP across a
 /// partition, bytes are delayed, and lost only if either side closes the connection.
 ///
+/// Those of an accepted connection fail once it is evicted.
+///
 /// One task must drive both directions, as HTTP/2 does, because one waker is kept.
 pub(crate) struct PeerStream {
     stream: Stream,
     isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
+    permit: Option<Arc<ConnectionPermit>>,
 }
 
 impl PeerStream {
-    pub(crate) fn new(stream: Stream, isolation: Arc<Isolation>) -> Self {
-        Self { stream, isolation, healed: None }
+    pub(crate) fn new(
+        stream: Stream,
+        isolation: Arc<Isolation>,
+        permit: Option<ConnectionPermit>,
+    ) -> Self {
+        Self { stream, isolation, healed: None, permit: permit.map(Arc::new) }
     }
 
-    fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<Pin<&mut Stream>> {
+    fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {
+        if self.permit.as_ref().is_some_and(|permit| permit.poll_eviction(context).is_ready()) {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
         if self.isolation.is_active() {
             let isolation = self.isolation.clone();
             let healed = (self.healed).get_or_insert_with(|| {
@@ -66,14 +76,17 @@ impl PeerStream {
             ready!(healed.as_mut().poll(context));
             self.healed = None;
         }
-        Poll::Ready(Pin::new(&mut self.stream))
+        Poll::Ready(Ok(Pin::new(&mut self.stream)))
     }
 }
 
 impl Connected for PeerStream {
-    type ConnectInfo = ();
+    /// Weak, because a request can outlive its connection.
+    type ConnectInfo = Weak<ConnectionPermit>;
 
-    fn connect_info(&self) {}
+    fn connect_info(&self) -> Self::ConnectInfo {
+        self.permit.as_ref().map_or_else(Weak::new, Arc::downgrade)
+    }
 }
 
 impl AsyncRead for PeerStream {
@@ -82,7 +95,7 @@ impl AsyncRead for PeerStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().poll_stream(context)).poll_read(context, buffer)
+        ready!(self.get_mut().poll_stream(context))?.poll_read(context, buffer)
     }
 }
 
@@ -92,7 +105,7 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().poll_stream(context)).poll_write(context, bytes)
+        ready!(self.get_mut().poll_stream(context))?.poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -100,7 +113,7 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().poll_stream(context)).poll_write_vectored(context, slices)
+        ready!(self.get_mut().poll_stream(context))?.poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -108,10 +121,10 @@ impl AsyncWrite for PeerStream {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().poll_stream(context)).poll_flush(context)
+        ready!(self.get_mut().poll_stream(context))?.poll_flush(context)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().poll_stream(context)).poll_shutdown(context)
+        ready!(self.get_mut().poll_stream(context))?.poll_shutdown(context)
     }
 }

@@ -1,6 +1,8 @@
 //! The server side of the connections between nodes.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Weak;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,16 +17,43 @@ use tonic::{Request, Status};
 
 use crate::isolation::PeerStream;
 use crate::transport::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, WINDOW_BYTES};
-use crate::{Access, Transport};
+use crate::wire::encode_status;
+use crate::{
+    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
+    Listener, PeerKind, Transport,
+};
 
 /// A server that resumes from a pause reads calls together with their cancellations. Past this many,
 /// it closes the connection, so the `h2` crate's default of 20 is too low.
 const MAX_UNACCEPTED_RESETS: usize = 1024;
 /// Accepted sockets that wait for one worker. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
-const MAX_PENDING_HANDSHAKES: usize = 1024;
-/// Keeps a persistent `accept` error, such as `EMFILE`, from consuming a core.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The time for the TLS and HTTP/2 handshakes and the first authenticated call.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Marks a call from a node. It counts only together with the read-write token.
+pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
+
+/// The connections of a process's gRPC port.
+#[derive(Clone, Debug)]
+pub(crate) struct ServerPort {
+    pub budget: DescriptorBudget,
+    connections: ConnectionTable,
+}
+
+impl ServerPort {
+    /// Clients get half of the port, so that those that leak connections never keep out a node.
+    pub(crate) fn new(budget: DescriptorBudget) -> Self {
+        let capacity = budget.port_connections;
+        let limits = ConnectionLimits::new(capacity).limit_clients(capacity / 2);
+        Self { budget, connections: ConnectionTable::new(limits) }
+    }
+}
+
+impl Default for ServerPort {
+    fn default() -> Self {
+        Self::new(DescriptorBudget::default())
+    }
+}
 
 /// Refuses a call that [`Transport::serve`] accepted with the read-only token.
 ///
@@ -39,6 +68,11 @@ pub fn require_write_access<T>(request: &Request<T>) -> Result<(), Status> {
 }
 
 impl Transport {
+    /// Adds the measurements of the port that [`Self::serve`] serves.
+    pub fn collect_port_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+        self.port.connections.collect_metrics("port", metrics);
+    }
+
     /// Serves `routes` on `listener`, to callers with either token, until the future is dropped.
     ///
     /// # Errors
@@ -51,9 +85,12 @@ impl Transport {
             servers.spawn_on(self.clone().serve_sockets(sockets, routes.clone()), &runtime);
             senders.push(sender);
         }
+        let mut listener =
+            Listener::new(listener, self.port.connections.clone(), Some(PENDING_TIMEOUT));
         for sender in senders.iter().cycle() {
-            let Ok(socket) = accept_connection(&listener).await.into_std() else { continue };
-            if sender.send(socket).await.is_err() {
+            let (socket, permit) = listener.accept_connection().await;
+            let Ok(socket) = socket.into_std() else { continue };
+            if sender.send((socket, permit)).await.is_err() {
                 break;
             }
         }
@@ -62,22 +99,16 @@ impl Transport {
 
     async fn serve_sockets(
         self,
-        sockets: mpsc::Receiver<std::net::TcpStream>,
+        sockets: mpsc::Receiver<(std::net::TcpStream, ConnectionPermit)>,
         routes: Routes,
     ) -> Result<(), tonic::transport::Error> {
         let transport = self.clone();
+        // The listener bounds the handshakes. A second bound would queue peers behind silent ones.
         let incoming = ReceiverStream::new(sockets)
-            .map(move |socket| transport.clone().accept_peer(socket))
-            .buffer_unordered(MAX_PENDING_HANDSHAKES);
+            .map(move |(socket, permit)| transport.clone().accept_peer(socket, permit))
+            .buffer_unordered(usize::MAX);
         let credentials = self.credentials().clone();
-        let authenticate = move |mut request: Request<()>| {
-            let header = request.metadata().get("authorization").map(|header| header.as_bytes());
-            let access = credentials
-                .authenticate_header(header)
-                .ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
-            request.extensions_mut().insert(access);
-            Ok(request)
-        };
+        let authenticate = move |request| admit_call(&credentials, request);
         Server::builder()
             .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
             .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
@@ -91,21 +122,29 @@ impl Transport {
             .await
     }
 
-    async fn accept_peer(self, socket: std::net::TcpStream) -> io::Result<PeerStream> {
-        let socket = TcpStream::from_std(socket)?;
-        Ok(PeerStream::new(self.credentials().accept(socket).await?, self.isolation))
+    async fn accept_peer(
+        self,
+        socket: std::net::TcpStream,
+        permit: ConnectionPermit,
+    ) -> io::Result<PeerStream> {
+        let handshake = self.credentials().accept(TcpStream::from_std(socket)?);
+        let stream = permit.run_until_evicted(handshake).await.ok_or(io::ErrorKind::TimedOut)??;
+        Ok(PeerStream::new(stream, self.isolation, Some(permit)))
     }
 }
 
-/// Returns the next connection to `listener`, retrying after errors. Cancel safe.
-pub async fn accept_connection(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => return socket,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
+/// Authenticates a call, and establishes its connection.
+fn admit_call(credentials: &Credentials, mut request: Request<()>) -> Result<Request<()>, Status> {
+    let header = request.metadata().get("authorization").map(|header| header.as_bytes());
+    let access = credentials
+        .authenticate_header(header)
+        .ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
+    let is_node = access == Access::ReadWrite && request.metadata().contains_key(NODE_CALL_HEADER);
+    let kind = if is_node { PeerKind::Node } else { PeerKind::Client };
+    let permit: &Weak<ConnectionPermit> =
+        request.extensions().get().expect("tonic adds the connection's `ConnectInfo`");
+    let permit = permit.upgrade().ok_or_else(|| Status::cancelled("the connection has closed"))?;
+    permit.establish(kind).map_err(|full| encode_status(Error::Unavailable(full.to_string())))?;
+    request.extensions_mut().insert(access);
+    Ok(request)
 }

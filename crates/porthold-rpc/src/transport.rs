@@ -15,7 +15,8 @@ use tonic::transport::Endpoint;
 use tonic::{Request, Status};
 
 use crate::isolation::{Isolation, PeerStream};
-use crate::{Credentials, Workers};
+use crate::server::{NODE_CALL_HEADER, ServerPort};
+use crate::{Credentials, DescriptorBudget, Workers};
 
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -28,14 +29,20 @@ pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A gRPC channel that presents the process's token with each call.
 pub type Channel = InterceptedService<tonic::transport::Channel, Authorization>;
 
-/// Adds the `authorization` header to each call.
+/// Adds the `authorization` header to each call, and marks the calls of a node.
 #[derive(Clone, Debug)]
-pub struct Authorization(Option<AsciiMetadataValue>);
+pub struct Authorization {
+    header: Option<AsciiMetadataValue>,
+    is_node: bool,
+}
 
 impl Interceptor for Authorization {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(header) = &self.0 {
+        if let Some(header) = &self.header {
             request.metadata_mut().insert("authorization", header.clone());
+        }
+        if self.is_node {
+            request.metadata_mut().insert(NODE_CALL_HEADER, AsciiMetadataValue::from_static("1"));
         }
         Ok(request)
     }
@@ -48,6 +55,8 @@ pub struct Transport {
     pub(crate) isolation: Arc<Isolation>,
     redirects: Arc<Mutex<HashMap<String, String>>>,
     workers: Workers,
+    pub(crate) port: ServerPort,
+    is_node: bool,
 }
 
 impl Transport {
@@ -59,6 +68,17 @@ impl Transport {
     /// Spreads accepted connections over `workers`, and gives each its own per-page read streams.
     pub fn with_workers(self, workers: Workers) -> Self {
         Self { workers, ..self }
+    }
+
+    /// Makes this the transport of a node, whose ports stay within `budget`. Its calls may use the
+    /// connections that other nodes do not give to clients.
+    pub fn with_node_budget(self, budget: DescriptorBudget) -> Self {
+        Self { port: ServerPort::new(budget), is_node: true, ..self }
+    }
+
+    /// Returns the shares of the process's open-file limit.
+    pub fn descriptor_budget(&self) -> DescriptorBudget {
+        self.port.budget
     }
 
     /// Returns the process's worker threads.
@@ -111,13 +131,13 @@ impl Transport {
             header.set_sensitive(true);
             header
         });
-        Ok(InterceptedService::new(channel, Authorization(header)))
+        Ok(InterceptedService::new(channel, Authorization { header, is_node: self.is_node }))
     }
 
     async fn connect_peer(self, address: String) -> io::Result<TokioIo<PeerStream>> {
         self.isolation.wait_until_healed().await;
         let address = self.redirects.lock().get(&address).cloned().unwrap_or(address);
         let stream = self.credentials.connect(&address).await?;
-        Ok(TokioIo::new(PeerStream::new(stream, self.isolation)))
+        Ok(TokioIo::new(PeerStream::new(stream, self.isolation, None)))
     }
 }

@@ -18,7 +18,7 @@ const MAX_COMMAND_THREADS: usize = 4;
 pub fn configure_process() {
     umask(Mode::RWXG | Mode::RWXO);
     let maximum = getrlimit(Resource::Nofile).maximum;
-    // A low limit shows up later as `EMFILE`, with the operation that hit it.
+    // If this fails, a node budgets its descriptors from the soft limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 

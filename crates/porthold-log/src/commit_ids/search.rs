@@ -52,7 +52,8 @@ impl FileIndex {
             [..BLOCK_BYTES.min(self.file.entry_count as usize * CommitIdEntry::BYTES - offset)];
         // If a merge has removed the file, the client asks again.
         let path = directory.locate_commit_ids(&self.file);
-        let file = File::open(&path).map_err(describe_io("open", &path))?;
+        let file =
+            porthold_rpc::retry_open(|| File::open(&path)).map_err(describe_io("open", &path))?;
         let outcome = file.read_exact_at(block, (FileFormat::HEADER_BYTES + offset) as u64);
         if outcome.is_err() || compute_checksum(block) != self.blocks[index].1 {
             return Err(Error::Corrupt(format!("cannot read block {index} of {}", path.display())));

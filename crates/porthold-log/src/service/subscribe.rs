@@ -25,7 +25,13 @@ const MAX_WAKEUP_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Tells the subscriptions of new commits until the node stops.
 pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
-    let mut timer = Timer::new()?;
+    let mut timer = loop {
+        match Timer::new() {
+            Ok(timer) => break timer,
+            Err(error) => tracing::warn!(%error, "waiting for a free file descriptor"),
+        }
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    };
     let mut commits = shared.committed_lsn.subscribe();
     let mut next_wakeup = Instant::now();
     while commits.changed().await.is_ok() {

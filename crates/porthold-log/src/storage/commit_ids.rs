@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use porthold_core::{CommitIdEntry, Error, FileFormat, Lsn, Record, Result, compute_checksum};
+use porthold_rpc::retry_open;
 use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use super::directory::describe_io;
@@ -70,7 +71,7 @@ pub(crate) fn verify_commit_id_file(
 /// Returns the whole of `file`, verified.
 pub(crate) fn read_commit_id_file(directory: &Directory, file: &LogCommitIdFile) -> Result<Bytes> {
     let path = directory.locate_commit_ids(file);
-    let bytes = std::fs::read(&path).map_err(describe_io("read", &path))?;
+    let bytes = retry_open(|| std::fs::read(&path)).map_err(describe_io("read", &path))?;
     verify_commit_id_file(directory, file, &bytes)?;
     Ok(bytes.into())
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use porthold_core::{DatabaseId, Error, Result};
+use porthold_rpc::retry_open;
 use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind};
 
 use super::Position;
@@ -72,7 +73,7 @@ impl Directory {
 
     /// Makes every create, rename and removal so far durable.
     pub fn sync(&self) -> Result<()> {
-        let directory = File::open(&self.path);
+        let directory = retry_open(|| File::open(&self.path));
         directory.and_then(|file| file.sync_all()).map_err(describe_io("fsync", &self.path))
     }
 
@@ -83,7 +84,7 @@ impl Directory {
 
     fn write_and_rename(&self, temporary_path: &Path, path: &Path, parts: &[&[u8]]) -> Result<()> {
         let write_file = || {
-            let mut file = File::create(temporary_path)?;
+            let mut file = retry_open(|| File::create(temporary_path))?;
             parts.iter().try_for_each(|part| file.write_all(part))?;
             file.sync_data()?;
             fs::rename(temporary_path, path)
@@ -124,7 +125,7 @@ impl Directory {
 
     fn list_stems(&self, suffix: &str) -> Result<Vec<String>> {
         let list_names = || -> io::Result<Vec<_>> {
-            fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name())).collect()
+            retry_open(|| fs::read_dir(&self.path))?.map(|entry| Ok(entry?.file_name())).collect()
         };
         let names = list_names().map_err(describe_io("list", &self.path))?;
         Ok(names

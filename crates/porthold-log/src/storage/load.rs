@@ -57,7 +57,7 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
     let mut bytes = Vec::new();
     loop {
         let path = directory.locate_segment(start.get_segment());
-        let mut file = match File::open(&path) {
+        let mut file = match porthold_rpc::retry_open(|| File::open(&path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             outcome => outcome.map_err(describe_io("open", &path))?,
         };

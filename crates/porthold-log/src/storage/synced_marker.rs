@@ -10,6 +10,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use porthold_core::{FileFormat, Result};
+use porthold_rpc::retry_open;
 
 use super::directory::describe_io;
 use super::{Directory, Position};
@@ -22,7 +23,7 @@ fn encode_marker(directory: &Directory, position: Position) -> Vec<u8> {
 
 /// Returns `None` if the file is damaged, or missing as in a directory of version 0.1.0.
 pub(super) fn read_synced_marker(directory: &Directory) -> Option<Position> {
-    let bytes = std::fs::read(directory.locate_synced_marker()).ok()?;
+    let bytes = retry_open(|| std::fs::read(directory.locate_synced_marker())).ok()?;
     let body = MARKER_FORMAT.decode_file(&bytes, directory.database).ok()?;
     Some(Position(u64::from_le_bytes(body.try_into().ok()?)))
 }
@@ -37,7 +38,8 @@ impl<'a> SyncedMarker<'a> {
     pub fn create(directory: &'a Directory, position: Position) -> Result<Self> {
         let path = directory.locate_synced_marker();
         directory.replace_file(&path, &[&encode_marker(directory, position)])?;
-        let file = File::options().write(true).open(&path).map_err(describe_io("open", &path))?;
+        let file = retry_open(|| File::options().write(true).open(&path))
+            .map_err(describe_io("open", &path))?;
         Ok(Self { directory, file })
     }
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use porthold_core::{Error, Result};
+use porthold_rpc::retry_open;
 use porthold_rpc::wire::LogDiskCondition;
 use tokio::sync::watch;
 
@@ -92,7 +93,7 @@ impl<'a> SegmentOutput<'a> {
         // The table's cursor may already be past frames that are queued for this thread.
         let (directory, end) = (&storage.directory, storage.table.read().get_synced());
         let path = directory.locate_segment(end.get_segment());
-        let open_last = || OpenOptions::new().read(true).write(true).open(&path);
+        let open_last = || retry_open(|| OpenOptions::new().read(true).write(true).open(&path));
         let has_frames = end > Position::first_in(end.get_segment());
         let file = has_frames.then(open_last).transpose().map_err(describe_io("open", &path))?;
         // A killed process leaves frames that were loaded from the kernel's cache but not synced.
@@ -168,7 +169,7 @@ impl<'a> SegmentOutput<'a> {
             }
             OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)
         };
-        let file = Arc::new(open_file().map_err(describe_io("create", &path))?);
+        let file = Arc::new(retry_open(open_file).map_err(describe_io("create", &path))?);
         directory.sync()?;
         self.storage.table.write().add_segment(position.get_segment(), file.clone());
         self.buffer.extend_from_slice(&SEGMENT_FORMAT.encode_header(directory.database));
@@ -217,7 +218,7 @@ pub(crate) fn prepare_spare_segment(shared: &Shared, storage: &Storage) -> Resul
     let partial_path = path.with_extension("partial");
     let fill_file = || {
         let zeros = vec![0; SPARE_CHUNK_BYTES.min(segment_bytes)];
-        let mut file = File::create(&partial_path)?;
+        let mut file = retry_open(|| File::create(&partial_path))?;
         for _ in 0..segment_bytes.div_ceil(zeros.len()) {
             if shared.stop.is_cancelled() {
                 return Ok(());

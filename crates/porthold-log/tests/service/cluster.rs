@@ -9,7 +9,9 @@ use std::time::Duration;
 use porthold_config::{ClusterConfig, ClusterSpec, Role};
 use porthold_core::{DatabaseId, Deadline, Result};
 use porthold_log::{LogOptions, start_node_with_options};
-use porthold_rpc::{LogClient, Node, NodeContext, NodeState, NodeStatus, Transport};
+use porthold_rpc::{
+    DescriptorBudget, LogClient, Node, NodeContext, NodeState, NodeStatus, Transport,
+};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -61,6 +63,7 @@ struct Process {
 pub struct TestCluster {
     pub config: ClusterConfig,
     pub options: LogOptions,
+    pub budget: DescriptorBudget,
     directory: TempDir,
     /// Each node's port stays bound across restarts. A proxy refuses connections to a stopped node.
     listeners: Vec<TcpListener>,
@@ -127,6 +130,7 @@ impl TestCluster {
         let mut cluster = Self {
             config,
             options: create_small_options(),
+            budget: DescriptorBudget::default(),
             directory: TempDir::new().unwrap(),
             listeners: (0..NODE_COUNT).map(|_| bind_listener()).collect(),
             is_running: (0..NODE_COUNT).map(|_| watch::Sender::new(false)).collect(),
@@ -198,7 +202,7 @@ impl TestCluster {
             cluster,
             data_directory: self.locate_directory(index),
             create,
-            transport: Transport::default(),
+            transport: Transport::default().with_node_budget(self.budget),
             listener: self.listeners[index].try_clone().unwrap(),
         };
         std::fs::create_dir_all(&context.data_directory).unwrap();

@@ -196,3 +196,21 @@ async fn retention_periods_expire_although_every_node_restarts_or_is_wiped_more_
         cluster.wait_until_running().await;
     }
 }
+
+#[tokio::test]
+async fn asks_the_writer_to_stop_while_the_segments_fill_their_share_of_the_descriptors() {
+    let cluster = TestCluster::start_with(|cluster| {
+        cluster.config.settings.log_retention = Duration::ZERO;
+        cluster.budget.data_files = 6;
+    })
+    .await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    assert!(!history.writer.is_overloaded());
+    while cluster.get_metric(0, "log_segments") < 6 {
+        history.write_commits(50).await;
+    }
+    wait_until("the writer is overloaded", || history.writer.is_overloaded()).await;
+    report_both(&log, history.get_end_lsn());
+    wait_until("the writer may resume", || !history.writer.is_overloaded()).await;
+}

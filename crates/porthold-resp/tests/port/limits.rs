@@ -52,15 +52,18 @@ async fn serves_the_largest_read_and_a_large_commit() {
 async fn refuses_connections_past_the_limit_until_one_closes() {
     let server =
         Server::start_with_limits(Limits { max_connections: 2, ..Limits::default() }).await;
-    let (first, _second) = (server.connect().await, server.connect().await);
-    server
-        .connect()
-        .await
-        .receive()
-        .await
-        .expect_error("OVERLOADED retry_after_ms=1000 max_connections=2");
+    let (_silent, mut first, mut second) =
+        (server.connect().await, server.connect().await, server.connect().await);
+    for client in [&mut first, &mut second] {
+        assert_eq!(client.call("ECHO x").await, Value::from_text("x"));
+    }
+    let mut refused = server.connect().await;
+    let reply = refused.call("TXN.COMMIT a ADD 1 0 1\nTXN.COMMIT b ADD 1 0 1").await;
+    reply.expect_error("OVERLOADED retry_after_ms=1000 max_connections=2");
+    refused.expect_end().await;
+    assert_eq!(server.get_metric("port_commits_total"), 0);
     drop(first);
-    wait_until(|| server.get_metric("port_connections") == 1).await;
+    wait_until(|| server.get_metric("port_client_connections") == 1).await;
     assert_eq!(server.connect().await.call("ECHO x").await, Value::from_text("x"));
 }
 

@@ -95,6 +95,18 @@ async fn carries_large_pipelines_over_tls() {
 }
 
 #[tokio::test]
+async fn refuses_the_authentication_of_a_client_past_the_limit_inside_tls() {
+    let server =
+        start_secure_server(true, Limits { max_connections: 1, ..Limits::default() }).await;
+    let (mut first, mut second) = (server.connect().await, server.connect().await);
+    second.call("PING").await.expect_error("NOAUTH ");
+    first.call(&format!("AUTH {READER}")).await.expect_ok();
+    let reply = second.call(&format!("HELLO 3 AUTH default {WRITER}\nECHO x")).await;
+    reply.expect_error("OVERLOADED retry_after_ms=1000 max_connections=1");
+    second.expect_end().await;
+}
+
+#[tokio::test]
 async fn closes_plaintext_and_silent_clients_of_a_tls_port() {
     let stall_timeout = Duration::from_millis(200);
     let server = start_secure_server(true, Limits { stall_timeout, ..Limits::default() }).await;
@@ -104,6 +116,7 @@ async fn closes_plaintext_and_silent_clients_of_a_tls_port() {
     plaintext.read_to_end(&mut reply).await.unwrap();
     assert_eq!(reply[0], 21, "expected a TLS alert");
 
-    let _silent = TcpStream::connect(&server.address).await.unwrap();
-    wait_until(|| server.get_metric("port_stalled_connections_total") == 1).await;
+    let mut silent = TcpStream::connect(&server.address).await.unwrap();
+    wait_until(|| server.get_metric("port_evicted_connections_total") == 1).await;
+    assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
 }

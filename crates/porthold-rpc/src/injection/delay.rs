@@ -55,7 +55,7 @@ impl Delay {
 
     /// Creates a queue. Fails if the process has no file descriptor left for its timer.
     pub fn create_queue<T>(&self) -> Result<DelayQueue<T>> {
-        let timer = Timer::new()?;
+        let timer = (!self.is_zero()).then(Timer::new).transpose()?;
         Ok(DelayQueue { delay: self.clone(), timer, items: BTreeMap::new(), push_count: 0 })
     }
 
@@ -118,7 +118,8 @@ impl Delay {
 #[derive(Debug)]
 pub struct DelayQueue<T> {
     delay: Delay,
-    timer: Timer,
+    /// `None` if every delay is zero, so that a read stream takes no second descriptor.
+    timer: Option<Timer>,
     /// Maps the due time and a sequence number to the arrival time and the item.
     items: BTreeMap<(u64, u64), (u64, T)>,
     push_count: u64,
@@ -151,7 +152,9 @@ impl<T> DelayQueue<T> {
             return Poll::Pending;
         };
         let due_nanos = entry.key().0;
-        ready!(self.timer.poll_until(context, self.delay.origin + Duration::from_nanos(due_nanos)));
+        if let Some(timer) = &mut self.timer {
+            ready!(timer.poll_until(context, self.delay.origin + Duration::from_nanos(due_nanos)));
+        }
         let (arrival_nanos, item) = entry.remove();
         if !self.delay.is_zero() {
             let now_nanos = self.delay.read_clock_nanos();

@@ -4,28 +4,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::IntoResponse;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use porthold_cluster::Error;
 use porthold_cluster::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_rpc::{
-    Access, AdminCommand, ExplainRequest, HotListRequest, Node, NodeState, ReadExplanation,
-    Transport, accept_connection,
+    Access, AdminCommand, ConnectionLimits, ConnectionPermit, ConnectionTable, ExplainRequest,
+    HotListRequest, Listener, Node, NodeState, PeerKind, PortFull, ReadExplanation, Transport,
 };
-use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::metrics::{collect_process_metrics, format_prometheus};
 
-const MAX_CONNECTIONS: usize = 1024;
-/// Each connection carries one request, so this bounds a slow or silent client.
+/// The time for the TLS handshake and a health check, or the header of an authenticated request.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each connection carries one request, so this bounds a slow client.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Refusal = (StatusCode, String);
@@ -37,6 +39,7 @@ pub struct AdminServer {
     identity: String,
     role: Arc<dyn Node>,
     transport: Transport,
+    connections: ConnectionTable,
     allows_faults: bool,
     is_stopping: AtomicBool,
 }
@@ -50,7 +53,9 @@ impl AdminServer {
         allows_faults: bool,
     ) -> Self {
         let identity = format_node_identity(cluster.database, &node.name);
+        let limits = ConnectionLimits::new(transport.descriptor_budget().admin_connections);
         Self {
+            connections: ConnectionTable::new(limits),
             cluster: cluster.clone(),
             name: node.name.clone(),
             identity,
@@ -68,9 +73,6 @@ impl AdminServer {
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         let router = Router::new()
-            .route("/health", get(check_health))
-            .route("/ready", get(check_ready))
-            .route("/primary", get(check_primary))
             .route("/status", get(get_status))
             .route("/cluster", get(get_cluster))
             .route("/metrics", get(get_metrics))
@@ -78,25 +80,42 @@ impl AdminServer {
             .route("/hot-pages", post(export_hot_list))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
+            .route_layer(from_fn_with_state(self.clone(), establish_connection))
+            // These are answered at once, on a pending connection, so a full port still serves them.
+            .route("/health", get(check_health))
+            .route("/ready", get(check_ready))
+            .route("/primary", get(check_primary))
             .with_state(self.clone());
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(permit) = permits.clone().acquire_owned().await {
-            let socket = accept_connection(&listener).await;
-            let (transport, service) =
-                (self.transport.clone(), TowerToHyperService::new(router.clone()));
+        let mut listener = Listener::new(listener, self.connections.clone(), Some(PENDING_TIMEOUT));
+        loop {
+            let (socket, permit) = listener.accept_connection().await;
+            let (server, router, permit) = (self.clone(), router.clone(), Arc::new(permit));
             tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, async move {
-                let _permit = permit;
-                let Ok(stream) = transport.credentials().accept(socket).await else { return };
-                // With `half_close`, a command sent to a paused node runs although its client left.
-                let mut builder = http1::Builder::new();
-                let connection = builder
-                    .keep_alive(false)
-                    .half_close(true)
-                    .serve_connection(TokioIo::new(stream), service);
-                if let Err(error) = connection.await {
-                    tracing::debug!(%error, "an admin connection failed");
-                }
+                permit.run_until_evicted(server.serve_connection(socket, &permit, router)).await;
             }));
+        }
+    }
+
+    async fn serve_connection(
+        &self,
+        socket: TcpStream,
+        permit: &Arc<ConnectionPermit>,
+        router: Router,
+    ) {
+        let Ok(stream) = self.transport.credentials().accept(socket).await else { return };
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(permit.clone());
+            router.call(request)
+        });
+        // With `half_close`, a command sent to a paused node runs although its client left.
+        let mut builder = http1::Builder::new();
+        let connection = builder
+            .keep_alive(false)
+            .half_close(true)
+            .serve_connection(TokioIo::new(stream), service);
+        if let Err(error) = connection.await {
+            tracing::debug!(%error, "an admin connection failed");
         }
     }
 
@@ -134,6 +153,10 @@ impl AdminServer {
         // JSON has no NaN or infinity.
         node.metrics.retain(|_, value| value.is_finite());
         collect_process_metrics(&mut node.metrics);
+        self.connections.collect_metrics("admin", &mut node.metrics);
+        if !node.role.is_compute() {
+            self.transport.collect_port_metrics(&mut node.metrics);
+        }
         ProcessStatus {
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -148,6 +171,19 @@ impl AdminServer {
         (status.state == NodeState::Running && !self.is_stopping.load(Ordering::Relaxed))
             .then_some(status.role)
     }
+}
+
+/// Requires a token before any body is read, and a connection that the port has room for.
+async fn establish_connection(
+    State(server): Server,
+    Extension(permit): Extension<Arc<ConnectionPermit>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    server.authorize(request.headers(), Access::ReadOnly)?;
+    let refuse = |full: PortFull| (StatusCode::SERVICE_UNAVAILABLE, full.to_string());
+    permit.establish(PeerKind::Client).map_err(refuse)?;
+    Ok(next.run(request).await)
 }
 
 fn answer_check(is_passing: bool) -> (StatusCode, &'static str) {
@@ -166,37 +202,23 @@ async fn check_primary(State(server): Server) -> impl IntoResponse {
     answer_check(server.get_serving_role() == Some(Role::Primary))
 }
 
-async fn get_status(
-    State(server): Server,
-    headers: HeaderMap,
-) -> Result<Json<ProcessStatus>, Refusal> {
-    server.authorize(&headers, Access::ReadOnly)?;
-    Ok(Json(server.collect_status()))
+async fn get_status(State(server): Server) -> Json<ProcessStatus> {
+    Json(server.collect_status())
 }
 
-async fn get_cluster(
-    State(server): Server,
-    headers: HeaderMap,
-) -> Result<Json<ClusterConfig>, Refusal> {
-    server.authorize(&headers, Access::ReadOnly)?;
-    Ok(Json(server.cluster.clone()))
+async fn get_cluster(State(server): Server) -> Json<ClusterConfig> {
+    Json(server.cluster.clone())
 }
 
-async fn get_metrics(
-    State(server): Server,
-    headers: HeaderMap,
-) -> Result<impl IntoResponse, Refusal> {
-    server.authorize(&headers, Access::ReadOnly)?;
+async fn get_metrics(State(server): Server) -> impl IntoResponse {
     let text = format_prometheus(&server.name, server.collect_status());
-    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text)
 }
 
 async fn explain_read(
     State(server): Server,
-    headers: HeaderMap,
     Json(request): Json<ExplainRequest>,
 ) -> Result<Json<ReadExplanation>, Refusal> {
-    server.authorize(&headers, Access::ReadOnly)?;
     let (page, page_count) = (request.page, server.cluster.page_count);
     if page.0 >= page_count {
         return Err((
@@ -209,10 +231,8 @@ async fn explain_read(
 
 async fn export_hot_list(
     State(server): Server,
-    headers: HeaderMap,
     Json(request): Json<HotListRequest>,
 ) -> Result<Vec<u8>, Refusal> {
-    server.authorize(&headers, Access::ReadOnly)?;
     server.role.export_hot_list(request).await.map_err(convert_error)
 }
 

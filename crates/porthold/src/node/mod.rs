@@ -13,7 +13,9 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use porthold_cluster::{DataDirectory, RebuildMarker};
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
-use porthold_rpc::{Credentials, Node, NodeContext, NodeState, Transport, Workers};
+use porthold_rpc::{
+    Credentials, DescriptorBudget, Node, NodeContext, NodeState, Transport, Workers,
+};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -84,7 +86,8 @@ async fn serve_node(
     let mut termination = pin!(listen_for_termination()?);
     let mut reloads = signal(SignalKind::hangup())?;
     let credentials = Credentials::load_for_node(&cluster, &arguments.cluster)?;
-    let transport = Transport::new(credentials).with_workers(workers);
+    let budget = DescriptorBudget::for_node(&cluster, node.role, workers.list_runtimes().len())?;
+    let transport = Transport::new(credentials).with_workers(workers).with_node_budget(budget);
     let path =
         arguments.data_dir.clone().unwrap_or_else(|| arguments.cluster.with_file_name(&node.name));
     let lock_directory = || DataDirectory::lock(&path, cluster.database, &node, arguments.create);
@@ -116,6 +119,7 @@ async fn serve_node(
         version = env!("CARGO_PKG_VERSION"),
         address,
         admin_address,
+        ?budget,
         "starting"
     );
     // The role's own tasks run on the first worker. This thread keeps the admin port and signals.

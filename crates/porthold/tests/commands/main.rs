@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod data_protection;
 mod deployment;
+mod descriptors;
 mod embedding;
 mod faults;
 mod fixture;

@@ -1,0 +1,112 @@
+//! Accepts the connections of one port within its share of the descriptors. Every port uses it.
+//!
+//! A connection is *pending* until the port has authenticated a request on it, and then
+//! *established*. See `journal/descriptor-budget.md`.
+//!
+//! 1. Open connections never exceed the capacity. Further ones wait in the kernel's backlog.
+//! 2. Established connections never fill it, so a new one is always accepted, and is served or told
+//!    why not.
+//! 3. A pending connection is evicted when it times out, or when it is the oldest on a full port.
+//!    An established one is never evicted.
+
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, sleep_until};
+
+use self::table::Vacancy;
+pub use self::table::{ConnectionLimits, ConnectionPermit, ConnectionTable, PeerKind, PortFull};
+use crate::descriptors::RETRY_DELAY;
+
+/// Timeouts are counted in ticks, so that a pause of this process does not count against a peer.
+const TICKS_PER_TIMEOUT: u32 = 8;
+
+/// A listening socket.
+pub trait Accept {
+    /// The socket of one connection.
+    type Stream;
+
+    /// Returns the next connection. Cancel safe.
+    fn accept_stream(&self) -> impl Future<Output = io::Result<Self::Stream>> + Send;
+}
+
+impl Accept for TcpListener {
+    type Stream = TcpStream;
+
+    async fn accept_stream(&self) -> io::Result<TcpStream> {
+        Ok(self.accept().await?.0)
+    }
+}
+
+impl Accept for UnixListener {
+    type Stream = UnixStream;
+
+    async fn accept_stream(&self) -> io::Result<UnixStream> {
+        Ok(self.accept().await?.0)
+    }
+}
+
+/// A listening socket, and the table of its connections.
+#[derive(Debug)]
+pub struct Listener<Socket> {
+    socket: Socket,
+    table: ConnectionTable,
+    ticks: Option<Interval>,
+}
+
+impl<Socket: Accept> Listener<Socket> {
+    /// A connection that is pending for `pending_timeout` is evicted. Requires a Tokio runtime.
+    pub fn new(socket: Socket, table: ConnectionTable, pending_timeout: Option<Duration>) -> Self {
+        let ticks = pending_timeout.map(|timeout| {
+            let period = (timeout / TICKS_PER_TIMEOUT).max(Duration::from_millis(1));
+            let mut ticks = interval_at(Instant::now() + period, period);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            ticks
+        });
+        Self { socket, table, ticks }
+    }
+
+    /// Returns the next connection, and the permit to keep until its socket is closed. It retries
+    /// after errors. Evictions happen only while it is polled. Cancel safe.
+    pub async fn accept_connection(&mut self) -> (Socket::Stream, ConnectionPermit) {
+        let Self { socket, table, ticks } = self;
+        let accept = async {
+            let mut has_warned = false;
+            loop {
+                match table.make_vacancy() {
+                    Vacancy::Available => match socket.accept_stream().await {
+                        Ok(stream) => return (stream, table.add_connection()),
+                        Err(error) => {
+                            if !std::mem::replace(&mut has_warned, true) {
+                                tracing::warn!(%error, "cannot accept a connection");
+                            }
+                            sleep(RETRY_DELAY).await;
+                        }
+                    },
+                    Vacancy::AfterClose => table.wait_for_close().await,
+                    Vacancy::AfterCloseOr(instant) => tokio::select! {
+                        () = table.wait_for_close() => {}
+                        () = sleep_until(instant) => {}
+                    },
+                }
+            }
+        };
+        let evict_expired = async {
+            let Some(ticks) = ticks else { return std::future::pending().await };
+            loop {
+                ticks.tick().await;
+                table.advance_tick(TICKS_PER_TIMEOUT.into());
+            }
+        };
+        tokio::select! {
+            biased;
+            never = evict_expired => never,
+            connection = accept => connection,
+        }
+    }
+}

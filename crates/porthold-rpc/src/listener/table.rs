@@ -1,0 +1,293 @@
+//! Counts the connections of one port, and chooses the pending ones to evict.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// A full port evicts no younger connection, so a burst of real clients does not evict itself.
+const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
+
+/// The bounds of one port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectionLimits {
+    capacity: usize,
+    max_established: usize,
+    max_clients: usize,
+}
+
+impl ConnectionLimits {
+    /// Returns the limits of a port with `capacity` descriptors, of which an eighth is reserved for
+    /// pending connections.
+    ///
+    /// # Panics
+    ///
+    /// If `capacity` is below 4.
+    pub fn new(capacity: usize) -> Self {
+        assert!(capacity >= 4, "capacity={capacity} is below 4");
+        let max_established = capacity - (capacity / 8).max(3);
+        Self { capacity, max_established, max_clients: max_established }
+    }
+
+    /// Lowers the most established connections of kind [`PeerKind::Client`] to `max_clients`.
+    pub fn limit_clients(self, max_clients: usize) -> Self {
+        Self { max_clients: max_clients.min(self.max_clients), ..self }
+    }
+
+    /// Evictions start above this many connections, so that accepting overlaps with closing.
+    fn get_eviction_threshold(self) -> usize {
+        self.capacity - (self.capacity - self.max_established).div_ceil(4)
+    }
+}
+
+/// Who is at the other end of an established connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerKind {
+    /// Any program but a node.
+    Client,
+    /// A node of the cluster, which may also use the descriptors that clients cannot.
+    Node,
+}
+
+/// The refusal to establish a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PortFull {
+    max_connections: usize,
+}
+
+impl fmt::Display for PortFull {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "max_connections={} reached: close unused connections, or check the node's open-file \
+             limit",
+            self.max_connections
+        )
+    }
+}
+
+const PENDING: u8 = 0;
+const EVICTED: u8 = 1;
+const ESTABLISHED_CLIENT: u8 = 2;
+const ESTABLISHED_NODE: u8 = 3;
+
+#[derive(Debug, Default)]
+struct Status {
+    /// Written only under the table's lock.
+    phase: AtomicU8,
+    eviction_waker: AtomicWaker,
+}
+
+#[derive(Debug)]
+struct PendingConnection {
+    status: Arc<Status>,
+    accepted_at: Instant,
+    accepted_tick: u64,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// By id, so oldest first.
+    pending: BTreeMap<u64, PendingConnection>,
+    established_count: usize,
+    client_count: usize,
+    /// Evicted connections that are still open.
+    closing_count: usize,
+    tick_count: u64,
+    accepted_total: u64,
+    refused_total: u64,
+    evicted_total: u64,
+}
+
+impl State {
+    fn evict_oldest_if(&mut self, condition: impl FnOnce(&PendingConnection) -> bool) -> bool {
+        let Some(oldest) = self.pending.first_entry().filter(|entry| condition(entry.get())) else {
+            return false;
+        };
+        let status = oldest.remove().status;
+        self.closing_count += 1;
+        self.evicted_total += 1;
+        status.phase.store(EVICTED, Ordering::Release);
+        status.eviction_waker.wake();
+        true
+    }
+}
+
+/// When a port can accept another connection.
+pub(super) enum Vacancy {
+    Available,
+    AfterClose,
+    /// After a connection closes, or at the instant when one can be evicted.
+    AfterCloseOr(Instant),
+}
+
+/// The open connections of one port. Clones share it.
+#[derive(Clone, Debug)]
+pub struct ConnectionTable(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    limits: ConnectionLimits,
+    state: Mutex<State>,
+    closed: Notify,
+}
+
+impl ConnectionTable {
+    /// Returns an empty table, for one [`Listener`](super::Listener).
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self(Arc::new(Shared { limits, state: Mutex::default(), closed: Notify::new() }))
+    }
+
+    /// Adds the table's measurements, with names that start with `prefix`.
+    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+        let state = self.0.state.lock();
+        let values = [
+            ("max_client_connections", self.0.limits.max_clients as u64),
+            ("client_connections", state.client_count as u64),
+            ("pending_connections", state.pending.len() as u64),
+            ("accepted_connections_total", state.accepted_total),
+            ("refused_connections_total", state.refused_total),
+            ("evicted_connections_total", state.evicted_total),
+        ];
+        drop(state);
+        metrics.extend(values.map(|(name, value)| (format!("{prefix}_{name}"), value as f64)));
+    }
+
+    /// Evicts the oldest pending connections of a full port.
+    pub(super) fn make_vacancy(&self) -> Vacancy {
+        let (limits, now) = (self.0.limits, Instant::now());
+        let mut state = self.0.state.lock();
+        while state.established_count + state.pending.len() > limits.get_eviction_threshold()
+            && state.evict_oldest_if(|oldest| now >= oldest.accepted_at + MIN_EVICTION_AGE)
+        {
+        }
+        if state.established_count + state.pending.len() + state.closing_count < limits.capacity {
+            return Vacancy::Available;
+        }
+        let evictable_at =
+            state.pending.values().next().map(|oldest| oldest.accepted_at + MIN_EVICTION_AGE);
+        evictable_at.filter(|&at| at > now).map_or(Vacancy::AfterClose, Vacancy::AfterCloseOr)
+    }
+
+    /// Resolves once a connection has closed, or cancelled its eviction, since the last call resolved.
+    pub(super) async fn wait_for_close(&self) {
+        self.0.closed.notified().await;
+    }
+
+    /// Counts a tick, and evicts the connections that are pending for over `timeout_ticks`.
+    pub(super) fn advance_tick(&self, timeout_ticks: u64) {
+        let mut state = self.0.state.lock();
+        state.tick_count += 1;
+        let tick_count = state.tick_count;
+        while state.evict_oldest_if(|oldest| tick_count - oldest.accepted_tick > timeout_ticks) {}
+    }
+
+    pub(super) fn add_connection(&self) -> ConnectionPermit {
+        let status = Arc::<Status>::default();
+        let mut state = self.0.state.lock();
+        state.accepted_total += 1;
+        let (id, accepted_tick) = (state.accepted_total, state.tick_count);
+        let accepted_at = Instant::now();
+        state
+            .pending
+            .insert(id, PendingConnection { status: status.clone(), accepted_at, accepted_tick });
+        ConnectionPermit { table: self.clone(), id, status }
+    }
+}
+
+/// One connection's entry in a [`ConnectionTable`]. Drop it after the socket.
+#[derive(Debug)]
+pub struct ConnectionPermit {
+    table: ConnectionTable,
+    id: u64,
+    status: Arc<Status>,
+}
+
+impl ConnectionPermit {
+    /// Returns the connection's number on its port, from 1.
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    /// Returns whether [`Self::establish`] has succeeded.
+    pub fn is_established(&self) -> bool {
+        self.status.phase.load(Ordering::Acquire) >= ESTABLISHED_CLIENT
+    }
+
+    /// Establishes the connection, unless that is done. Call it before serving an authenticated
+    /// request. It cancels an eviction, since the request may have waited for a busy thread.
+    ///
+    /// # Errors
+    ///
+    /// If the port has no room for a peer of this `kind`.
+    pub fn establish(&self, kind: PeerKind) -> Result<(), PortFull> {
+        let Shared { limits, state, closed } = &*self.table.0;
+        let mut state = state.lock();
+        if self.is_established() {
+            return Ok(());
+        }
+        let is_client = kind == PeerKind::Client;
+        let is_client_refused = is_client && state.client_count >= limits.max_clients;
+        if is_client_refused || state.established_count >= limits.max_established {
+            state.refused_total += 1;
+            let max_connections =
+                if is_client { limits.max_clients } else { limits.max_established };
+            return Err(PortFull { max_connections });
+        }
+        if state.pending.remove(&self.id).is_none() {
+            state.closing_count -= 1;
+            // The listener must evict another connection instead.
+            closed.notify_one();
+        }
+        state.established_count += 1;
+        state.client_count += usize::from(is_client);
+        let phase = if is_client { ESTABLISHED_CLIENT } else { ESTABLISHED_NODE };
+        self.status.phase.store(phase, Ordering::Release);
+        Ok(())
+    }
+
+    /// Is ready once the connection is evicted, and its owner must close it. One waker is kept.
+    pub fn poll_eviction(&self, context: &mut Context<'_>) -> Poll<()> {
+        if self.is_established() {
+            return Poll::Pending;
+        }
+        self.status.eviction_waker.register(context.waker());
+        if self.status.phase.load(Ordering::Acquire) == EVICTED {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Runs `work`, or cancels it and returns `None` once the connection is evicted.
+    pub async fn run_until_evicted<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = work => Some(output),
+            () = std::future::poll_fn(|context| self.poll_eviction(context)) => None,
+        }
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        let mut state = self.table.0.state.lock();
+        match self.status.phase.load(Ordering::Acquire) {
+            PENDING => drop(state.pending.remove(&self.id)),
+            EVICTED => state.closing_count -= 1,
+            phase => {
+                state.established_count -= 1;
+                state.client_count -= usize::from(phase == ESTABLISHED_CLIENT);
+            }
+        }
+        drop(state);
+        self.table.0.closed.notify_one();
+    }
+}
