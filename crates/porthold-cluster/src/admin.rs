@@ -8,7 +8,7 @@ use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseId;
-use porthold_rpc::{Credentials, HotListRequest, NodeStatus};
+use porthold_rpc::{Credentials, HotListRequest, IsolationCause, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,10 @@ pub struct ProcessStatus {
     pub pid: u32,
     /// The version of the node's binary.
     pub version: String,
-    /// Whether the node is cut off from the other nodes.
+    /// Whether the `isolate` fault is applied to the node.
     pub is_isolated: bool,
+    /// What the node is cut off from, if it is running and has noticed that itself.
+    pub isolation: Option<IsolationCause>,
     /// The role's status, with the process's metrics added.
     #[serde(flatten)]
     pub node: NodeStatus,

@@ -28,7 +28,7 @@ pub enum ProcessState {
     Loading,
     /// Refusing service after an error that needs an operator.
     Failed,
-    /// Cut off from the other nodes by the `isolate` fault.
+    /// Cut off from the log or from a page shard, or subject to the `isolate` fault.
     Isolated,
     /// Suspended by `SIGSTOP`.
     Paused,
@@ -61,7 +61,7 @@ pub struct NodeReport {
     pub state: ProcessState,
     /// A compute's visible LSN, a log node's durable LSN or a page node's applied LSN.
     pub lsn: Option<Lsn>,
-    /// Why the node did not answer.
+    /// Why the node did not answer, or what it has found itself cut off from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
     /// The metrics of the role and the process, by Prometheus name without the prefix.
@@ -106,7 +106,7 @@ impl Cluster {
             return NodeReport { state: ProcessState::Paused, ..report };
         }
         match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
-            Ok(ProcessStatus { pid, is_isolated, node: status, .. }) => {
+            Ok(ProcessStatus { pid, is_isolated, isolation, node: status, .. }) => {
                 report.state = match status.state {
                     NodeState::Failed => ProcessState::Failed,
                     _ if is_isolated => ProcessState::Isolated,
@@ -115,8 +115,10 @@ impl Cluster {
                     _ if self.layout.as_ref().is_some_and(|layout| layout.is_rebuilding(node)) => {
                         ProcessState::Loading
                     }
+                    NodeState::Running if isolation.is_some() => ProcessState::Isolated,
                     NodeState::Running => ProcessState::Running,
                 };
+                report.error = isolation.map(|cause| format!("{} is {cause}", report.name));
                 NodeReport {
                     pid: Some(pid),
                     role: status.role,
@@ -145,7 +147,10 @@ impl Cluster {
         // A fenced primary that has not noticed yet is behind its successor.
         (computes.into_iter().zip(reports))
             .filter(|(_, report)| {
-                report.role == Role::Primary && report.state == ProcessState::Running
+                // A writer that reaches the log but not some shard still accepts commits and pins.
+                let lacks_shard = report.state == ProcessState::Isolated && report.error.is_some();
+                report.role == Role::Primary
+                    && (report.state == ProcessState::Running || lacks_shard)
             })
             .max_by_key(|(_, report)| report.lsn)
             .map(|(node, _)| node)

@@ -38,6 +38,7 @@ mod commit_ids;
 mod commit_order;
 mod compute;
 mod config;
+mod confirmation;
 mod driver;
 mod election;
 mod inbox;
@@ -57,6 +58,7 @@ pub use commit::PendingCommit;
 pub use commit_order::{CommitChain, CommitOrder};
 pub use compute::{Compute, ComputeStatus};
 pub use config::{ComputeConfig, StartRole};
+pub use confirmation::LogConfirmation;
 pub use pins::MAX_PIN_COUNT;
 pub use porthold_cache::{
     Cache, CacheConfig, CacheStatus, Explanation, HotSet, LastWrittenKind, PageGuard, ReadOptions,

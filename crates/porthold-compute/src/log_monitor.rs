@@ -28,6 +28,8 @@ pub(crate) struct LogMonitor {
     round_requested: CachePadded<Notify>,
     last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
     last_epoch: AtomicU64,
+    /// When the last round that succeeded was sent.
+    pub confirmed_at: CachePadded<Mutex<Option<Instant>>>,
     /// When `MIN` reads become too stale, in nanoseconds since [`Shared::started_at`].
     fresh_until_ns: AtomicU64,
 }
@@ -132,6 +134,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 if is_new_epoch {
                     monitor.last_epoch.store(status.epoch.0, Ordering::Release);
                 }
+                *monitor.confirmed_at.lock() = Some(sent_at);
                 if is_new_epoch
                     || last_sample_at.is_none_or(|at| sent_at - at >= config.status_interval / 2)
                 {

@@ -11,7 +11,7 @@ use porthold_config::Role;
 use porthold_core::{Error, Lsn, Result};
 use porthold_rpc::page_reads::ReadServer;
 use porthold_rpc::wire::{LogDiskCondition, LogManifest};
-use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, NodeStatus};
+use porthold_rpc::{AdminCommand, IsolationCause, Node, NodeContext, NodeState, NodeStatus};
 use tokio::net::TcpListener;
 
 use crate::maintenance::{Maintenance, save_progress};
@@ -74,6 +74,7 @@ pub async fn start_node_with_options(
         term: manifest.term.into(),
         applied_index: Default::default(),
         current_at: Default::default(),
+        contact: Default::default(),
         durable_reports: Default::default(),
         archive_index: Default::default(),
         undated_id_bytes: Default::default(),
@@ -172,6 +173,11 @@ impl Node for LogNode {
         let mut metrics = values.iter().map(|&(name, value)| (name.into(), value as f64)).collect();
         self.page_reads.collect_metrics("log_page_reads", &mut metrics);
         NodeStatus { role: Role::Log, state, lsn, metrics }
+    }
+
+    fn find_isolation(&self) -> Option<IsolationCause> {
+        let is_connected = self.shared.peers.is_empty() || self.shared.contact.is_recent();
+        (!is_connected).then_some(IsolationCause::LogUnreachable)
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::Transport;
+use porthold_rpc::{LastContact, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub applied_index: AtomicU64,
     /// When the leader's commit index was last at most this node's.
     pub current_at: Mutex<Option<Instant>>,
+    /// The last message from the leader or, on the leader, from a follower.
+    pub contact: LastContact,
     /// What each page node has reported since this node started.
     pub durable_reports: Mutex<BTreeMap<String, Lsn>>,
     pub retention_clocks: Mutex<RetentionClocks>,

@@ -3,6 +3,7 @@
 //!
 //! `docs/page-service.md` describes the design and the file format.
 
+mod contact;
 mod follower;
 mod listing;
 mod maintenance;

@@ -11,10 +11,13 @@ use porthold_core::{Error, LogService, Result};
 use porthold_rpc::page_reads::ReadServer;
 use porthold_rpc::wire::page_listing_server::PageListingServer;
 use porthold_rpc::wire::run_transfer_server::RunTransferServer;
-use porthold_rpc::{AdminCommand, LogClient, Node, NodeContext, NodeState, NodeStatus};
+use porthold_rpc::{
+    AdminCommand, IsolationCause, LastContact, LogClient, Node, NodeContext, NodeState, NodeStatus,
+};
 use tokio::task::JoinSet;
 use tonic::service::Routes;
 
+use crate::contact::check_log_contact;
 use crate::follower::IngestMode;
 use crate::listing::PageLister;
 use crate::maintenance::report_durable_lsn;
@@ -83,15 +86,19 @@ pub async fn start_node_with_log(
     let (supervisor, reporter) = (supervise(shared.clone()), report_durable_lsn(shared.clone()));
     tasks.spawn(async { match supervisor.await {} });
     tasks.spawn(async { match reporter.await {} });
+    let log_contact = Arc::<LastContact>::default();
+    let checker = check_log_contact(shared.clone(), log_contact.clone());
+    tasks.spawn(async { match checker.await {} });
     tasks.spawn(async move {
         let outcome = transport.serve(listener, routes).await;
         tracing::error!(?outcome, "the gRPC server stopped");
     });
-    Ok(Arc::new(PageNode { shared, tasks: Mutex::new(tasks) }))
+    Ok(Arc::new(PageNode { shared, log_contact, tasks: Mutex::new(tasks) }))
 }
 
 struct PageNode {
     shared: Arc<Shared>,
+    log_contact: Arc<LastContact>,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -114,6 +121,10 @@ impl Node for PageNode {
         // A node that cannot write needs an operator, although it still serves what it has.
         let state = if failed_flush_count > 0 { NodeState::Failed } else { *shared.state.lock() };
         NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn, metrics }
+    }
+
+    fn find_isolation(&self) -> Option<IsolationCause> {
+        (!self.log_contact.is_recent()).then_some(IsolationCause::LogUnreachable)
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

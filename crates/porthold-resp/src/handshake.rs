@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use porthold_core::{Error, PAGE_SIZE, Result};
-use porthold_rpc::Access;
+use porthold_rpc::{Access, IsolationCause};
 
 use crate::arguments::{Keyword, quote_argument, reject_argument};
 use crate::parser::Arguments;
@@ -73,6 +73,9 @@ impl Handshake {
                     return Err(Error::Unavailable(
                         "the node has not reached the log's end".into(),
                     ));
+                }
+                if let Some(cause) = port.check_health().isolation {
+                    return Err(Error::Unavailable(format!("the node is {cause}")));
                 }
                 match message {
                     Some(message) => output.put_bulk(message),
@@ -146,7 +149,7 @@ impl Handshake {
         self.require_access(Access::ReadOnly)?;
         self.protocol = protocol;
 
-        let role = get_redis_role(port.compute.get_status().is_primary, "replica");
+        let role = get_redis_role(port.check_health().is_primary, "replica");
         let texts =
             [("server", "porthold"), ("version", VERSION), ("mode", "standalone"), ("role", role)];
         let integers = [("proto", protocol as u64), ("id", self.id)];
@@ -226,11 +229,15 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
     add_section("Clients", &[("connected_clients", &port.count_connections())]);
     // ioredis holds back its commands while `loading` is 1.
     add_section("Persistence", &[("loading", &u8::from(!status.is_ready))]);
-    let primary = status.log.writer.as_ref().and_then(|writer| writer.address.as_deref());
+    let health = port.check_health();
+    let reaches_log = health.isolation != Some(IsolationCause::LogUnreachable);
+    let writer = status.log.writer.as_ref().filter(|_| reaches_log);
+    let primary = writer.and_then(|writer| writer.address.as_deref());
     add_section(
         "Replication",
         &[
-            ("role", &get_redis_role(status.is_primary, "slave")),
+            ("role", &get_redis_role(health.is_primary, "slave")),
+            ("master_link_status", &if reaches_log { "up" } else { "down" }),
             ("primary", &primary.unwrap_or("none")),
             ("lsn", &status.visible_lsn),
             ("horizon", &status.log.retention.horizon),
@@ -239,6 +246,7 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
     let mut metrics = BTreeMap::new();
     if selects_all || has_name("Stats") {
         port.compute.collect_metrics(&mut metrics);
+        health.collect_metrics(&mut metrics);
         port.collect_metrics(&mut metrics);
     }
     let fields: Vec<_> = metrics.iter().map(|(key, value)| (key.as_str(), value as _)).collect();

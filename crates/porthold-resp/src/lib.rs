@@ -12,7 +12,8 @@
 //! | `session`, `confirmation` | Orders pipelined commands and their replies |
 //! | `read`, `commit`, `control`, `handshake` | The commands |
 //!
-//! `node` assembles the compute node, and `prewarm` keeps its cache warm.
+//! `node` assembles the compute node, `health` decides what load balancers are told, and `prewarm`
+//! keeps its cache warm.
 
 mod arguments;
 mod balance;
@@ -23,6 +24,7 @@ mod control;
 mod event_loop;
 mod fuzz;
 mod handshake;
+mod health;
 mod limits;
 mod metrics;
 mod node;

@@ -9,12 +9,13 @@ use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemo
 use porthold_config::Role;
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_rpc::{
-    AdminCommand, ExplainRequest, HotListRequest, LogClient, Node, NodeContext, NodeState,
-    NodeStatus, PageClient, ReadExplanation,
+    AdminCommand, ExplainRequest, HotListRequest, IsolationCause, LogClient, Node, NodeContext,
+    NodeState, NodeStatus, PageClient, ReadExplanation,
 };
 use tokio::task::AbortHandle;
 
 use crate::control::ControlCommand;
+use crate::health::HealthMonitor;
 use crate::prewarm::Prewarmer;
 use crate::{ClientPort, Limits};
 
@@ -30,12 +31,15 @@ struct ComputeNode {
     pages: Arc<PageClient>,
     compute: Compute,
     port: ClientPort,
+    health: Arc<HealthMonitor>,
+    health_task: AbortHandle,
     /// The prewarmer and its task, unless `prewarm` is off.
     prewarm: Option<(Arc<Prewarmer>, AbortHandle)>,
 }
 
 impl Drop for ComputeNode {
     fn drop(&mut self) {
+        self.health_task.abort();
         if let Some((_, task)) = &self.prewarm {
             task.abort();
         }
@@ -59,24 +63,30 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     config.cache.preallocate = transport.workers().are_pinned();
     let compute = Compute::start(config, log.clone(), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
-    let port =
-        ClientPort::start(context.listener, compute.clone(), &context.transport, Limits::default())
-            .map_err(|error| {
-                Error::Unavailable(format!(
-                    "cannot serve address={}: {error}",
-                    context.node.address
-                ))
-            })?;
+    let health = Arc::new(HealthMonitor::new(pages.clone()));
+    let port = ClientPort::start_with_monitor(
+        context.listener,
+        compute.clone(),
+        &context.transport,
+        Limits::default(),
+        health.clone(),
+    )
+    .map_err(|error| {
+        Error::Unavailable(format!("cannot serve address={}: {error}", context.node.address))
+    })?;
     let prewarm = (prewarmer.map(Arc::new))
         .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
-    Ok(Arc::new(ComputeNode { log, pages, compute, port, prewarm }))
+    let health_task = tokio::spawn(health.clone().watch_pages()).abort_handle();
+    Ok(Arc::new(ComputeNode { log, pages, compute, port, health, health_task, prewarm }))
 }
 
 impl Node for ComputeNode {
     fn get_status(&self) -> NodeStatus {
         let status = self.compute.get_status();
         let mut metrics = BTreeMap::new();
+        let health = self.health.check_health(&self.compute);
         self.compute.collect_metrics(&mut metrics);
+        health.collect_metrics(&mut metrics);
         self.log.collect_metrics(&mut metrics);
         self.pages.collect_metrics(&mut metrics);
         self.port.collect_metrics(&mut metrics);
@@ -84,11 +94,15 @@ impl Node for ComputeNode {
             prewarmer.collect_metrics(&mut metrics);
         }
         NodeStatus {
-            role: if status.is_primary { Role::Primary } else { Role::Replica },
+            role: if health.is_primary { Role::Primary } else { Role::Replica },
             state: if status.is_ready { NodeState::Running } else { NodeState::Loading },
             lsn: status.visible_lsn,
             metrics,
         }
+    }
+
+    fn find_isolation(&self) -> Option<IsolationCause> {
+        self.health.check_health(&self.compute).isolation
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

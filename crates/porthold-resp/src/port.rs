@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::event_loop::{NewConnection, Selector, run_event_loop};
+use crate::health::{Health, HealthMonitor};
 use crate::limits::{BufferBudget, Limits};
 use crate::metrics::Counters;
 use crate::session::SessionState;
@@ -39,6 +40,7 @@ pub(crate) struct LoopState {
 pub(crate) struct PortState {
     pub(crate) compute: Compute,
     pub(crate) credentials: Credentials,
+    pub(crate) health: Arc<HealthMonitor>,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
     pub(crate) waiting_budget: BufferBudget,
@@ -49,6 +51,10 @@ pub(crate) struct PortState {
 }
 
 impl PortState {
+    pub(crate) fn check_health(&self) -> Health {
+        self.health.check_health(&self.compute)
+    }
+
     pub(crate) fn count_connections(&self) -> usize {
         self.loops.iter().map(|state| state.connection_count.load(Ordering::Relaxed)).sum()
     }
@@ -85,6 +91,16 @@ impl ClientPort {
         transport: &Transport,
         limits: Limits,
     ) -> io::Result<Self> {
+        Self::start_with_monitor(listener, compute, transport, limits, Arc::default())
+    }
+
+    pub(crate) fn start_with_monitor(
+        listener: std::net::TcpListener,
+        compute: Compute,
+        transport: &Transport,
+        limits: Limits,
+        health: Arc<HealthMonitor>,
+    ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         // Accepted sockets inherit the option.
         SockRef::from(&listener)
@@ -104,6 +120,7 @@ impl ClientPort {
             runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
         let state = Arc::new(PortState {
             compute,
+            health,
             credentials: transport.credentials().clone(),
             budget: BufferBudget::for_buffers(&limits),
             waiting_budget: BufferBudget::for_waiting_commands(&limits),

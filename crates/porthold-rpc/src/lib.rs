@@ -1,5 +1,6 @@
 //! gRPC transport, and the clients of the log and page services.
 
+mod contact;
 mod credentials;
 mod descriptors;
 pub mod injection;
@@ -18,6 +19,7 @@ mod transport;
 pub mod wire;
 mod workers;
 
+pub use contact::{IsolationCause, LastContact};
 pub use credentials::{Access, Credentials};
 pub use descriptors::{DescriptorBudget, retry_open};
 pub use listener::{

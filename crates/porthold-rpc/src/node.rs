@@ -9,7 +9,7 @@ use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{Error, Lsn, PageId, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::Transport;
+use crate::{IsolationCause, Transport};
 
 /// The file in which a compute saves its hot list, in [`NodeContext::data_directory`].
 pub const HOT_LIST_FILE_NAME: &str = "hot-pages";
@@ -49,7 +49,8 @@ pub enum NodeState {
 /// A node's report about itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// The current role, which failover changes.
+    /// The current role, which failover changes. A compute is the primary only while the log has
+    /// recently confirmed it.
     pub role: Role,
     /// Whether the node serves requests.
     pub state: NodeState,
@@ -113,6 +114,10 @@ pub struct HotListRequest {
 pub trait Node: Send + Sync + 'static {
     /// Returns the current status without blocking.
     fn get_status(&self) -> NodeStatus;
+
+    /// Returns what the node is cut off from, without blocking. It has meaning only while the node
+    /// is [`NodeState::Running`].
+    fn find_isolation(&self) -> Option<IsolationCause>;
 
     /// Executes `command`, or fails with `Error::Invalid` if it does not apply to this role.
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>>;

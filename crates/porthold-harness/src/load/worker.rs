@@ -150,7 +150,9 @@ async fn open_stream(state: &LoadState, compute_index: usize) -> Result<Stream> 
     stream.flush().await?;
     let mut line = String::new();
     BufReader::with_capacity(64, &mut stream).read_line(&mut line).await?;
-    ensure!(line == "+PONG\r\n", "unexpected reply {line:?} to PING");
+    // An isolated node gets load too, because its answers must be checked.
+    let is_isolated = line.starts_with("-LOADING the node is isolated");
+    ensure!(line == "+PONG\r\n" || is_isolated, "unexpected reply {line:?} to PING");
     Ok(stream)
 }
 

@@ -161,11 +161,12 @@ impl AdminServer {
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").into(),
             is_isolated: self.transport.is_isolated(),
+            isolation: self.role.find_isolation().filter(|_| node.state == NodeState::Running),
             node,
         }
     }
 
-    /// Returns the current role if the node should get requests.
+    /// Returns the current role if the node has started and is not stopping.
     fn get_serving_role(&self) -> Option<Role> {
         let status = self.role.get_status();
         (status.state == NodeState::Running && !self.is_stopping.load(Ordering::Relaxed))
@@ -195,7 +196,7 @@ async fn check_health(State(server): Server) -> impl IntoResponse {
 }
 
 async fn check_ready(State(server): Server) -> impl IntoResponse {
-    answer_check(server.get_serving_role().is_some())
+    answer_check(server.get_serving_role().is_some() && server.role.find_isolation().is_none())
 }
 
 async fn check_primary(State(server): Server) -> impl IntoResponse {

@@ -24,12 +24,13 @@ pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
 
 /// Returns `status` in the Prometheus text format, with each name prefixed by `porthold_`.
 pub fn format_prometheus(name: &str, status: ProcessStatus) -> String {
-    let ProcessStatus { version, node, .. } = status;
+    let ProcessStatus { version, isolation, node, .. } = status;
     let mut metrics = node.metrics;
     metrics.extend([
         (format!("node_info{{node=\"{name}\",role=\"{}\",version=\"{version}\"}}", node.role), 1.0),
         ("lsn".into(), node.lsn.0 as f64),
-        ("is_ready".into(), (node.state == NodeState::Running).into()),
+        ("is_ready".into(), (node.state == NodeState::Running && isolation.is_none()).into()),
+        ("is_isolated".into(), isolation.is_some().into()),
         ("is_failed".into(), (node.state == NodeState::Failed).into()),
         ("is_primary".into(), (node.role == Role::Primary).into()),
     ]);

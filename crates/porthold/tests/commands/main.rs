@@ -10,6 +10,7 @@ mod faults;
 mod fixture;
 mod lifecycle;
 mod prewarm;
+mod readiness;
 mod unavailable_pages;
 mod units;
 mod upgrade;

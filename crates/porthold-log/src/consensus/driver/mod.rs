@@ -273,6 +273,9 @@ impl Driver<'_> {
             }
         }
         let raft = &self.raft.raft;
+        if header.term == raft.term && (self.leader.is_some() || header.from == raft.leader_id) {
+            self.shared.contact.record_contact(now.into());
+        }
         if header.term == raft.term && self.leader.is_some() {
             *self.shared.current_at.lock() = Some(now);
         } else if header.term == raft.term && header.from == raft.leader_id {
