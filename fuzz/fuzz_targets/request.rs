@@ -2,4 +2,4 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| porthold_resp::fuzz_request_parser(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| porthold_compute_node::fuzz_request_parser(input));

@@ -8,7 +8,8 @@ use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseId;
-use porthold_rpc::{Credentials, HotListRequest, IsolationCause, NodeStatus};
+use porthold_net::{Credentials, IsolationCause};
+use porthold_protocol::{HotListRequest, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role};
 use porthold_core::DatabaseId;
-use porthold_rpc::{
-    AdminCommand, Credentials, ExplainRequest, HOT_LIST_FILE_NAME, ReadExplanation,
-};
+use porthold_net::Credentials;
+use porthold_protocol::{AdminCommand, ExplainRequest, ReadExplanation};
+use porthold_server::HOT_LIST_FILE_NAME;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_rpc::AdminCommand;
+use porthold_protocol::AdminCommand;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};

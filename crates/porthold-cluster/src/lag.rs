@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use porthold_config::NodeConfig;
 use porthold_core::Lsn;
-use porthold_rpc::AdminCommand;
+use porthold_protocol::AdminCommand;
 use tokio::time::{Instant, sleep};
 
 use crate::retry::POLL_INTERVAL;

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use porthold_rpc::{Credentials, Stream};
+use porthold_net::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{Error, Result};

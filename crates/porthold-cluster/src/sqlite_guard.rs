@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use porthold_client::LogClient;
 use porthold_config::{NodeConfig, SQLITE_MAGIC};
 use porthold_core::{LogService, PageId, PageRequest, PageService, Priority};
-use porthold_rpc::{LogClient, Transport};
+use porthold_net::Transport;
 use tokio::time::Instant;
 
 use crate::resp::{Connection, Reply};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use porthold_config::{NodeConfig, Role};
 use porthold_core::Lsn;
-use porthold_rpc::NodeState;
+use porthold_protocol::NodeState;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use porthold_config::{ClusterConfig, NodeConfig};
-use porthold_rpc::{
+use porthold_net::{
     ConnectionLimits, ConnectionPermit, ConnectionTable, DescriptorBudget, Listener,
 };
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};

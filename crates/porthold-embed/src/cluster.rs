@@ -4,11 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use porthold_client::LogClient;
 use porthold_cluster::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use porthold_core::{Deadline, Error, Result};
-use porthold_rpc::{Credentials, LogClient, Transport};
+use porthold_net::{Credentials, Transport};
 
 use crate::BlockingCompute;
 use crate::blocking::BackgroundRuntime;

@@ -14,7 +14,7 @@ use porthold_cluster::Cluster;
 use porthold_cluster::admin::fetch_hot_list;
 use porthold_config::NodeConfig;
 use porthold_core::PAGE_SIZE;
-use porthold_rpc::HotListRequest;
+use porthold_protocol::HotListRequest;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

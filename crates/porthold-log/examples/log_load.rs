@@ -12,12 +12,13 @@ use std::time::Duration;
 use futures::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
+use porthold_client::LogClient;
 use porthold_config::ClusterConfig;
 use porthold_core::{
     CommitId, Deadline, LogBatch, LogIndex, LogService, LogWriter, Lsn, PageChangesRequest, PageId,
     Patch, Priority, Result, encode_commit,
 };
-use porthold_rpc::{LogClient, Transport};
+use porthold_net::Transport;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;

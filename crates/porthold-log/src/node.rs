@@ -9,9 +9,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use porthold_config::Role;
 use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::page_reads::ReadServer;
-use porthold_rpc::wire::{LogDiskCondition, LogManifest};
-use porthold_rpc::{AdminCommand, IsolationCause, Node, NodeContext, NodeState, NodeStatus};
+use porthold_net::IsolationCause;
+use porthold_protocol::wire::{LogDiskCondition, LogManifest};
+use porthold_protocol::{AdminCommand, NodeState, NodeStatus};
+use porthold_server::ReadServer;
+use porthold_server::{Node, NodeContext};
 use tokio::net::TcpListener;
 
 use crate::maintenance::{Maintenance, save_progress};
@@ -123,7 +125,7 @@ async fn run_node(
     manifest: LogManifest,
     page_reads: &ReadServer,
 ) -> Result<()> {
-    let storage = porthold_rpc::run_blocking(|| load_storage(directory, manifest)).await?;
+    let storage = porthold_net::run_blocking(|| load_storage(directory, manifest)).await?;
     shared.storage.get_or_init(|| storage);
     let disk = consensus::recover(shared).await?;
     let interval = shared.options.maintenance_interval;

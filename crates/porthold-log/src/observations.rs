@@ -11,8 +11,8 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use porthold_config::{NodeConfig, Role};
 use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
-use porthold_rpc::log_codec::decode_epochs;
-use porthold_rpc::wire::{LogCheckpoint, LogObservation};
+use porthold_protocol::log_codec::decode_epochs;
+use porthold_protocol::wire::{LogCheckpoint, LogObservation};
 
 use crate::LogOptions;
 use crate::consensus::View;

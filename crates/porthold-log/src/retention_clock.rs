@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use porthold_config::Settings;
 use porthold_core::Lsn;
-use porthold_rpc::wire::LogRetentionSamples;
-use porthold_rpc::wire::log_retention_samples::Sample;
+use porthold_protocol::wire::LogRetentionSamples;
+use porthold_protocol::wire::log_retention_samples::Sample;
 
 /// Bounds the number of samples, and so the resolution.
 const SAMPLES_PER_PERIOD: u64 = 64;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::{LastContact, Transport};
+use porthold_net::{LastContact, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -143,7 +143,7 @@ impl Shared {
         operation: impl FnOnce(&Self, &Storage) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = self.clone();
-        let task = porthold_rpc::run_blocking(move || operation(&shared, shared.get_storage()?));
+        let task = porthold_net::run_blocking(move || operation(&shared, shared.get_storage()?));
         self.check_integrity(task.await)
     }
 

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_rpc::LastContact;
+use porthold_net::LastContact;
 use tokio::time::{Instant, sleep};
 
 use crate::state::Shared;

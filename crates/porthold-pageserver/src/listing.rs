@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use porthold_core::{EpochId, Error, Lsn, PageId};
-use porthold_rpc::wire::page_listing_server::PageListing;
-use porthold_rpc::wire::{DiscardedRange, ListPagesReply, ListPagesRequest, encode_status};
+use porthold_protocol::wire::page_listing_server::PageListing;
+use porthold_protocol::wire::{DiscardedRange, ListPagesReply, ListPagesRequest, encode_status};
 use tonic::{Request, Response, Status};
 
 use crate::state::{CurrentStore, run_blocking};

@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
+use porthold_client::LogClient;
 use porthold_config::Role;
 use porthold_core::{Error, LogService, Result};
-use porthold_rpc::page_reads::ReadServer;
-use porthold_rpc::wire::page_listing_server::PageListingServer;
-use porthold_rpc::wire::run_transfer_server::RunTransferServer;
-use porthold_rpc::{
-    AdminCommand, IsolationCause, LastContact, LogClient, Node, NodeContext, NodeState, NodeStatus,
-};
+use porthold_net::{IsolationCause, LastContact};
+use porthold_protocol::wire::page_listing_server::PageListingServer;
+use porthold_protocol::wire::run_transfer_server::RunTransferServer;
+use porthold_protocol::{AdminCommand, NodeState, NodeStatus};
+use porthold_server::ReadServer;
+use porthold_server::{Node, NodeContext};
 use tokio::task::JoinSet;
 use tonic::service::Routes;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::Transport;
-use porthold_rpc::wire::run_transfer_client::RunTransferClient;
-use porthold_rpc::wire::run_transfer_server::RunTransfer;
-use porthold_rpc::wire::{CopyRunsRequest, RunChunk, decode_status, encode_status};
+use porthold_net::Transport;
+use porthold_protocol::wire::run_transfer_client::RunTransferClient;
+use porthold_protocol::wire::run_transfer_server::RunTransfer;
+use porthold_protocol::wire::{CopyRunsRequest, RunChunk, decode_status, encode_status};
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 

@@ -7,8 +7,10 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::{Mutex, RwLock};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{LogService, Result};
-use porthold_rpc::page_reads::{ReadHandler, ReadReply, ReadRequest, ReadServer};
-use porthold_rpc::{NodeState, Transport};
+use porthold_net::Transport;
+use porthold_protocol::NodeState;
+use porthold_protocol::page_reads::{ReadReply, ReadRequest};
+use porthold_server::{ReadHandler, ReadServer};
 use tokio::sync::Notify;
 
 use crate::follower::IngestMode;

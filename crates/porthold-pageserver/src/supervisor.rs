@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use porthold_client::ReadClient;
 use porthold_core::{Error, LogPosition, LogStatus, Lsn};
-use porthold_rpc::NodeState;
-use porthold_rpc::page_reads::ReadClient;
+use porthold_protocol::NodeState;
 use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;

@@ -17,7 +17,7 @@ use porthold_cluster::resp::{Connection, Reply, encode_array_header, encode_bulk
 use porthold_cluster::{Cluster, StartOptions};
 use porthold_config::ClusterSpec;
 use porthold_core::{PAGE_SIZE, PageId, fill_initial_page, set_thread_cpus};
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;

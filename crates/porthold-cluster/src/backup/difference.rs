@@ -1,10 +1,10 @@
 //! Fetches pages and reduces each to its difference from an unwritten page.
 
 use futures::future::try_join_all;
+use porthold_client::PageClient;
 use porthold_core::{
     PAGE_SIZE, PageId, PageRequest, PageService, Patch, Priority, fill_initial_page,
 };
-use porthold_rpc::PageClient;
 use rangemap::RangeSet;
 use tokio::time::Instant;
 

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use porthold_client::LogClient;
 use porthold_core::{LogService, Lsn, PageId, PageRange};
-use porthold_rpc::{LogClient, Transport};
+use porthold_net::Transport;
 use rangemap::RangeSet;
 use rustix::fs::{Advice, fadvise};
 use tokio::time::{Instant, sleep};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use porthold_core::{PAGE_SIZE, PageId, PageRange, PatchView};
-use porthold_rpc::Transport;
+use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::time::Instant;

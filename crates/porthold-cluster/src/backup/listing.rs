@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use porthold_client::LogClient;
 use porthold_core::{EpochId, Error, LogService, Lsn, Result};
-use porthold_rpc::wire::page_listing_client::PageListingClient;
-use porthold_rpc::wire::{ListPagesReply, ListPagesRequest, decode_status};
-use porthold_rpc::{Channel, LogClient, Transport};
+use porthold_net::{Channel, Transport};
+use porthold_protocol::wire::page_listing_client::PageListingClient;
+use porthold_protocol::wire::{ListPagesReply, ListPagesRequest, decode_status};
 use rangemap::RangeSet;
 use tokio::time::{Instant, sleep, timeout};
 

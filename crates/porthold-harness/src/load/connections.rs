@@ -8,7 +8,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
-use porthold_rpc::Stream;
+use porthold_net::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// How long past a command's deadline the server's own `TIMEOUT` reply may take.

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 
 pub use plan::{LoadPlan, Share};
 

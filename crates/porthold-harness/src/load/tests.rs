@@ -6,9 +6,9 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use porthold_cluster::FillerCommit;
 use porthold_compute::{Compute, ComputeConfig, Operation, Transaction};
+use porthold_compute_node::{ClientPort, Limits};
 use porthold_core::REMEMBERED_COMMIT_IDS;
 use porthold_memory::{MemoryLog, MemoryPages};
-use porthold_resp::{ClientPort, Limits};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -65,7 +65,7 @@ impl Fixture {
                 ClientPort::start(
                     listener,
                     compute.clone(),
-                    &porthold_rpc::Transport::default(),
+                    &porthold_net::Transport::default(),
                     Limits::default(),
                 )
                 .unwrap(),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use porthold_cluster::resp::{self, Reply};
-use porthold_rpc::{Stream, Timer};
+use porthold_net::{Stream, Timer};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;

@@ -4,8 +4,8 @@
 //! rewritten about five times. A file is removed whole, once its newest entry has expired.
 
 use porthold_core::{IdAge, Result};
-use porthold_rpc::log_codec::decode_commit_id_entries;
-use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+use porthold_protocol::log_codec::decode_commit_id_entries;
+use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use crate::retention_clock::get_unix_ms;
 use crate::shared::Shared;

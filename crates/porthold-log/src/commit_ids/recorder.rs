@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use porthold_core::{CommitIdEntry, IdAge, Lsn, Result};
-use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
 use crate::retention_clock::get_unix_ms;

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use porthold_core::{
     BloomFilter, CommitId, CommitIdEntry, Error, FileFormat, Lsn, Result, compute_checksum,
 };
-use porthold_rpc::log_codec::decode_commit_id_entries;
-use porthold_rpc::wire::{LogCommitIdFile, LogSnapshot};
+use porthold_protocol::log_codec::decode_commit_id_entries;
+use porthold_protocol::wire::{LogCommitIdFile, LogSnapshot};
 
 use crate::shared::Shared;
 use crate::storage::{Directory, Storage, describe_io, read_commit_id_entries, scan_commit_ids};
@@ -53,7 +53,7 @@ impl FileIndex {
         // If a merge has removed the file, the client asks again.
         let path = directory.locate_commit_ids(&self.file);
         let file =
-            porthold_rpc::retry_open(|| File::open(&path)).map_err(describe_io("open", &path))?;
+            porthold_net::retry_open(|| File::open(&path)).map_err(describe_io("open", &path))?;
         let outcome = file.read_exact_at(block, (FileFormat::HEADER_BYTES + offset) as u64);
         if outcome.is_err() || compute_checksum(block) != self.blocks[index].1 {
             return Err(Error::Corrupt(format!("cannot read block {index} of {}", path.display())));

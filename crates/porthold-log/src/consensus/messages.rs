@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_rpc::log_codec::Packet;
-use porthold_rpc::wire::{LogEntries, LogSnapshot, LogState, RaftMessage, log_entries};
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::{LogEntries, LogSnapshot, LogState, RaftMessage, log_entries};
 use prost::Message as _;
 use raft::eraftpb::{Entry, Message, MessageType};
 

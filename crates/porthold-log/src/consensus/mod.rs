@@ -12,9 +12,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use porthold_core::{Error, LogBatch, Result};
-use porthold_rpc::log_codec::Packet;
-use porthold_rpc::wire::log_state::Writer;
-use porthold_rpc::wire::{LogCheckpoint, LogWriterClaim, RaftMessage};
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::log_state::Writer;
+use porthold_protocol::wire::{LogCheckpoint, LogWriterClaim, RaftMessage};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub(crate) use self::driver::run_driver;

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Result};
-use porthold_rpc::log_codec::{PacketReader, encode_database, split_packets};
-use porthold_rpc::wire::log_peer_client::LogPeerClient;
-use porthold_rpc::wire::{LogEmpty, decode_status};
+use porthold_protocol::log_codec::{PacketReader, encode_database, split_packets};
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
+use porthold_protocol::wire::{LogEmpty, decode_status};
 use raft::eraftpb::{Message, MessageType};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};

@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use porthold_core::{Error, Result};
-use porthold_rpc::Channel;
-use porthold_rpc::log_codec::{PacketReader, encode_database};
-use porthold_rpc::wire::log_peer_client::LogPeerClient;
-use porthold_rpc::wire::log_summary::TermEnd;
-use porthold_rpc::wire::{
+use porthold_net::Channel;
+use porthold_protocol::log_codec::{PacketReader, encode_database};
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
+use porthold_protocol::wire::log_summary::TermEnd;
+use porthold_protocol::wire::{
     LogDiskCondition, LogEntries, LogEntriesRequest, LogRequest, LogSummary, decode_status,
 };
 use tokio::time::{Instant, sleep, timeout};

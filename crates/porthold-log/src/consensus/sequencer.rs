@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use porthold_core::{Epoch, LogBatch, encode_epoch};
-use porthold_rpc::wire::log_state::Writer;
-use porthold_rpc::wire::{LogState, LogWriterClaim};
+use porthold_protocol::wire::log_state::Writer;
+use porthold_protocol::wire::{LogState, LogWriterClaim};
 use prost::Message;
 use raft::eraftpb::Entry;
 

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use porthold_core::Result;
-use porthold_rpc::Channel;
-use porthold_rpc::log_codec::{PacketReader, encode_database};
-use porthold_rpc::wire::log_peer_client::LogPeerClient;
-use porthold_rpc::wire::{LogCommitIdFile, LogSnapshot, LogSnapshotRequest};
+use porthold_net::Channel;
+use porthold_protocol::log_codec::{PacketReader, encode_database};
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
+use porthold_protocol::wire::{LogCommitIdFile, LogSnapshot, LogSnapshotRequest};
 
 use super::recovery::{FRAGMENT_TIMEOUT, call};
 use crate::shared::Shared;
@@ -45,7 +45,7 @@ pub(crate) async fn fetch_snapshot(
         let (_, bytes) = packets.read_packet(FRAGMENT_TIMEOUT).await?;
         let directory = shared.get_storage()?.directory.clone();
         // A damaged copy is no fault of this node's disk.
-        porthold_rpc::run_blocking(move || {
+        porthold_net::run_blocking(move || {
             verify_commit_id_file(&directory, &file, &bytes)?;
             directory.write_commit_ids(&file, &[&bytes])
         })

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use porthold_core::{Error, Lsn, PageId, Patch, Result};
-use porthold_rpc::log_codec::Packet;
-use porthold_rpc::wire::LogPageSet;
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::LogPageSet;
 
 use self::run::{Run, RunBuilder, Step};
 use crate::shared::Shared;

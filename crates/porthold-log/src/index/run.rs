@@ -10,8 +10,8 @@ use bytes::Bytes;
 use porthold_core::{
     Error, LogBatch, Lsn, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
 };
-use porthold_rpc::log_codec::Packet;
-use porthold_rpc::wire::{LogPageSet, log_page_set};
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::{LogPageSet, log_page_set};
 
 use super::discards::Discards;
 use super::page_table::PageTable;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{CommitId, CommitIdEntry, Error, Lsn, Result};
-use porthold_rpc::log_codec::PacketReader;
-use porthold_rpc::wire::{LogCommitIdFile, LogFragment, LogInterval, LogRequest};
+use porthold_protocol::log_codec::PacketReader;
+use porthold_protocol::wire::{LogCommitIdFile, LogFragment, LogInterval, LogRequest};
 use tonic::Streaming;
 
 use super::history::verify_client;

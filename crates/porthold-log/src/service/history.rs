@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use porthold_core::Result;
-use porthold_rpc::wire::{LogCheckpoint, LogLineage};
+use porthold_protocol::wire::{LogCheckpoint, LogLineage};
 
 use super::subscribe::wait_for_lsn;
 use crate::observations::ClientObservation;

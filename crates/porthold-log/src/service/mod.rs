@@ -14,15 +14,15 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use porthold_config::Role;
 use porthold_core::{Error, Lsn};
-use porthold_rpc::log_codec::check_database;
-use porthold_rpc::page_reads::ReadServer;
-use porthold_rpc::require_write_access;
-use porthold_rpc::wire::log_peer_server::LogPeerServer;
-use porthold_rpc::wire::log_server::{Log, LogServer};
-use porthold_rpc::wire::{
+use porthold_net::require_write_access;
+use porthold_protocol::log_codec::check_database;
+use porthold_protocol::wire::log_peer_server::LogPeerServer;
+use porthold_protocol::wire::log_server::{Log, LogServer};
+use porthold_protocol::wire::{
     LogDurableReport, LogEmpty, LogFragment, LogRequest, LogState, LogStatusReply, decode_status,
     encode_status,
 };
+use porthold_server::ReadServer;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 

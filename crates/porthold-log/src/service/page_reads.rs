@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_rpc::page_reads::{Progress, ReadHandler, ReadReply, ReadRequest, ReadServer};
+use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
+use porthold_server::{ReadHandler, ReadServer};
 
 use crate::index::ChangePlan;
 use crate::shared::Shared;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_rpc::log_codec::{PacketReader, check_database};
-use porthold_rpc::require_write_access;
-use porthold_rpc::wire::log_peer_client::LogPeerClient;
-use porthold_rpc::wire::log_peer_server::LogPeer;
-use porthold_rpc::wire::{
+use porthold_net::require_write_access;
+use porthold_protocol::log_codec::{PacketReader, check_database};
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
+use porthold_protocol::wire::log_peer_server::LogPeer;
+use porthold_protocol::wire::{
     LogEmpty, LogEntriesRequest, LogFragment, LogRequest, LogSnapshotRequest, LogSummary,
     RaftMessage, encode_status,
 };

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_rpc::log_codec::{encode_database, split_packet};
-use porthold_rpc::wire::{LogFragment, encode_status};
+use porthold_protocol::log_codec::{encode_database, split_packet};
+use porthold_protocol::wire::{LogFragment, encode_status};
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use porthold_core::{Error, LogBatch, Lsn, Result};
-use porthold_rpc::Timer;
-use porthold_rpc::wire::LogInterval;
+use porthold_net::Timer;
+use porthold_protocol::wire::LogInterval;
 use tokio::time::timeout;
 
 use super::history::SentEpochs;

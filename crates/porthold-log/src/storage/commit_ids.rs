@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 use porthold_core::{CommitIdEntry, Error, FileFormat, Lsn, Record, Result, compute_checksum};
-use porthold_rpc::retry_open;
-use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+use porthold_net::retry_open;
+use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use super::directory::describe_io;
 use super::{Directory, Storage};

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use porthold_core::{DatabaseId, Error, Result};
-use porthold_rpc::retry_open;
-use porthold_rpc::wire::{LogCommitIdFile, LogCommitIdFileKind};
+use porthold_net::retry_open;
+use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind};
 
 use super::Position;
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result};
-use porthold_rpc::log_codec::{decode_epochs, encode_epochs};
-use porthold_rpc::wire::log_state::Writer;
-use porthold_rpc::wire::log_summary::TermEnd;
-use porthold_rpc::wire::{LogCheckpoint, LogState};
+use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
+use porthold_protocol::wire::log_state::Writer;
+use porthold_protocol::wire::log_summary::TermEnd;
+use porthold_protocol::wire::{LogCheckpoint, LogState};
 use prost::Message;
 use raft::eraftpb::Entry;
 

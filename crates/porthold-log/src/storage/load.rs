@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use porthold_core::Result;
-use porthold_rpc::wire::{LogDiskCondition, LogManifest, LogState};
+use porthold_protocol::wire::{LogDiskCondition, LogManifest, LogState};
 use prost::Message;
 
 use super::directory::describe_io;
@@ -57,7 +57,7 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
     let mut bytes = Vec::new();
     loop {
         let path = directory.locate_segment(start.get_segment());
-        let mut file = match porthold_rpc::retry_open(|| File::open(&path)) {
+        let mut file = match porthold_net::retry_open(|| File::open(&path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             outcome => outcome.map_err(describe_io("open", &path))?,
         };

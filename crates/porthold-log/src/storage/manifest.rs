@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use porthold_core::{DatabaseId, Error, FileFormat, Result};
-use porthold_rpc::wire::{LogManifest, LogSnapshot};
+use porthold_protocol::wire::{LogManifest, LogSnapshot};
 use prost::Message;
 
 use super::directory::describe_io;

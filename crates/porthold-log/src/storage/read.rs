@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use porthold_core::{Error, LogBatch, Lsn, Result};
-use porthold_rpc::page_reads::read_cached;
+use porthold_server::read_cached;
 use raft::eraftpb::Entry;
 
 use super::entry_table::Source;

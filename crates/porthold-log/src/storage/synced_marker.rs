@@ -10,7 +10,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use porthold_core::{FileFormat, Result};
-use porthold_rpc::retry_open;
+use porthold_net::retry_open;
 
 use super::directory::describe_io;
 use super::{Directory, Position};

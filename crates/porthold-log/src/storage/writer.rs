@@ -7,8 +7,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use porthold_core::{Error, Result};
-use porthold_rpc::retry_open;
-use porthold_rpc::wire::LogDiskCondition;
+use porthold_net::retry_open;
+use porthold_protocol::wire::LogDiskCondition;
 use tokio::sync::watch;
 
 use super::directory::describe_io;

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, ClusterSpec, Role};
 use porthold_core::{DatabaseId, Deadline, Result};
 use porthold_log::{LogOptions, start_node_with_options};
-use porthold_rpc::{
-    DescriptorBudget, LogClient, Node, NodeContext, NodeState, NodeStatus, Transport,
-};
+use porthold_net::{DescriptorBudget, Transport};
+use porthold_protocol::{NodeState, NodeStatus};
+use porthold_server::{Node, NodeContext};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;

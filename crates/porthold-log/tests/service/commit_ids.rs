@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
+use porthold_client::LogClient;
 use porthold_core::{CommitId, CommitIdEntry, IdAge, LogService, Lsn};
-use porthold_rpc::{AdminCommand, LogClient, NodeState};
+use porthold_protocol::{AdminCommand, NodeState};
 use tokio::time::Instant;
 
 use crate::cluster::{NODE_COUNT, TestCluster, create_deadline, wait_until};

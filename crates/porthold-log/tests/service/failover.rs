@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use porthold_client::LogClient;
 use porthold_core::{Epoch, Error, LogService, Lsn};
-use porthold_rpc::{AdminCommand, LogClient, NodeState, Transport};
+use porthold_net::Transport;
+use porthold_protocol::{AdminCommand, NodeState};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use porthold_client::LogClient;
 use porthold_core::{Epoch, LogService, Lsn};
-use porthold_rpc::{AdminCommand, LogClient, NodeState};
+use porthold_protocol::{AdminCommand, NodeState};
 use tempfile::TempDir;
 use tokio::time::timeout;
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use porthold_core::{DatabaseId, Error, LogService, Lsn};
 use porthold_log::fuzz_file_parsers;
-use porthold_rpc::{AdminCommand, NodeState};
+use porthold_protocol::{AdminCommand, NodeState};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use porthold_client::LogClient;
 use porthold_core::{Error, LogIndex, LogService, Lsn, PageId, Retention};
-use porthold_rpc::{AdminCommand, LogClient};
+use porthold_protocol::AdminCommand;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline, wait_until};

@@ -6,15 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
+use porthold_client::LogClient;
 use porthold_config::DelayRange;
 use porthold_core::{
     CommitId, DatabaseId, Epoch, Error, LogBatch, LogService, LogStatus, Lsn, PAGE_SIZE, PageId,
     Pin, Retention, encode_commit, encode_epoch,
 };
-use porthold_rpc::log_codec::{PacketReader, encode_database, split_packet};
-use porthold_rpc::wire::log_client::LogClient as LogStub;
-use porthold_rpc::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
-use porthold_rpc::{LogClient, Transport};
+use porthold_net::Transport;
+use porthold_protocol::log_codec::{PacketReader, encode_database, split_packet};
+use porthold_protocol::wire::log_client::LogClient as LogStub;
+use porthold_protocol::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{

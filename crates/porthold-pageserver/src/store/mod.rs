@@ -28,8 +28,8 @@ use porthold_config::ClusterConfig;
 use porthold_core::{
     DatabaseId, EpochId, Error, Lineage, LogBatch, Lsn, PageId, PageImage, Record, Result,
 };
-use porthold_rpc::log_codec::decode_epochs;
-use porthold_rpc::page_reads::Progress;
+use porthold_protocol::log_codec::decode_epochs;
+use porthold_protocol::page_reads::Progress;
 use smallvec::SmallVec;
 
 use self::directory::Directory;

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, BufMut};
 use porthold_core::{Error, FileFormat, Lsn, PageId, PatchView, Result, compute_checksum};
-use porthold_rpc::page_reads::read_cached;
+use porthold_server::read_cached;
 
 use super::ShardIdentity;
 use super::entry::visit_patches;

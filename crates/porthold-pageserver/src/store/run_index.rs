@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, TryGetError};
 use porthold_core::{BloomFilter, Error, FileFormat, Lineage, Lsn, PageId, Result};
-use porthold_rpc::log_codec::{decode_epochs, encode_epochs};
+use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
 
 use super::discards::{AlignedRange, Discards};
 

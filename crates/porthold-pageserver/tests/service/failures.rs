@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use porthold_core::{Deadline, Error, Lsn, PageId, PageRequest, PageService};
-use porthold_rpc::AdminCommand::{HoldLag, StopIngest};
-use porthold_rpc::NodeState;
+use porthold_protocol::AdminCommand::{HoldLag, StopIngest};
+use porthold_protocol::NodeState;
 
 use crate::fixture::{Service, create_request, wait_until};
 

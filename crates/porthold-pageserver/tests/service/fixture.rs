@@ -6,13 +6,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use porthold_client::PageClient;
 use porthold_config::{ClusterConfig, ClusterSpec, Role};
 use porthold_core::{
     DatabaseId, Deadline, Lsn, PageId, PageImage, PageRequest, PageService, Priority, Result,
 };
 use porthold_memory::{MemoryLog, MemoryPages};
+use porthold_net::Transport;
 use porthold_pageserver::start_node_with_log;
-use porthold_rpc::{AdminCommand, Node, NodeContext, NodeState, PageClient, Transport};
+use porthold_protocol::{AdminCommand, NodeState};
+use porthold_server::{Node, NodeContext};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 

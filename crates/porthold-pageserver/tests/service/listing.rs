@@ -3,9 +3,10 @@
 use porthold_config::Role;
 use porthold_core::{EpochId, Error, LogService};
 use porthold_memory::MemoryLog;
-use porthold_rpc::wire::page_listing_client::PageListingClient;
-use porthold_rpc::wire::{ListPagesRequest, decode_status};
-use porthold_rpc::{NodeState, Transport};
+use porthold_net::Transport;
+use porthold_protocol::NodeState;
+use porthold_protocol::wire::page_listing_client::PageListingClient;
+use porthold_protocol::wire::{ListPagesRequest, decode_status};
 
 use crate::fixture::{Service, wait_until};
 

@@ -1,12 +1,13 @@
 //! The client against a scripted node that sends late, duplicate and damaged replies.
 
 use futures::stream::{BoxStream, StreamExt};
+use porthold_client::PageClient;
 use porthold_config::ClusterSpec;
 use porthold_core::{DatabaseId, Error, Lsn, PAGE_SIZE, PageService};
-use porthold_rpc::page_reads::compute_reply_checksum;
-use porthold_rpc::wire::page_reads_server::{PageReads, PageReadsServer};
-use porthold_rpc::wire::{PageRead, PageReadBatch, PageReply, PageReplyBatch, ReadProgress};
-use porthold_rpc::{PageClient, Transport};
+use porthold_net::Transport;
+use porthold_protocol::page_reads::compute_reply_checksum;
+use porthold_protocol::wire::page_reads_server::{PageReads, PageReadsServer};
+use porthold_protocol::wire::{PageRead, PageReadBatch, PageReply, PageReplyBatch, ReadProgress};
 use tokio::sync::mpsc;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};

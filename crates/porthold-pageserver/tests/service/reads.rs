@@ -8,7 +8,7 @@ use porthold_config::DelayRange;
 use porthold_core::{
     Deadline, Error, Lsn, PageId, PageRequest, PageService, Pin, Priority, Retention,
 };
-use porthold_rpc::AdminCommand::{HoldLag, StopIngest};
+use porthold_protocol::AdminCommand::{HoldLag, StopIngest};
 
 use crate::fixture::{Service, create_request, wait_until};
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use porthold_cluster::write_file;
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, split_address};
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType,
     ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose,

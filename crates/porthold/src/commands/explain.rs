@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use porthold_core::{Lsn, PageId};
-use porthold_rpc::{ExplainRequest, ReadExplanation};
+use porthold_protocol::{ExplainRequest, ReadExplanation};
 
 use super::output::{format_optional, print_line};
 use crate::arguments::Target;

@@ -17,10 +17,12 @@ use hyper_util::service::TowerToHyperService;
 use porthold_cluster::Error;
 use porthold_cluster::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_rpc::{
-    Access, AdminCommand, ConnectionLimits, ConnectionPermit, ConnectionTable, ExplainRequest,
-    HotListRequest, Listener, Node, NodeState, PeerKind, PortFull, ReadExplanation, Transport,
+use porthold_net::{
+    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
+    Transport,
 };
+use porthold_protocol::{AdminCommand, ExplainRequest, HotListRequest, NodeState, ReadExplanation};
+use porthold_server::Node;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::metrics::{collect_process_metrics, format_prometheus};

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use porthold_cluster::admin::ProcessStatus;
 use porthold_config::Role;
-use porthold_rpc::NodeState;
+use porthold_protocol::NodeState;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Adds memory and CPU use to `metrics`.

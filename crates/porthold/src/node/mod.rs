@@ -13,9 +13,9 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use porthold_cluster::{DataDirectory, RebuildMarker};
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
-use porthold_rpc::{
-    Credentials, DescriptorBudget, Node, NodeContext, NodeState, Transport, Workers,
-};
+use porthold_net::{Credentials, DescriptorBudget, Transport, Workers};
+use porthold_protocol::NodeState;
+use porthold_server::{Node, NodeContext};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -153,7 +153,7 @@ async fn serve_node(
 
 async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>> {
     match context.node.role {
-        Role::Primary | Role::Replica => porthold_resp::start_node(context).await,
+        Role::Primary | Role::Replica => porthold_compute_node::start_node(context).await,
         Role::Log => porthold_log::start_node(context).await,
         Role::Page => porthold_pageserver::start_node(context).await,
     }

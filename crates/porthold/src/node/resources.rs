@@ -3,7 +3,7 @@
 use anyhow::Result;
 use porthold_config::{ClusterConfig, NodeConfig, Role, split_address};
 use porthold_core::set_thread_cpus;
-use porthold_rpc::Workers;
+use porthold_net::Workers;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 use crate::process::{count_cpus, refuse};

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use porthold_core::PAGE_SIZE;
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};

@@ -6,10 +6,11 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
+use porthold_client::LogClient;
 use porthold_cluster::Cluster;
 use porthold_config::ClusterConfig;
 use porthold_core::{Deadline, Error, LogService, WriterIdentity};
-use porthold_rpc::{Credentials, LogClient, Transport};
+use porthold_net::{Credentials, Transport};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{

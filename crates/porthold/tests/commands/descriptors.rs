@@ -10,9 +10,9 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use porthold_cluster::Cluster;
-use porthold_rpc::wire::LogRequest;
-use porthold_rpc::wire::log_client::LogClient;
-use porthold_rpc::{Credentials, Stream, Transport};
+use porthold_net::{Credentials, Stream, Transport};
+use porthold_protocol::wire::LogRequest;
+use porthold_protocol::wire::log_client::LogClient;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Runtime;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use porthold_client::{LogClient, PageClient};
 use porthold_embed::{
     BlockingCompute, ClusterHandle, Error, Lsn, OpenMode, Operation, PAGE_SIZE, PageId, Position,
     Slice, Transaction,
 };
-use porthold_rpc::{LogClient, PageClient, Transport};
+use porthold_net::Transport;
 
 use crate::fixture::Workspace;
 

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use porthold_cluster::resp::{Connection, Reply};
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 
 use crate::fixture::{Workspace, call, retry_until_ok, send_http_get, wait_until};
 

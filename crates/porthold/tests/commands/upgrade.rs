@@ -7,7 +7,7 @@ use std::process::Command;
 
 use porthold_cluster::Cluster;
 use porthold_core::PAGE_SIZE;
-use porthold_rpc::Credentials;
+use porthold_net::Credentials;
 use serde::Deserialize;
 use serde_json::json;
 

@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Lsn, Result};
-use porthold_rpc::log_codec::Packet;
-use porthold_rpc::wire::RaftMessage;
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::RaftMessage;
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};

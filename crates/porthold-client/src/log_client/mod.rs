@@ -1,0 +1,277 @@
+//! The client of the log service.
+
+mod bulk_reads;
+mod id_search;
+mod nodes;
+mod observation;
+mod status;
+mod subscription;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use futures::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
+use porthold_config::{ClusterConfig, Role};
+use porthold_core::{
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage,
+    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
+    PageRecord, Result, WriterIdentity,
+};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
+pub(crate) use self::observation::Observation;
+use self::writer::Writer;
+use crate::PageClient;
+use crate::ReadClient;
+use porthold_net::Delay;
+use porthold_net::Transport;
+use porthold_protocol::page_reads::ReadRequest;
+use porthold_protocol::wire::LogDurableReport;
+
+/// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// The most batches that the injected stream delay holds.
+const MAX_DELAYED_BATCHES: usize = 256;
+
+type Reports = Arc<Mutex<BTreeMap<String, Lsn>>>;
+
+/// A [`LogService`] on the log nodes of a cluster. It follows the leader and retries by itself.
+pub struct LogClient {
+    nodes: Arc<Nodes>,
+    runtime: Handle,
+    status_waiters: mpsc::Sender<status::Waiter>,
+    id_waiters: mpsc::Sender<id_search::Waiter>,
+    /// Created on first use, because page nodes never need it.
+    page_reads: OnceLock<Result<ReadClient>>,
+    transport: Transport,
+    /// The node that last answered a request for a page set.
+    page_set_index: AtomicUsize,
+    reports: Reports,
+    report_task: OnceLock<AbortOnDropHandle<()>>,
+    _request_tasks: [AbortOnDropHandle<()>; 2],
+    _save_task: Option<AbortOnDropHandle<()>>,
+}
+
+impl LogClient {
+    /// Creates a client, inside a Tokio runtime. `client_name` selects the node that it prefers.
+    pub fn new(
+        cluster: Arc<ClusterConfig>,
+        transport: Transport,
+        client_name: &str,
+    ) -> Result<Self> {
+        let nodes = Arc::new(Nodes::new(cluster, transport.clone(), client_name)?);
+        let (status_waiters, queue) = mpsc::channel(status::MAX_WAITERS);
+        let status_task = tokio::spawn(status::serve_waiters(nodes.clone(), queue));
+        let (id_waiters, queue) = mpsc::channel(id_search::MAX_WAITERS);
+        let id_task = tokio::spawn(id_search::serve_waiters(nodes.clone(), queue));
+        Ok(Self {
+            id_waiters,
+            page_set_index: AtomicUsize::new(nodes.preferred_index),
+            nodes,
+            runtime: Handle::current(),
+            status_waiters,
+            page_reads: OnceLock::new(),
+            transport,
+            reports: Reports::default(),
+            report_task: OnceLock::new(),
+            _request_tasks: [status_task, id_task].map(AbortOnDropHandle::new),
+            _save_task: None,
+        })
+    }
+
+    /// Keeps the highest position that this client has seen in `last-record` in `directory`.
+    /// After a restart, the log nodes can then still tell if they have lost what it has seen.
+    #[must_use]
+    pub fn with_observation_file(self, directory: &Path) -> Self {
+        let path = directory.join("last-record");
+        let (observation, database) = (self.nodes.observation.clone(), self.nodes.cluster.database);
+        observation.load_position(&path, database);
+        let save_task = self.runtime.spawn(observation.save_positions(path, database));
+        Self { _save_task: Some(AbortOnDropHandle::new(save_task)), ..self }
+    }
+
+    /// Starts a client of the page nodes that takes only images of this client's history.
+    ///
+    /// # Errors
+    ///
+    /// As [`PageClient::new`].
+    pub fn connect_pages(&self) -> Result<PageClient> {
+        let Nodes { cluster, observation, .. } = &*self.nodes;
+        PageClient::with_observation(
+            cluster.clone(),
+            &self.transport,
+            &observation.client,
+            Some(observation),
+        )
+    }
+
+    /// Adds the payload bytes received of each kind, and the counters of per-page reads.
+    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+        for (name, counter) in [
+            ("log_subscription_bytes_total", &self.nodes.subscription_bytes),
+            ("log_subscription_connects_total", &self.nodes.subscription_connects),
+            ("log_page_set_bytes_total", &self.nodes.page_set_bytes),
+            ("log_page_read_bytes_total", &self.nodes.page_read_bytes),
+            ("log_commit_id_bytes_total", &self.nodes.commit_id_bytes),
+        ] {
+            metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
+        }
+        if let Some(Ok(page_reads)) = self.page_reads.get() {
+            page_reads.collect_metrics("log_page_read", metrics);
+        }
+    }
+
+    fn get_page_reads(&self) -> Result<&ReadClient> {
+        let cluster = &self.nodes.cluster;
+        if !cluster.settings.log_page_reads {
+            return Err(Error::Unsupported("per-page log reads"));
+        }
+        let page_reads = self.page_reads.get_or_init(|| {
+            let _runtime = self.runtime.enter();
+            let (nodes, observation) =
+                (cluster.list_nodes(Role::Log), Some(&self.nodes.observation));
+            ReadClient::with_observation(cluster.database, nodes, &self.transport, observation)
+        });
+        page_reads.as_ref().map_err(Error::clone)
+    }
+}
+
+impl LogIndex for LogClient {
+    fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
+        let PageChangesRequest { page, after_lsn, through_lsn, priority, deadline } = request;
+        Box::pin(async move {
+            let (need_lsn, low_lsn, high_lsn) = (through_lsn, after_lsn, through_lsn);
+            let request = ReadRequest { page, need_lsn, low_lsn, high_lsn, priority, deadline };
+            let reply = self.get_page_reads()?.read(request).await?;
+            count_bytes(&self.nodes.page_read_bytes, &reply.bytes);
+            // The bytes are empty, or the LSN of the last change and the fold of every change.
+            let record = reply.bytes.first_chunk().map(|lsn| PageRecord {
+                lsn: Lsn(u64::from_le_bytes(*lsn)),
+                record: Some(reply.bytes.slice(lsn.len()..)),
+            });
+            let (after_lsn, through_lsn) = (reply.low_lsn, reply.high_lsn);
+            Ok(PageChanges { page, after_lsn, through_lsn, records: Vec::from_iter(record) })
+        })
+    }
+
+    fn read_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<ChangedPages>> {
+        Box::pin(run_until(deadline, through_lsn, async move {
+            let first_index = self.page_set_index.load(Ordering::Relaxed);
+            let (index, changed_pages) =
+                bulk_reads::read_changed_pages(&self.nodes, first_index, after_lsn, through_lsn)
+                    .await?;
+            self.page_set_index.store(index, Ordering::Relaxed);
+            Ok(changed_pages)
+        }))
+    }
+}
+
+impl LogService for LogClient {
+    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
+        Box::pin(run_until(deadline, Lsn(0), async {
+            let (waiter, status) = oneshot::channel();
+            self.status_waiters.send(waiter).await.ok();
+            status.await.map_err(|_| describe_stopped())?
+        }))
+    }
+
+    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
+        let _runtime = self.runtime.enter();
+        let batches = subscription::subscribe(self.nodes.clone(), start_lsn);
+        Delay::new(self.nodes.cluster.injection.log_stream_delay)
+            .delay_stream(batches, MAX_DELAYED_BATCHES)
+            .unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
+    }
+
+    fn open_writer(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
+        Box::pin(run_until(deadline, Lsn(0), async move {
+            let writer = Writer::open(self.nodes.clone(), previous_epoch, identity).await?;
+            Ok(Box::new(writer) as Box<dyn LogWriter>)
+        }))
+    }
+
+    fn read_commit_ids(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxStream<'static, Result<CommitIdBatch>> {
+        bulk_reads::read_commit_ids(self.nodes.clone(), after_lsn, through_lsn, deadline).boxed()
+    }
+
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        Box::pin(run_until(deadline, through_lsn, async move {
+            let (reply, search) = oneshot::channel();
+            self.id_waiters.send(id_search::Waiter { id, through_lsn, reply }).await.ok();
+            search.await.map_err(|_| describe_stopped())?
+        }))
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        self.nodes.observation.get_lineage()
+    }
+
+    fn find_expired_lsn(&self, retention: Duration) -> Lsn {
+        let (log_retention, expired_lsn) = *self.nodes.expired_commit.lock();
+        if log_retention >= retention { expired_lsn } else { Lsn(0) }
+    }
+
+    fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
+        self.nodes.observation.observe_lsn(lsn);
+        self.reports.lock().insert(node.into(), lsn);
+        self.report_task.get_or_init(|| {
+            let (nodes, reports) = (self.nodes.clone(), self.reports.clone());
+            AbortOnDropHandle::new(self.runtime.spawn(async move {
+                let indexes = 0..nodes.get_count();
+                join_all(indexes.map(|index| send_reports(&nodes, index, &reports))).await;
+            }))
+        });
+    }
+}
+
+fn describe_stopped() -> Error {
+    Error::Unavailable("the log client has stopped".into())
+}
+
+/// Sends the latest reports to node `index` periodically, on a new connection after a failure.
+async fn send_reports(nodes: &Nodes, index: usize, reports: &Reports) {
+    while let Ok(mut stub) = nodes.connect(index) {
+        let mut is_healthy = true;
+        while is_healthy {
+            let latest = reports.lock().clone();
+            for (node, Lsn(durable_lsn)) in latest {
+                let (database, observation) =
+                    (nodes.database.clone(), Some(nodes.observation.encode()));
+                let report = LogDurableReport { database, node, durable_lsn, observation };
+                let outcome = timeout(ATTEMPT_TIMEOUT, stub.report_durable_lsn(report)).await;
+                is_healthy &= matches!(outcome, Ok(Ok(_)));
+            }
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+}

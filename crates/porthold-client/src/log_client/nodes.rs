@@ -1,0 +1,164 @@
+//! Connections to the log nodes, and the choice among them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use porthold_config::{ClusterConfig, Role};
+use porthold_core::{Deadline, Error, Lsn, Result, compute_checksum};
+use prost::Message;
+use tokio::time::{sleep, timeout, timeout_at};
+use tonic::{Response, Status, Streaming};
+
+use super::observation::Observation;
+use porthold_net::{Channel, Transport};
+use porthold_protocol::log_codec::{PacketReader, encode_database};
+use porthold_protocol::wire::log_client::LogClient as Stub;
+use porthold_protocol::wire::{LogFragment, LogRequest, decode_status};
+
+/// A node that sends nothing for this long is presumed lost. Nodes send heartbeats every 100 ms.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The limit of one attempt on one node, after which it is repeated on a new connection.
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// What every part of a client shares.
+#[derive(Debug)]
+pub(super) struct Nodes {
+    pub cluster: Arc<ClusterConfig>,
+    pub database: Bytes,
+    /// The node that this client reads from while every node is healthy.
+    pub preferred_index: usize,
+    pub observation: Arc<Observation>,
+    /// From the last status: a retention period, and a commit that is at least that old.
+    pub expired_commit: Mutex<(Duration, Lsn)>,
+    pub subscription_bytes: AtomicU64,
+    pub subscription_connects: AtomicU64,
+    pub page_set_bytes: AtomicU64,
+    pub page_read_bytes: AtomicU64,
+    pub commit_id_bytes: AtomicU64,
+    addresses: Vec<String>,
+    transport: Transport,
+}
+
+impl Nodes {
+    pub fn new(cluster: Arc<ClusterConfig>, transport: Transport, client: &str) -> Result<Self> {
+        let addresses: Vec<_> =
+            cluster.list_nodes(Role::Log).map(|node| node.address.clone()).collect();
+        if addresses.is_empty() {
+            return Err(Error::Invalid("the cluster file has no log node".into()));
+        }
+        // Numbered names are spread exactly evenly, and any other name by its hash.
+        let prefix = client.trim_end_matches(|character: char| character.is_ascii_digit());
+        let number = client[prefix.len()..].parse::<u32>().unwrap_or(0);
+        let spread = compute_checksum(prefix.as_bytes()).wrapping_add(number) as usize;
+        Ok(Self {
+            database: encode_database(cluster.database),
+            preferred_index: spread % addresses.len(),
+            observation: Arc::new(Observation::new(client)),
+            cluster,
+            addresses,
+            transport,
+            expired_commit: Mutex::default(),
+            subscription_bytes: AtomicU64::new(0),
+            subscription_connects: AtomicU64::new(0),
+            page_set_bytes: AtomicU64::new(0),
+            page_read_bytes: AtomicU64::new(0),
+            commit_id_bytes: AtomicU64::new(0),
+        })
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.addresses.len()
+    }
+
+    /// Opens a new connection. A stream that has its own never queues behind bulk data, and never
+    /// inherits the TCP retransmission backoff of a partition that has healed.
+    pub fn connect(&self, index: usize) -> Result<Stub<Channel>> {
+        Ok(Stub::new(self.transport.connect(&self.addresses[index])?))
+    }
+
+    /// Returns the first request of a call.
+    pub fn create_request(&self, after_lsn: Lsn, through_lsn: Lsn) -> LogRequest {
+        LogRequest {
+            database: self.database.clone(),
+            after_lsn: after_lsn.0,
+            through_lsn: through_lsn.0,
+            observation: Some(self.observation.encode()),
+        }
+    }
+
+    pub fn create_reader<Header: Message + Default>(
+        &self,
+        response: Result<Response<Streaming<LogFragment>>, Status>,
+    ) -> Result<PacketReader<Header>> {
+        Ok(PacketReader::new(self.cluster.database, response.map_err(decode_status)?.into_inner()))
+    }
+
+    /// Runs `attempt` on node `first_index`, and on one more node after each failure or
+    /// `hedge_delay`. Retries until one succeeds or a majority refuses permanently.
+    pub async fn race<T, Attempt: Future<Output = Result<T>>>(
+        &self,
+        first_index: usize,
+        hedge_delay: Duration,
+        attempt: impl Fn(usize) -> Attempt,
+    ) -> Result<T> {
+        let attempt = &attempt;
+        let run_attempt = |index: usize, is_retry: bool| async move {
+            if is_retry {
+                sleep(RETRY_DELAY).await;
+            }
+            (index, timeout(ATTEMPT_TIMEOUT, attempt(index)).await)
+        };
+        let node_count = self.get_count();
+        let mut attempts = FuturesUnordered::new();
+        let (mut started_count, mut refusal_count) = (0, 0);
+        loop {
+            if started_count < node_count {
+                attempts.push(run_attempt((first_index + started_count) % node_count, false));
+                started_count += 1;
+            }
+            tokio::select! {
+                Some((index, outcome)) = attempts.next() => match outcome {
+                    Ok(Ok(value)) => return Ok(value),
+                    Ok(Err(error @ (Error::Fenced { .. } | Error::Diverged(_)))) => return Err(error),
+                    Ok(Err(error)) if is_permanent(&error) => {
+                        refusal_count += 1;
+                        if refusal_count > node_count / 2 {
+                            return Err(error);
+                        }
+                    }
+                    _ => attempts.push(run_attempt(index, true)),
+                },
+                () = sleep(hedge_delay), if started_count < node_count => {}
+            }
+        }
+    }
+}
+
+/// Returns whether the same request to the same node would fail again.
+pub(super) fn is_permanent(error: &Error) -> bool {
+    use Error::{Diverged, Fenced, Invalid, TooOld, Unauthorized, Unsupported};
+    matches!(
+        error,
+        Diverged(_) | Fenced { .. } | Invalid(_) | TooOld { .. } | Unauthorized(_) | Unsupported(_)
+    )
+}
+
+pub(super) fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {
+    counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+}
+
+/// Fails with [`Error::Timeout`] unless `operation` finishes by `deadline`.
+pub(super) async fn run_until<T>(
+    deadline: Deadline,
+    need_lsn: Lsn,
+    operation: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let timeout = |_| Error::Timeout { waiting_on: "log".into(), need_lsn, have_lsn: Lsn(0) };
+    timeout_at(deadline, operation).await.map_err(timeout)?
+}

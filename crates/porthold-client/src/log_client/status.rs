@@ -1,0 +1,92 @@
+//! Status reads. Concurrent calls share one round trip to the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use porthold_core::{Epoch, Error, LogStatus, Lsn, Record, Result, Retention, WriterIdentity};
+use tokio::sync::{mpsc, oneshot};
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT};
+use porthold_protocol::log_codec::PacketReader;
+use porthold_protocol::wire::{LogRequest, LogStatusReply};
+
+pub(super) const MAX_WAITERS: usize = 4096;
+
+pub(super) type Waiter = oneshot::Sender<Result<LogStatus>>;
+
+struct Connection {
+    requests: mpsc::Sender<LogRequest>,
+    replies: PacketReader<LogStatusReply>,
+}
+
+/// Answers the waiters in `queue` until it closes.
+pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<Waiter>) {
+    let mut leader = None;
+    let mut waiters = Vec::new();
+    // Invariant 9: a waiter gets only the reply to a request that was sent after it arrived.
+    while queue.recv_many(&mut waiters, MAX_WAITERS).await > 0 {
+        let reply = tokio::select! {
+            biased;
+            reply = query_leader(&nodes, &mut leader) => reply,
+            _ = join_all(waiters.iter_mut().map(Waiter::closed)) => {
+                waiters.clear();
+                continue;
+            }
+        };
+        let status = reply.and_then(|reply| {
+            let outcome =
+                nodes.observation.observe_reply(Lsn(reply.end_lsn), reply.lineage.as_ref());
+            outcome.inspect_err(|_| leader = None)?;
+            *nodes.expired_commit.lock() =
+                (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
+            decode_status_reply(reply)
+        });
+        for waiter in waiters.drain(..) {
+            waiter.send(status.clone()).ok();
+        }
+    }
+}
+
+/// Cancel safe: `leader` is empty while a request is outstanding, so no late reply is ever read.
+async fn query_leader(nodes: &Nodes, leader: &mut Option<Connection>) -> Result<LogStatusReply> {
+    if let Some(mut connection) = leader.take()
+        && connection.requests.try_send(LogRequest::default()).is_ok()
+        && let Ok((reply, _)) = connection.replies.read_packet(SILENCE_TIMEOUT).await
+    {
+        *leader = Some(connection);
+        return Ok(reply);
+    }
+    let attempt = |index| async move {
+        let (requests, receiver) = mpsc::channel(1);
+        requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).expect("the channel is new");
+        let response = nodes.connect(index)?.read_status(ReceiverStream::new(receiver)).await;
+        let mut replies = nodes.create_reader(response)?;
+        let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;
+        Ok((Connection { requests, replies }, reply))
+    };
+    let (connection, reply) = nodes.race(0, Duration::ZERO, attempt).await?;
+    *leader = Some(connection);
+    Ok(reply)
+}
+
+fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {
+    let state = reply.state.unwrap_or_default();
+    let retention = if state.retention_record.is_empty() {
+        Retention::default()
+    } else if let (Record::Retention(retention), _) = Record::decode(&state.retention_record)? {
+        retention
+    } else {
+        return Err(Error::Corrupt("retention_record is another kind of record".into()));
+    };
+    let claim = state.writer.and_then(|writer| writer.claim);
+    Ok(LogStatus {
+        end_lsn: Lsn(reply.end_lsn),
+        epoch: Epoch(claim.as_ref().map_or(0, |claim| claim.epoch)),
+        writer: claim.map(|claim| WriterIdentity { name: claim.name, address: claim.address }),
+        is_writer_active: reply.is_writer_active,
+        is_writer_silent: reply.is_writer_silent,
+        retention,
+    })
+}

@@ -1,0 +1,148 @@
+//! A subscription that moves between nodes without a gap or a repeat.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::stream::{self, Stream};
+use porthold_core::{Error, LogBatch, Lsn, Result};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, count_bytes};
+use porthold_protocol::log_codec::PacketReader;
+use porthold_protocol::wire::LogInterval;
+
+/// A node follows its last records with a heartbeat within 10 ms, so this much silence after
+/// records starts a connection to another node. The first of the two to send anything is kept.
+const BUSY_SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
+/// Silence is more often an overloaded machine than a lost node, and new connections add to its
+/// load. So each timeout multiplies the next by 4, up to this factor, until none occurs for a while.
+const MAX_BACKOFF_FACTOR: u32 = 16;
+const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// How often a subscription on another node tries to return to its preferred node.
+const REBALANCE_INTERVAL: Duration = Duration::from_secs(3);
+
+struct Source {
+    index: usize,
+    packets: PacketReader<LogInterval>,
+    silence_timeout: Duration,
+}
+
+struct Subscription {
+    nodes: Arc<Nodes>,
+    position: Lsn,
+    source: Option<Source>,
+    rebalance: Option<AbortOnDropHandle<Option<Source>>>,
+    rebalance_at: Instant,
+    backoff_factor: u32,
+    timed_out_at: Instant,
+}
+
+/// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
+pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
+    let rebalance_at = Instant::now() + REBALANCE_INTERVAL;
+    let subscription = Subscription {
+        nodes,
+        position: start_lsn,
+        source: None,
+        rebalance: None,
+        rebalance_at,
+        backoff_factor: 1,
+        timed_out_at: Instant::now(),
+    };
+    stream::try_unfold(subscription, |mut subscription| async move {
+        Ok(Some((subscription.read_batch().await?, subscription)))
+    })
+}
+
+/// Subscribes on one node, which confirms with a heartbeat that it can serve `position`.
+async fn open_source(nodes: &Nodes, index: usize, position: Lsn) -> Result<Source> {
+    let response = nodes.connect(index)?.subscribe(nodes.create_request(position, position)).await;
+    let mut packets = nodes.create_reader(response)?;
+    let (heartbeat, _): (LogInterval, _) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
+    nodes.observation.observe_reply(Lsn(0), heartbeat.lineage.as_ref())?;
+    nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
+    Ok(Source { index, packets, silence_timeout: SILENCE_TIMEOUT })
+}
+
+async fn find_source(nodes: &Nodes, first_index: usize, position: Lsn) -> Result<Source> {
+    nodes.race(first_index, HEDGE_DELAY, |index| open_source(nodes, index, position)).await
+}
+
+impl Subscription {
+    async fn read_batch(&mut self) -> Result<LogBatch> {
+        loop {
+            self.return_to_preferred_node().await;
+            let (nodes, position) = (&*self.nodes, self.position);
+            let Some(source) = &mut self.source else {
+                self.source = Some(find_source(nodes, nodes.preferred_index, position).await?);
+                continue;
+            };
+            if self.timed_out_at.elapsed() > BACKOFF_RESET_INTERVAL {
+                self.backoff_factor = 1;
+            }
+            let next_index = source.index + 1;
+            let silence_timeout =
+                MAX_SILENCE_TIMEOUT.min(source.silence_timeout * self.backoff_factor);
+            let replacement = async {
+                sleep(silence_timeout).await;
+                self.backoff_factor = MAX_BACKOFF_FACTOR.min(self.backoff_factor * 4);
+                self.timed_out_at = Instant::now();
+                Box::pin(find_source(nodes, next_index, position)).await
+            };
+            let fragment = tokio::select! {
+                biased;
+                fragment = source.packets.read_fragment() => fragment,
+                replacement = replacement => {
+                    self.source = Some(replacement?);
+                    continue;
+                }
+            };
+            source.silence_timeout = SILENCE_TIMEOUT;
+            match fragment {
+                Ok(None) => {}
+                Ok(Some((interval, bytes))) if interval.after_lsn <= position.0 => {
+                    count_bytes(&nodes.subscription_bytes, &bytes);
+                    // Only records show that their interval is committed.
+                    let end_lsn = Lsn(if bytes.is_empty() { 0 } else { interval.through_lsn });
+                    nodes.observation.observe_reply(end_lsn, interval.lineage.as_ref())?;
+                    // A source that was opened in the background repeats what arrived meanwhile.
+                    let repeated_bytes = (position.0 - interval.after_lsn) as usize;
+                    if repeated_bytes < bytes.len() {
+                        source.silence_timeout = BUSY_SILENCE_TIMEOUT;
+                        let bytes = bytes.slice(repeated_bytes..);
+                        let batch = LogBatch { start_lsn: position, bytes };
+                        self.position = batch.end_lsn();
+                        return Ok(batch);
+                    }
+                }
+                Err(error @ Error::Invalid(_)) => return Err(error),
+                Ok(Some(_)) | Err(_) => {
+                    self.source = Some(find_source(nodes, next_index, position).await?);
+                }
+            }
+        }
+    }
+
+    /// Keeps subscribers spread after failures. It never waits for the preferred node.
+    async fn return_to_preferred_node(&mut self) {
+        let preferred_index = self.nodes.preferred_index;
+        if let Some(task) = self.rebalance.take_if(|task| task.is_finished()) {
+            if let Ok(Some(source)) = task.await {
+                self.source = Some(source);
+            }
+        } else if self.source.as_ref().is_some_and(|source| source.index != preferred_index)
+            && Instant::now() >= self.rebalance_at
+        {
+            self.rebalance_at = Instant::now() + REBALANCE_INTERVAL;
+            let (nodes, position) = (self.nodes.clone(), self.position);
+            self.rebalance = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                let source = open_source(&nodes, preferred_index, position);
+                timeout(SILENCE_TIMEOUT, source).await.ok()?.ok()
+            })));
+        }
+    }
+}

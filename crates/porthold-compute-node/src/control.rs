@@ -1,0 +1,90 @@
+//! The `SNAPSHOT.*` and `CACHE.*` commands.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use porthold_compute::Compute;
+use porthold_config::parse_size;
+use porthold_core::{Deadline, Lsn, Result};
+
+use crate::arguments::DEFAULT_TIMEOUT;
+use crate::parser::Arguments;
+use crate::reply::ReplyBuffer;
+
+/// A validated command that manages pins or the cache.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ControlCommand {
+    Pin { lsn: Lsn, ttl: Duration },
+    Renew { pin: u64, ttl: Duration },
+    Unpin { pin: u64 },
+    ListPins,
+    ClearCache,
+    ResizeCache { size: ByteSize },
+}
+
+impl ControlCommand {
+    /// Returns `None` if `name`, in upper case, is not a control command.
+    pub(crate) fn parse(name: &[u8], mut arguments: Arguments<'_>) -> Result<Option<Self>> {
+        let take_ttl =
+            |arguments: &mut Arguments<'_>| arguments.take_u64("ttl_ms").map(Duration::from_millis);
+        let command = match name {
+            b"SNAPSHOT.PIN" => {
+                Self::Pin { lsn: arguments.take_lsn()?, ttl: take_ttl(&mut arguments)? }
+            }
+            b"SNAPSHOT.RENEW" => {
+                Self::Renew { pin: arguments.take_u64("pin")?, ttl: take_ttl(&mut arguments)? }
+            }
+            b"SNAPSHOT.UNPIN" => Self::Unpin { pin: arguments.take_u64("pin")? },
+            b"SNAPSHOT.LIST" => Self::ListPins,
+            b"CACHE.CLEAR" => Self::ClearCache,
+            b"CACHE.RESIZE" => {
+                let expected = "a size such as 512MiB or 48GB";
+                Self::ResizeCache { size: arguments.take_parsed("size", expected, parse_size)? }
+            }
+            _ => return Ok(None),
+        };
+        arguments.expect_end()?;
+        Ok(Some(command))
+    }
+
+    pub(crate) fn needs_write_access(self) -> bool {
+        !matches!(self, Self::ListPins)
+    }
+
+    /// Returns the encoded reply. A cancelled command may still take effect.
+    pub(crate) async fn execute(self, compute: &Compute) -> Result<Vec<u8>> {
+        let deadline = Deadline::now() + DEFAULT_TIMEOUT;
+        let mut reply = Vec::new();
+        match self {
+            Self::Pin { lsn, ttl } => reply.put_integer(compute.pin(lsn, ttl, deadline).await?),
+            Self::Renew { pin, ttl } => compute.renew_pin(pin, ttl, deadline).await?,
+            Self::Unpin { pin } => compute.unpin(pin, deadline).await?,
+            Self::ListPins => {
+                let pins = compute.list_pins(deadline).await?;
+                reply.put_array_header(pins.len());
+                for pin in pins {
+                    reply.put_array_header(3);
+                    for value in [pin.id, pin.lsn.0, pin.expires_unix_ms] {
+                        reply.put_integer(value);
+                    }
+                }
+            }
+            Self::ClearCache | Self::ResizeCache { .. } => {
+                // Both can block for seconds, which would stall every connection of the event loop.
+                let cache = compute.cache().clone();
+                let task = porthold_net::run_blocking(move || {
+                    if let Self::ResizeCache { size } = self {
+                        return cache.resize(size.as_u64());
+                    }
+                    cache.clear();
+                    Ok(())
+                });
+                task.await?;
+            }
+        }
+        if reply.is_empty() {
+            reply.put_ok();
+        }
+        Ok(reply)
+    }
+}

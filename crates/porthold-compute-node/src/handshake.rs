@@ -1,0 +1,255 @@
+//! The Redis commands that stock clients send to set up and probe a connection.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use porthold_core::{Error, PAGE_SIZE, Result};
+use porthold_net::{Access, IsolationCause};
+
+use crate::arguments::{Keyword, quote_argument, reject_argument};
+use crate::parser::Arguments;
+use crate::port::PortState;
+use crate::reply::{Protocol, ReplyBuffer};
+
+/// The Redis version whose handshake this port follows. Some clients parse it from `INFO`.
+const REDIS_VERSION: &str = "7.2.0";
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// What a connection has negotiated.
+#[derive(Debug)]
+pub(crate) struct Handshake {
+    id: u64,
+    protocol: Protocol,
+    /// `None` until the client authenticates.
+    access: Option<Access>,
+}
+
+impl Handshake {
+    pub(crate) fn new(id: u64, port: &PortState) -> Self {
+        Self { id, protocol: Protocol::Resp2, access: port.credentials.authenticate(None) }
+    }
+
+    pub(crate) fn is_authenticated(&self) -> bool {
+        self.access.is_some()
+    }
+
+    #[inline]
+    pub(crate) fn require_access(&self, required: Access) -> Result<()> {
+        match self.access {
+            Some(access) if access >= required => Ok(()),
+            Some(_) => Err(Error::Unauthorized("the command requires the read-write token".into())),
+            None => {
+                Err(Error::Unauthorized("Authentication required: send AUTH with a token".into()))
+            }
+        }
+    }
+
+    /// Executes the command `name`, or fails as an unknown command. A failure changes nothing.
+    pub(crate) fn execute(
+        &mut self,
+        name: &[u8],
+        mut arguments: Arguments<'_>,
+        port: &PortState,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        match Keyword::new(name).as_bytes() {
+            b"HELLO" => self.execute_hello(arguments, port, output)?,
+            b"AUTH" => {
+                // The user name of the two-argument form is ignored.
+                let first = arguments.take_bytes("token")?;
+                let token = arguments.next().unwrap_or(first);
+                if arguments.len() > 0 {
+                    // The message names no argument, since any of them may be a secret.
+                    return Err(Error::Invalid("wrong number of arguments for AUTH".into()));
+                }
+                self.access = Some(authenticate_token(token, port)?);
+                output.put_ok();
+            }
+            b"PING" => {
+                let message = arguments.next();
+                arguments.expect_end()?;
+                // As in Redis, so that a script can wait for PONG before it reads.
+                if !port.compute.get_status().is_ready {
+                    return Err(Error::Unavailable(
+                        "the node has not reached the log's end".into(),
+                    ));
+                }
+                if let Some(cause) = port.check_health().isolation {
+                    return Err(Error::Unavailable(format!("the node is {cause}")));
+                }
+                match message {
+                    Some(message) => output.put_bulk(message),
+                    None => output.put_line(b'+', "PONG"),
+                }
+            }
+            // `redis-cli --pipe` ends its input with it.
+            b"ECHO" => {
+                let message = arguments.take_bytes("message")?;
+                arguments.expect_end()?;
+                output.put_bulk(message);
+            }
+            b"INFO" => output.put_bulk(format_info(arguments, port).as_bytes()),
+            b"SELECT" => match arguments.take_u64("database")? {
+                0 => output.put_ok(),
+                index => return Err(Error::Invalid(format!("database={index} is not 0"))),
+            },
+            b"CLIENT" => {
+                let subcommand = arguments.take_bytes("subcommand")?;
+                match Keyword::new(subcommand).as_bytes() {
+                    b"SETINFO" | b"SETNAME" => output.put_ok(),
+                    b"ID" => output.put_integer(self.id),
+                    _ => {
+                        return Err(reject_argument(
+                            "subcommand",
+                            subcommand,
+                            "SETINFO, SETNAME or ID",
+                        ));
+                    }
+                }
+            }
+            b"CONFIG" => self.execute_config(arguments, output)?,
+            _ => return Err(Error::Invalid(format!("unknown command {}", quote_argument(name)))),
+        }
+        Ok(())
+    }
+
+    fn execute_hello(
+        &mut self,
+        mut arguments: Arguments<'_>,
+        port: &PortState,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        let protocol = match arguments.next() {
+            None => self.protocol,
+            Some(b"2") => Protocol::Resp2,
+            Some(b"3") => Protocol::Resp3,
+            Some(version) => {
+                // Clients look for this kind to fall back to an older version.
+                let version = quote_argument(version);
+                output.put_line(b'-', &format!("NOPROTO version={version} is not 2 or 3"));
+                return Ok(());
+            }
+        };
+        let mut access = self.access;
+        while let Some(option) = arguments.next() {
+            match Keyword::new(option).as_bytes() {
+                b"AUTH" => {
+                    arguments.take_bytes("user")?;
+                    access = Some(authenticate_token(arguments.take_bytes("token")?, port)?);
+                }
+                b"SETNAME" => _ = arguments.take_bytes("name")?,
+                _ => {
+                    return Err(Error::Invalid(
+                        "HELLO takes only the options AUTH and SETNAME".into(),
+                    ));
+                }
+            }
+        }
+        self.access = access;
+        self.require_access(Access::ReadOnly)?;
+        self.protocol = protocol;
+
+        let role = get_redis_role(port.check_health().is_primary, "replica");
+        let texts =
+            [("server", "porthold"), ("version", VERSION), ("mode", "standalone"), ("role", role)];
+        let integers = [("proto", protocol as u64), ("id", self.id)];
+        output.put_map_header(texts.len() + integers.len() + 1, protocol);
+        for (key, value) in texts {
+            output.put_bulk(key.as_bytes());
+            output.put_bulk(value.as_bytes());
+        }
+        for (key, value) in integers {
+            output.put_bulk(key.as_bytes());
+            output.put_integer(value);
+        }
+        output.put_bulk(b"modules");
+        output.put_array_header(0);
+        Ok(())
+    }
+
+    /// Answers the two settings that `redis-benchmark` asks for, without which it warns.
+    fn execute_config(&self, mut arguments: Arguments<'_>, output: &mut Vec<u8>) -> Result<()> {
+        let subcommand = arguments.take_bytes("subcommand")?;
+        if !subcommand.eq_ignore_ascii_case(b"GET") {
+            return Err(reject_argument("subcommand", subcommand, "GET"));
+        }
+        let mut settings = vec![("save", ""), ("appendonly", "yes")];
+        settings.retain(|(key, _)| {
+            arguments.clone().any(|name| name.eq_ignore_ascii_case(key.as_bytes()))
+        });
+        output.put_map_header(settings.len(), self.protocol);
+        for (key, value) in settings {
+            output.put_bulk(key.as_bytes());
+            output.put_bulk(value.as_bytes());
+        }
+        Ok(())
+    }
+}
+
+fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
+    port.credentials
+        .authenticate(Some(token))
+        .ok_or_else(|| Error::Unauthorized("the token is wrong".into()))
+}
+
+/// Redis has one name for a primary, but calls a replica differently in `HELLO` and `INFO`.
+fn get_redis_role(is_primary: bool, replica_name: &str) -> &str {
+    if is_primary { "master" } else { replica_name }
+}
+
+/// Returns the sections that `names` select, or all of them.
+fn format_info(names: Arguments<'_>, port: &PortState) -> String {
+    let (status, config) = (port.compute.get_status(), port.compute.config());
+    let has_name =
+        |expected: &str| names.clone().any(|name| name.eq_ignore_ascii_case(expected.as_bytes()));
+    let selects_all =
+        names.len() == 0 || ["all", "default", "everything"].into_iter().any(has_name);
+    let mut text = String::new();
+    let mut add_section = |section: &str, fields: &[(&str, &dyn std::fmt::Display)]| {
+        if selects_all || has_name(section) {
+            let _ = write!(text, "# {section}\r\n");
+            for (key, value) in fields {
+                let _ = write!(text, "{key}:{value}\r\n");
+            }
+            text.push_str("\r\n");
+        }
+    };
+    add_section(
+        "Server",
+        &[
+            ("redis_version", &REDIS_VERSION),
+            ("redis_mode", &"standalone"),
+            ("porthold_version", &VERSION),
+            ("node", &config.identity.name),
+            ("process_id", &std::process::id()),
+            ("page_size", &PAGE_SIZE),
+            ("page_count", &config.page_count),
+        ],
+    );
+    add_section("Clients", &[("connected_clients", &port.count_connections())]);
+    // ioredis holds back its commands while `loading` is 1.
+    add_section("Persistence", &[("loading", &u8::from(!status.is_ready))]);
+    let health = port.check_health();
+    let reaches_log = health.isolation != Some(IsolationCause::LogUnreachable);
+    let writer = status.log.writer.as_ref().filter(|_| reaches_log);
+    let primary = writer.and_then(|writer| writer.address.as_deref());
+    add_section(
+        "Replication",
+        &[
+            ("role", &get_redis_role(health.is_primary, "slave")),
+            ("master_link_status", &if reaches_log { "up" } else { "down" }),
+            ("primary", &primary.unwrap_or("none")),
+            ("lsn", &status.visible_lsn),
+            ("horizon", &status.log.retention.horizon),
+        ],
+    );
+    let mut metrics = BTreeMap::new();
+    if selects_all || has_name("Stats") {
+        port.compute.collect_metrics(&mut metrics);
+        health.collect_metrics(&mut metrics);
+        port.collect_metrics(&mut metrics);
+    }
+    let fields: Vec<_> = metrics.iter().map(|(key, value)| (key.as_str(), value as _)).collect();
+    add_section("Stats", &fields);
+    text
+}

@@ -1,0 +1,70 @@
+//! What a compute node tells load balancers: its role, and whether it reaches the services.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_client::PageClient;
+use porthold_compute::Compute;
+use porthold_core::PageService;
+use porthold_net::{IsolationCause, LastContact};
+use tokio::time::{Instant, sleep};
+
+const PAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// One evaluation of a [`HealthMonitor`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Health {
+    /// Whether the log has recently confirmed that this compute is the writer.
+    pub(crate) is_primary: bool,
+    pub(crate) isolation: Option<IsolationCause>,
+}
+
+impl Health {
+    /// Replaces the compute's own `is_primary`, which is what it last heard, however long ago.
+    pub(crate) fn collect_metrics(self, metrics: &mut BTreeMap<String, f64>) {
+        metrics.insert("is_primary".into(), self.is_primary.into());
+    }
+}
+
+/// The one source of `PING`, `HELLO`, `INFO` and the node's status.
+#[derive(Default)]
+pub(crate) struct HealthMonitor {
+    /// `None` if the compute uses another page service, whose reachability is unknown.
+    pages: Option<Arc<PageClient>>,
+    /// When every shard last had a serving copy.
+    page_contact: LastContact,
+}
+
+impl HealthMonitor {
+    pub(crate) fn new(pages: Arc<PageClient>) -> Self {
+        Self { pages: Some(pages), page_contact: LastContact::default() }
+    }
+
+    /// Keeps the last contact with the page service current between health checks.
+    pub(crate) async fn watch_pages(self: Arc<Self>) {
+        loop {
+            self.check_pages();
+            sleep(PAGE_CHECK_INTERVAL).await;
+        }
+    }
+
+    pub(crate) fn check_health(&self, compute: &Compute) -> Health {
+        let confirmation = (compute.get_log_confirmation())
+            .filter(|confirmation| LastContact::is_instant_recent(confirmation.requested_at));
+        let isolation = match confirmation {
+            None => Some(IsolationCause::LogUnreachable),
+            Some(_) => (!self.check_pages()).then_some(IsolationCause::ShardUnreachable),
+        };
+        Health { is_primary: confirmation.is_some_and(|last| last.is_writer), isolation }
+    }
+
+    /// Returns whether every shard has recently had a serving copy.
+    fn check_pages(&self) -> bool {
+        let Some(pages) = &self.pages else { return true };
+        if pages.get_durable_lsn().is_some() {
+            self.page_contact.record_contact(Instant::now());
+        }
+        self.page_contact.is_recent()
+    }
+}

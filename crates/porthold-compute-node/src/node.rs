@@ -1,0 +1,166 @@
+//! A compute node: the service clients, the compute and its client port.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use porthold_client::{LogClient, PageClient};
+use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemoryConfig};
+use porthold_config::Role;
+use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_net::IsolationCause;
+use porthold_protocol::{
+    AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
+};
+use porthold_server::{Node, NodeContext};
+use tokio::task::AbortHandle;
+
+use crate::control::ControlCommand;
+use crate::health::HealthMonitor;
+use crate::prewarm::Prewarmer;
+use crate::{ClientPort, Limits};
+
+/// A promotion loads the remembered commit ids, which takes seconds on a busy machine.
+const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time that the port, and then the compute, gets to finish its work.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read that waits this long for replay or the log is explained by its `TIMEOUT` error.
+const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct ComputeNode {
+    log: Arc<LogClient>,
+    pages: Arc<PageClient>,
+    compute: Compute,
+    port: ClientPort,
+    health: Arc<HealthMonitor>,
+    health_task: AbortHandle,
+    /// The prewarmer and its task, unless `prewarm` is off.
+    prewarm: Option<(Arc<Prewarmer>, AbortHandle)>,
+}
+
+impl Drop for ComputeNode {
+    fn drop(&mut self) {
+        self.health_task.abort();
+        if let Some((_, task)) = &self.prewarm {
+            task.abort();
+        }
+    }
+}
+
+/// Starts a primary or a replica. It answers `LOADING` until it has reached the log's end.
+///
+/// # Errors
+///
+/// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
+pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
+    let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
+    let log = LogClient::new(cluster.clone(), transport.clone(), &node.name)?;
+    let log = Arc::new(log.with_observation_file(&context.data_directory));
+    let pages = Arc::new(log.connect_pages()?);
+    let mut config = ComputeConfig::for_node(cluster, node);
+    config.cache.shared_memory = shared_memory_path
+        .clone()
+        .map(|path| SharedMemoryConfig { path, database: cluster.database });
+    config.cache.preallocate = transport.workers().are_pinned();
+    let compute = Compute::start(config, log.clone(), pages.clone())?;
+    let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
+    let health = Arc::new(HealthMonitor::new(pages.clone()));
+    let port = ClientPort::start_with_monitor(
+        context.listener,
+        compute.clone(),
+        &context.transport,
+        Limits::default(),
+        health.clone(),
+    )
+    .map_err(|error| {
+        Error::Unavailable(format!("cannot serve address={}: {error}", context.node.address))
+    })?;
+    let prewarm = (prewarmer.map(Arc::new))
+        .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
+    let health_task = tokio::spawn(health.clone().watch_pages()).abort_handle();
+    Ok(Arc::new(ComputeNode { log, pages, compute, port, health, health_task, prewarm }))
+}
+
+impl Node for ComputeNode {
+    fn get_status(&self) -> NodeStatus {
+        let status = self.compute.get_status();
+        let mut metrics = BTreeMap::new();
+        let health = self.health.check_health(&self.compute);
+        self.compute.collect_metrics(&mut metrics);
+        health.collect_metrics(&mut metrics);
+        self.log.collect_metrics(&mut metrics);
+        self.pages.collect_metrics(&mut metrics);
+        self.port.collect_metrics(&mut metrics);
+        if let Some((prewarmer, _)) = &self.prewarm {
+            prewarmer.collect_metrics(&mut metrics);
+        }
+        NodeStatus {
+            role: if health.is_primary { Role::Primary } else { Role::Replica },
+            state: if status.is_ready { NodeState::Running } else { NodeState::Loading },
+            lsn: status.visible_lsn,
+            metrics,
+        }
+    }
+
+    fn find_isolation(&self) -> Option<IsolationCause> {
+        self.health.check_health(&self.compute).isolation
+    }
+
+    fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            match command {
+                AdminCommand::Promote => {
+                    self.compute.promote(Deadline::now() + PROMOTE_TIMEOUT).await?
+                }
+                AdminCommand::WipeCache => {
+                    _ = ControlCommand::ClearCache.execute(&self.compute).await?
+                }
+                AdminCommand::StopIngest if self.compute.get_status().is_primary => {
+                    return Err(Error::Invalid("lag does not apply to the primary".into()));
+                }
+                AdminCommand::StopIngest => self.compute.set_replay_paused(true),
+                AdminCommand::HoldLag { bytes: 0 } => self.compute.set_replay_paused(false),
+                AdminCommand::SkipPageNodes => {
+                    return Err(Error::Invalid("only a log node waits for page nodes".into()));
+                }
+                AdminCommand::HoldLag { bytes } => {
+                    return Err(Error::Invalid(format!(
+                        "lag with bytes={bytes} applies only to page nodes"
+                    )));
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn explain_read(&self, request: ExplainRequest) -> BoxFuture<'_, Result<ReadExplanation>> {
+        Box::pin(async move {
+            let position = request.lsn.map_or(Position::Min(Lsn(0)), Position::At);
+            let snapshot =
+                self.compute.snapshot(position, Deadline::now() + EXPLAIN_TIMEOUT).await?;
+            let Explanation { lsn, bound_lsn, service_lsn, source } =
+                snapshot.explain(request.page)?;
+            Ok(ReadExplanation { lsn, bound_lsn, service_lsn, source: source.to_string() })
+        })
+    }
+
+    fn export_hot_list(&self, request: HotListRequest) -> BoxFuture<'_, Result<Vec<u8>>> {
+        Box::pin(async move {
+            let (prewarmer, _) =
+                self.prewarm.as_ref().ok_or_else(|| Error::Invalid("prewarm is off".into()))?;
+            prewarmer.export_list(request).await
+        })
+    }
+
+    fn shut_down(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            self.port.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+            self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+            if let Some((prewarmer, task)) = &self.prewarm {
+                task.abort();
+                prewarmer.save_list(0).await;
+            }
+        })
+    }
+}

@@ -1,0 +1,189 @@
+//! Accepts connections and spreads them over the event loops.
+
+use std::collections::BTreeMap;
+use std::io::{self};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use porthold_compute::Compute;
+use porthold_core::Deadline;
+use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::event_loop::{NewConnection, Selector, run_event_loop};
+use crate::health::{Health, HealthMonitor};
+use crate::limits::{BufferBudget, Limits};
+use crate::metrics::Counters;
+use crate::session::SessionState;
+use crate::socket::Socket;
+
+/// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
+const ARRIVAL_QUEUE_LENGTH: usize = 256;
+/// Keepalive probes start after this long, and free the connections of hosts that vanished.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
+
+/// The part of an event loop that other threads see.
+#[derive(Debug, Default)]
+pub(crate) struct LoopState {
+    pub(crate) counters: Counters,
+    pub(crate) connection_count: AtomicUsize,
+    /// The recent load of the loop's thread.
+    pub(crate) load_percent: AtomicUsize,
+}
+
+/// What the connections of one port share.
+pub(crate) struct PortState {
+    pub(crate) compute: Compute,
+    pub(crate) credentials: Credentials,
+    pub(crate) health: Arc<HealthMonitor>,
+    pub(crate) limits: Limits,
+    pub(crate) budget: BufferBudget,
+    pub(crate) waiting_budget: BufferBudget,
+    pub(crate) loops: Vec<LoopState>,
+    /// Each loop's queue of new connections. Only the acceptor keeps them open.
+    pub(crate) arrivals: Vec<mpsc::WeakSender<NewConnection>>,
+    connections: ConnectionTable,
+}
+
+impl PortState {
+    pub(crate) fn check_health(&self) -> Health {
+        self.health.check_health(&self.compute)
+    }
+
+    pub(crate) fn count_connections(&self) -> usize {
+        self.loops.iter().map(|state| state.connection_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        let mut metrics = BTreeMap::from([
+            ("port_connections".into(), self.count_connections() as f64),
+            ("port_shared_buffer_bytes".into(), self.budget.get_used_bytes() as f64),
+            ("port_shared_waiting_bytes".into(), self.waiting_budget.get_used_bytes() as f64),
+        ]);
+        self.connections.collect_metrics("port", &mut metrics);
+        self.loops.iter().for_each(|state| state.counters.accumulate(&mut metrics));
+        output.append(&mut metrics);
+    }
+}
+
+/// A running client port. Dropping it closes every connection at once.
+pub struct ClientPort {
+    state: Arc<PortState>,
+    acceptor: AbortHandle,
+    tasks: Mutex<JoinSet<()>>,
+    _workers: Workers,
+}
+
+impl ClientPort {
+    /// Serves `compute` on `listener`, with one event loop on each of the transport's workers.
+    ///
+    /// # Errors
+    ///
+    /// The operating system's error if it refuses an epoll instance or the listener.
+    pub fn start(
+        listener: std::net::TcpListener,
+        compute: Compute,
+        transport: &Transport,
+        limits: Limits,
+    ) -> io::Result<Self> {
+        Self::start_with_monitor(listener, compute, transport, limits, Arc::default())
+    }
+
+    pub(crate) fn start_with_monitor(
+        listener: std::net::TcpListener,
+        compute: Compute,
+        transport: &Transport,
+        limits: Limits,
+        health: Arc<HealthMonitor>,
+    ) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        // Accepted sockets inherit the option.
+        SockRef::from(&listener)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+        let capacity = transport.descriptor_budget().port_connections;
+        let connections = ConnectionTable::new(
+            ConnectionLimits::new(capacity).limit_clients(limits.max_connections),
+        );
+        // Without tokens, a connection that has sent nothing is an idle client. It stays open unless
+        // the port is full.
+        let has_tokens = transport.credentials().get_token().is_some();
+        let pending_timeout = has_tokens.then_some(limits.stall_timeout);
+        let listener =
+            Listener::new(TcpListener::from_std(listener)?, connections.clone(), pending_timeout);
+        let runtimes = transport.workers().list_runtimes();
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
+        let state = Arc::new(PortState {
+            compute,
+            health,
+            credentials: transport.credentials().clone(),
+            budget: BufferBudget::for_buffers(&limits),
+            waiting_budget: BufferBudget::for_waiting_commands(&limits),
+            limits,
+            loops: runtimes.iter().map(|_| LoopState::default()).collect(),
+            arrivals: senders.iter().map(mpsc::Sender::downgrade).collect(),
+            connections,
+        });
+        let mut tasks = JoinSet::new();
+        for (index, (runtime, arrivals)) in runtimes.iter().zip(receivers).enumerate() {
+            let _context = runtime.enter();
+            let (state, selector) = (state.clone(), Selector::new()?);
+            // The loop yields after each time slice. Tokio's budget would make the commands that it
+            // polls after the first 128 return early and be polled again.
+            tasks.spawn(tokio::task::unconstrained(async move {
+                run_event_loop(&state, &state.loops[index], selector, arrivals).await;
+            }));
+        }
+        let acceptor = tasks.spawn(accept_clients(listener, state.clone(), senders));
+        Ok(Self {
+            state,
+            acceptor,
+            tasks: Mutex::new(tasks),
+            _workers: transport.workers().clone(),
+        })
+    }
+
+    /// Adds the port's counters and gauges to `output`, by Prometheus name.
+    pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        self.state.collect_metrics(output);
+    }
+
+    /// Stops accepting connections and requests, and answers the running commands until `deadline`.
+    pub async fn shut_down(&self, deadline: Deadline) {
+        // This drops the senders, which is what stops the event loops.
+        self.acceptor.abort();
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        let _ =
+            tokio::time::timeout_at(deadline, async { while tasks.join_next().await.is_some() {} })
+                .await;
+    }
+}
+
+async fn accept_clients(
+    mut listener: Listener<TcpListener>,
+    port: Arc<PortState>,
+    senders: Vec<mpsc::Sender<NewConnection>>,
+) {
+    loop {
+        let (stream, permit) = listener.accept_connection().await;
+        let id = permit.get_id();
+        let socket = (stream.into_std())
+            .and_then(|stream| Socket::new(stream, permit, port.credentials.get_server_config()));
+        let Ok(socket) =
+            socket.inspect_err(|error| tracing::warn!(%error, "cannot set up a client connection"))
+        else {
+            continue;
+        };
+        let (state, sender) = (port.loops.iter().zip(&senders))
+            .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
+            .expect("a port has a loop");
+        state.connection_count.fetch_add(1, Ordering::Relaxed);
+        // It fails only after that loop has panicked.
+        let _ = sender.send((socket, SessionState::new(id, &port))).await;
+    }
+}

@@ -1,0 +1,229 @@
+//! Prewarm: a cold compute loads a list of hot pages, and a failover candidate the primary's.
+//!
+//! A list is only a hint. Its pages take the ordinary miss path, so no list can cause a wrong read,
+//! and every failure here is logged and skipped.
+
+mod list;
+mod pacer;
+mod sources;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use porthold_compute::{CacheStatus, Compute, HotSet};
+use porthold_config::{ClusterConfig, Role};
+use porthold_core::{Error, PageId, Result};
+use porthold_net::{Transport, run_blocking};
+use porthold_protocol::HotListRequest;
+use porthold_server::{HOT_LIST_FILE_NAME, NodeContext};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::list::{encode_list, write_list};
+use self::pacer::{Pacer, Round};
+
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Saving a large list takes a core for a second, which must not be a busy worker's.
+const PERIODIC_SAVE_NICENESS: i32 = 19;
+/// How often a failover candidate asks the primary for its list.
+const CANDIDATE_INTERVAL: Duration = Duration::from_secs(10);
+/// A start is delayed by up to this for each other replica, which may be starting too.
+const START_JITTER_PER_REPLICA: Duration = Duration::from_millis(50);
+const MAX_START_JITTER: Duration = Duration::from_secs(5);
+/// A cache that is less than half full counts as cold for this long after its start.
+const COLD_DURATION: Duration = Duration::from_secs(10);
+/// Peers that ask within this time share one scan of the frames.
+const LISTING_LIFETIME: Duration = Duration::from_secs(2);
+/// Reuse is detected only as the cache fills, so this share of the capacity always counts as reused.
+const MIN_REUSED_DIVISOR: usize = 32;
+
+#[derive(Default)]
+struct Counters {
+    loaded_lists: AtomicU64,
+    invalid_lists: AtomicU64,
+    saved_lists: AtomicU64,
+    backoffs: AtomicU64,
+    /// A gauge: the pages of the current list that are still to be loaded.
+    pending_pages: AtomicU64,
+}
+
+/// Saves, serves and loads the hot lists of one compute.
+pub(crate) struct Prewarmer {
+    compute: Compute,
+    cluster: Arc<ClusterConfig>,
+    name: String,
+    is_candidate: bool,
+    transport: Transport,
+    path: PathBuf,
+    start: Instant,
+    /// Whether the prewarm at start-up has ended. Until then the saved list is the better one.
+    is_loaded: AtomicBool,
+    /// The last scan of the frames and its time. Held during a scan.
+    listing: Mutex<Option<(Instant, Arc<HotSet>)>>,
+    /// Held while the file is written.
+    file_lock: Arc<Mutex<()>>,
+    counters: Counters,
+}
+
+impl Prewarmer {
+    pub(crate) fn new(context: &NodeContext, compute: Compute) -> Self {
+        Self {
+            compute,
+            cluster: context.cluster.clone(),
+            name: context.node.name.clone(),
+            is_candidate: context.node.candidate,
+            transport: context.transport.clone(),
+            path: context.data_directory.join(HOT_LIST_FILE_NAME),
+            start: Instant::now(),
+            is_loaded: false.into(),
+            listing: Mutex::default(),
+            file_lock: Arc::default(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Runs until it is cancelled. Cancel safe.
+    pub(crate) async fn run(self: Arc<Self>) {
+        while !self.compute.get_status().is_ready {
+            sleep(READY_POLL_INTERVAL).await;
+        }
+        if !self.compute.cache().get_status().is_restored {
+            self.warm_cold_cache().await;
+        }
+        self.is_loaded.store(true, Relaxed);
+        let save_periodically = async {
+            loop {
+                sleep(add_jitter(SAVE_INTERVAL)).await;
+                self.save_list(PERIODIC_SAVE_NICENESS).await;
+            }
+        };
+        tokio::join!(save_periodically, self.follow_primary());
+    }
+
+    async fn warm_cold_cache(&self) {
+        let other_count = self.cluster.list_nodes(Role::Replica).count().saturating_sub(1);
+        let max_delay = (START_JITTER_PER_REPLICA * other_count as u32).min(MAX_START_JITTER);
+        sleep(max_delay.mul_f64(rand::random())).await;
+        if let Some(pages) = self.find_list().await {
+            self.load_pages(&pages, false).await;
+            tracing::info!(page_count = pages.len(), elapsed = ?self.start.elapsed(), "prewarmed");
+        }
+    }
+
+    /// Keeps the pages that the primary reuses in up to half of a candidate's cache.
+    async fn follow_primary(&self) {
+        if !self.is_candidate {
+            return;
+        }
+        loop {
+            sleep(add_jitter(CANDIDATE_INTERVAL)).await;
+            let limit = self.compute.cache().get_status().capacity_pages / 2;
+            let request = HotListRequest { limit, is_reused_only: true };
+            if let Some(primary) = self.find_primary()
+                && let Some(pages) = self.fetch_list(primary, request).await
+            {
+                self.load_pages(&pages, true).await;
+            }
+        }
+    }
+
+    /// Loads `pages` in order. Unless `may_evict`, it stops when the cache is full.
+    async fn load_pages(&self, mut pages: &[PageId], may_evict: bool) {
+        let cache = self.compute.cache();
+        let mut pacer = Pacer::new();
+        loop {
+            self.counters.pending_pages.store(pages.len() as u64, Relaxed);
+            let round_pages;
+            (round_pages, pages) = pages.split_at(pacer.round_pages().min(pages.len()));
+            let start = Instant::now();
+            if may_evict {
+                cache.load_pages(round_pages.iter().copied(), round_pages.len()).await;
+            } else {
+                cache.prewarm(round_pages.iter().copied(), round_pages.len()).await;
+            }
+            let CacheStatus {
+                capacity_pages, resident_pages, fetch_latency, is_overloaded, ..
+            } = cache.get_status();
+            if pages.is_empty() || (!may_evict && resident_pages >= capacity_pages) {
+                break;
+            }
+            let round = Round { elapsed: start.elapsed(), fetch_latency, is_overloaded };
+            self.counters.backoffs.fetch_add(pacer.record_round(round).into(), Relaxed);
+            sleep(add_jitter(pacer.delay())).await;
+        }
+        self.counters.pending_pages.store(0, Relaxed);
+        self.counters.loaded_lists.fetch_add(1, Relaxed);
+    }
+
+    /// Writes the hot list to the data directory, unless that would replace a better one.
+    /// `niceness` lowers the priority of the thread that does it.
+    pub(crate) async fn save_list(&self, niceness: i32) {
+        let cache = self.compute.cache().clone();
+        if !self.is_loaded.load(Relaxed) || cache.get_status().resident_pages == 0 {
+            return;
+        }
+        let (path, database) = (self.path.clone(), self.cluster.database);
+        let file_guard = self.file_lock.clone().lock_owned().await;
+        let save = move || {
+            let _file_guard = file_guard;
+            // On Linux it applies to this thread alone, and cannot be undone.
+            let _ = rustix::process::nice(niceness);
+            write_list(&path, &encode_list(database, &cache.list_hot_pages().pages))
+                .map_err(|error| Error::Unavailable(format!("{}: {error}", path.display())))
+        };
+        let result = run_blocking(|| std::thread::spawn(save).join().expect("saving panicked"));
+        match result.await {
+            Ok(()) => _ = self.counters.saved_lists.fetch_add(1, Relaxed),
+            Err(error) => tracing::warn!(%error, "cannot save the hot list"),
+        }
+    }
+
+    /// Returns the encoded list for a peer, or [`Error::Unavailable`] while this cache is cold.
+    pub(crate) async fn export_list(&self, request: HotListRequest) -> Result<Vec<u8>> {
+        let cache = self.compute.cache().clone();
+        let CacheStatus { capacity_pages, resident_pages, .. } = cache.get_status();
+        let is_settled = self.is_loaded.load(Relaxed) && self.start.elapsed() >= COLD_DURATION;
+        if !is_settled && resident_pages < capacity_pages / 2 {
+            return Err(Error::Unavailable(format!(
+                "the cache is cold: resident_pages={resident_pages} capacity_pages={capacity_pages}"
+            )));
+        }
+        let mut listing = self.listing.lock().await;
+        let hot_set = match &*listing {
+            Some((time, hot_set)) if time.elapsed() < LISTING_LIFETIME => hot_set.clone(),
+            _ => {
+                let hot_set = Arc::new(run_blocking(move || Ok(cache.list_hot_pages())).await?);
+                listing.insert((Instant::now(), hot_set)).1.clone()
+            }
+        };
+        drop(listing);
+        let mut page_count = request.limit.min(hot_set.pages.len());
+        if request.is_reused_only {
+            page_count =
+                page_count.min(hot_set.reused_count.max(capacity_pages / MIN_REUSED_DIVISOR));
+        }
+        let database = self.cluster.database;
+        run_blocking(move || Ok(encode_list(database, &hot_set.pages[..page_count]))).await
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        let values = [
+            ("prewarm_loaded_lists_total", &self.counters.loaded_lists),
+            ("prewarm_invalid_lists_total", &self.counters.invalid_lists),
+            ("prewarm_saved_lists_total", &self.counters.saved_lists),
+            ("prewarm_backoffs_total", &self.counters.backoffs),
+            ("prewarm_pending_pages", &self.counters.pending_pages),
+        ];
+        output.extend(values.map(|(name, value)| (name.into(), value.load(Relaxed) as f64)));
+    }
+}
+
+/// Draws a delay within 25% of `mean`, so that computes that started together do not stay in step.
+fn add_jitter(mean: Duration) -> Duration {
+    mean.mul_f64(rand::random_range(0.75..1.25))
+}

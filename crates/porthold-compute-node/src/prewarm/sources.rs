@@ -1,0 +1,91 @@
+//! Where a compute gets a hot list: its own file, or another compute's admin port.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use porthold_cluster::admin::fetch_hot_list;
+use porthold_config::NodeConfig;
+use porthold_core::PageId;
+use porthold_net::run_blocking;
+use porthold_protocol::HotListRequest;
+use rand::seq::IteratorRandom;
+
+use super::Prewarmer;
+use super::list::decode_list;
+
+/// Bounds the requests of a fleet that restarts together.
+const MAX_ASKED_REPLICAS: usize = 3;
+/// If other replicas are cold too, the page service has little to spare, and each takes only this
+/// share of its capacity from the primary's list. See `journal/prewarm.md`.
+const COLD_FLEET_DIVISOR: usize = 64;
+/// Covers listing and sending the pages of a 48 GB cache.
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Prewarmer {
+    /// Returns the first list of: the compute's own, a warm replica's, the primary's.
+    pub(super) async fn find_list(&self) -> Option<Vec<PageId>> {
+        if let Some(pages) = self.read_own_list().await {
+            return Some(pages);
+        }
+        let primary = self.find_primary();
+        let is_replica = |node: &&NodeConfig| {
+            node.role.is_compute() && node.name != self.name && Some(*node) != primary
+        };
+        let replicas = self.cluster.nodes.iter().filter(is_replica);
+        let replicas = replicas.choose_multiple(&mut rand::rng(), MAX_ASKED_REPLICAS);
+        let limit = self.compute.cache().get_status().capacity_pages;
+        // The other role has other traffic, so the pages that it read once predict nothing.
+        let is_reused_only = self.compute.get_status().is_primary;
+        for replica in &replicas {
+            let request = HotListRequest { limit, is_reused_only };
+            if let Some(pages) = self.fetch_list(replica, request).await {
+                return Some(pages);
+            }
+        }
+        let limit = if replicas.is_empty() { limit } else { limit / COLD_FLEET_DIVISOR };
+        self.fetch_list(primary?, HotListRequest { limit, is_reused_only: true }).await
+    }
+
+    /// Returns the log's writer, if it is another node of the cluster file.
+    pub(super) fn find_primary(&self) -> Option<&NodeConfig> {
+        let writer = self.compute.get_status().log.writer?;
+        self.cluster.find_node(&writer.name).filter(|node| node.name != self.name)
+    }
+
+    async fn read_own_list(&self) -> Option<Vec<PageId>> {
+        match tokio::fs::read(&self.path).await {
+            Ok(bytes) => return self.accept_list(self.path.display().to_string(), bytes).await,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!(path = ?self.path, %error, "cannot read the hot list"),
+        }
+        None
+    }
+
+    /// Returns `None` if `peer` is cold, does not answer in time or has no pages.
+    pub(super) async fn fetch_list(
+        &self,
+        peer: &NodeConfig,
+        request: HotListRequest,
+    ) -> Option<Vec<PageId>> {
+        let credentials = self.transport.credentials();
+        let reply = fetch_hot_list(self.cluster.database, peer, credentials, request, PEER_TIMEOUT);
+        let bytes = reply.await.inspect_err(|error| tracing::debug!(%error, "no hot list")).ok()?;
+        self.accept_list(peer.name.clone(), bytes.into()).await
+    }
+
+    async fn accept_list(&self, source: String, bytes: Vec<u8>) -> Option<Vec<PageId>> {
+        let cluster = self.cluster.clone();
+        match run_blocking(move || decode_list(&cluster, &bytes)).await {
+            Ok(pages) => {
+                tracing::debug!(source, page_count = pages.len(), "received a hot list");
+                Some(pages).filter(|pages| !pages.is_empty())
+            }
+            Err(error) => {
+                tracing::warn!(source, %error, "ignoring a hot list");
+                self.counters.invalid_lists.fetch_add(1, Relaxed);
+                None
+            }
+        }
+    }
+}

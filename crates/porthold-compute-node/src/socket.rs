@@ -1,0 +1,164 @@
+//! A non-blocking socket under edge-triggered readiness, with optional TLS.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use porthold_net::{ConnectionPermit, configure_socket};
+use rustls::{ServerConfig, ServerConnection};
+
+/// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
+#[derive(Debug)]
+struct TrackedStream {
+    stream: TcpStream,
+    is_readable: bool,
+    is_writable: bool,
+    has_peer_closed: bool,
+}
+
+impl Read for TrackedStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.is_readable {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let result = self.stream.read(buffer);
+        // A short read has drained the socket (epoll(7)), which saves the read that would return
+        // EAGAIN. An end of file that is already signalled has no further event.
+        self.is_readable =
+            result.as_ref().is_ok_and(|&length| length == buffer.len() || self.has_peer_closed);
+        result
+    }
+}
+
+impl Write for TrackedStream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.is_writable {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.stream
+            .write(bytes)
+            .inspect_err(|error| self.is_writable = error.kind() != ErrorKind::WouldBlock)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The transport of one connection.
+#[derive(Debug)]
+pub(crate) struct Socket {
+    tcp: TrackedStream,
+    tls: Option<Box<ServerConnection>>,
+    /// Last, so that it is released after the descriptor.
+    pub(crate) permit: ConnectionPermit,
+}
+
+impl Socket {
+    /// Sets up an accepted, non-blocking `stream`.
+    pub(crate) fn new(
+        stream: std::net::TcpStream,
+        permit: ConnectionPermit,
+        tls: Option<Arc<ServerConfig>>,
+    ) -> io::Result<Self> {
+        configure_socket(&stream)?;
+        let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?;
+        let stream = TcpStream::from_std(stream);
+        let tcp =
+            TrackedStream { stream, is_readable: false, is_writable: true, has_peer_closed: false };
+        Ok(Self { tcp, tls: tls.map(Box::new), permit })
+    }
+
+    /// Input that has already arrived causes an event too.
+    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.tcp.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.tcp.stream)
+    }
+
+    pub(crate) fn handle_event(&mut self, event: &Event) {
+        self.tcp.has_peer_closed |= event.is_read_closed() || event.is_error();
+        self.tcp.is_readable |= event.is_readable() || self.tcp.has_peer_closed;
+        self.tcp.is_writable |= event.is_writable() || event.is_error();
+    }
+
+    pub(crate) fn has_peer_closed(&self) -> bool {
+        self.tcp.has_peer_closed
+    }
+
+    pub(crate) fn is_handshaking(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
+    }
+
+    /// Returns whether [`receive`](Self::receive) can make progress before the next event.
+    pub(crate) fn is_readable(&self) -> bool {
+        // rustls accepts no input while it holds plaintext, or after the peer's close_notify.
+        self.tcp.is_readable
+            || self.tls.as_ref().is_some_and(|tls| !tls.is_handshaking() && !tls.wants_read())
+    }
+
+    /// Returns whether everything that [`send`](Self::send) accepted has reached the kernel.
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| !tls.wants_write())
+    }
+
+    /// Reads the socket at most once. Returns `Some(0)` at the end of the stream, and `None` if no
+    /// plaintext has arrived.
+    pub(crate) fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
+        let Some(tls) = &mut self.tls else {
+            return ignore_would_block(self.tcp.read(buffer));
+        };
+        if (tls.wants_read() || tls.is_handshaking())
+            && ignore_would_block(tls.read_tls(&mut self.tcp))?.is_some()
+            && let Err(error) = tls.process_new_packets()
+        {
+            // The alert tells the client why, if the socket takes it.
+            let _ = tls.write_tls(&mut self.tcp);
+            return Err(io::Error::other(error));
+        }
+        match tls.reader().read(buffer) {
+            // Requests are self-delimiting, so a missing close_notify cannot truncate one unseen.
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(0)),
+            result => ignore_would_block(result),
+        }
+    }
+
+    /// Writes until the socket is full, and returns how many of `bytes` it accepted.
+    pub(crate) fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut sent_length = 0;
+        loop {
+            let rest = &bytes[sent_length..];
+            let result = match &mut self.tls {
+                Some(tls) if tls.wants_write() => tls.write_tls(&mut self.tcp).map(|_| 0),
+                _ if rest.is_empty() => return Ok(sent_length),
+                Some(tls) if tls.is_handshaking() => return Ok(sent_length),
+                Some(tls) => tls.writer().write(rest),
+                None => self.tcp.write(rest),
+            };
+            match ignore_would_block(result)? {
+                Some(length) => sent_length += length,
+                None => return Ok(sent_length),
+            }
+        }
+    }
+
+    /// Ends the outgoing stream.
+    pub(crate) fn shut_down_writes(&mut self) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            self.send(&[])?;
+        }
+        self.tcp.stream.shutdown(std::net::Shutdown::Write)
+    }
+}
+
+fn ignore_would_block(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}

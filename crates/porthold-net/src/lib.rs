@@ -1,0 +1,28 @@
+//! Connections between Porthold's processes: worker threads, listeners, TLS and authentication.
+
+mod contact;
+mod credentials;
+mod delay;
+mod descriptors;
+mod isolation;
+mod listener;
+mod server;
+mod socket;
+mod stream;
+mod timer;
+mod transport;
+mod workers;
+
+pub use contact::{IsolationCause, LastContact};
+pub use credentials::{Access, Credentials};
+pub use delay::{Delay, DelayQueue};
+pub use descriptors::{DescriptorBudget, retry_open};
+pub use listener::{
+    Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
+};
+pub use server::require_write_access;
+pub use socket::Socket;
+pub use stream::{Stream, configure_socket};
+pub use timer::Timer;
+pub use transport::{Channel, KEEPALIVE_TIMEOUT, Transport};
+pub use workers::{Workers, run_blocking};

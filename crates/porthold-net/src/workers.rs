@@ -1,0 +1,91 @@
+//! A process's worker threads, each with a single-threaded runtime of its own.
+//!
+//! A request stays on the thread that received it, fetches included, so it wakes no other thread
+//! and moves no socket between cores. See `journal/thread-per-core.md`.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+
+use porthold_core::{Error, Result, set_thread_cpus, unpin_thread};
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+thread_local! {
+    static WORKER_INDEX: Cell<usize> = const { Cell::new(0) };
+}
+
+/// The threads that serve a process's connections. They stop when the last clone is dropped.
+///
+/// The default has no threads, and stands for the caller's runtime.
+#[derive(Clone, Debug, Default)]
+pub struct Workers(Option<Arc<Threads>>);
+
+#[derive(Debug)]
+struct Threads {
+    runtimes: Vec<Handle>,
+    are_pinned: bool,
+    _stop: DropGuard,
+}
+
+/// Runs `work` off the threads that do I/O. It continues if the future is dropped.
+///
+/// # Errors
+///
+/// The error of `work`, or [`Error::Unavailable`] if it panics or the runtime shuts down.
+pub async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let result = tokio::task::spawn_blocking(work).await;
+    result.map_err(|error| Error::Unavailable(error.to_string()))?
+}
+
+impl Workers {
+    /// Starts `count` threads, at least one. Each is pinned to its entry of `cpus`, if it has one.
+    ///
+    /// # Errors
+    ///
+    /// The operating system's error if it refuses a thread or a descriptor.
+    pub fn start(name: &str, count: usize, cpus: &[usize]) -> io::Result<Self> {
+        let stop = CancellationToken::new();
+        let mut threads = Threads {
+            runtimes: Vec::new(),
+            are_pinned: !cpus.is_empty(),
+            _stop: stop.clone().drop_guard(),
+        };
+        for index in 0..count.max(1) {
+            let cpu = cpus.get(index).copied();
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .thread_name("blocking")
+                .on_thread_start(unpin_thread)
+                .build()?;
+            threads.runtimes.push(runtime.handle().clone());
+            let stopped = stop.clone().cancelled_owned();
+            std::thread::Builder::new().name(format!("{name}/{index}")).spawn(move || {
+                WORKER_INDEX.set(index);
+                if let Some(Err(error)) = cpu.map(|cpu| set_thread_cpus(&[cpu])) {
+                    tracing::warn!(%error, cpu, "cannot pin a worker thread");
+                }
+                runtime.block_on(stopped);
+                runtime.shutdown_background();
+            })?;
+        }
+        Ok(Self(Some(Arc::new(threads))))
+    }
+
+    /// Returns the runtime of each thread, by index.
+    pub fn list_runtimes(&self) -> Vec<Handle> {
+        self.0.as_ref().map_or_else(|| vec![Handle::current()], |threads| threads.runtimes.clone())
+    }
+
+    /// Returns whether the threads have CPUs reserved for them.
+    pub fn are_pinned(&self) -> bool {
+        self.0.as_ref().is_some_and(|threads| threads.are_pinned)
+    }
+
+    /// Returns the calling thread's index, or 0 if it is not a worker.
+    pub fn get_current_index() -> usize {
+        WORKER_INDEX.get()
+    }
+}

@@ -1,0 +1,10 @@
+//! The wire formats of Porthold's nodes.
+
+mod admin;
+pub mod log_codec;
+pub mod page_reads;
+pub mod wire;
+
+pub use admin::{
+    AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
+};

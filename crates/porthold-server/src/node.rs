@@ -1,0 +1,62 @@
+//! What a node process gives its role, and what the role reports back.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use porthold_config::{ClusterConfig, NodeConfig};
+use porthold_core::{Error, Result};
+use porthold_protocol::{
+    AdminCommand, ExplainRequest, HotListRequest, NodeStatus, ReadExplanation,
+};
+
+use porthold_net::{IsolationCause, Transport};
+
+/// The file in which a compute saves its hot list, in [`NodeContext::data_directory`].
+pub const HOT_LIST_FILE_NAME: &str = "hot-pages";
+
+/// The inputs of a role's `start_node` function.
+#[derive(Debug)]
+pub struct NodeContext {
+    /// The cluster file.
+    pub cluster: Arc<ClusterConfig>,
+    /// This node's entry in it.
+    pub node: NodeConfig,
+    /// An existing directory that this process has locked for itself.
+    pub data_directory: PathBuf,
+    /// The file that keeps a compute's cache across restarts, unless `warm_restart` is off.
+    pub shared_memory_path: Option<PathBuf>,
+    /// Whether the operator asked to create a new database. Otherwise an empty directory is a
+    /// lost disk.
+    pub create: bool,
+    /// The process's transport.
+    pub transport: Transport,
+    /// The bound, non-blocking socket of `node.address`.
+    pub listener: std::net::TcpListener,
+}
+
+/// A running role.
+pub trait Node: Send + Sync + 'static {
+    /// Returns the current status without blocking.
+    fn get_status(&self) -> NodeStatus;
+
+    /// Returns what the node is cut off from, without blocking. It has meaning only while the node
+    /// is [`NodeState::Running`].
+    fn find_isolation(&self) -> Option<IsolationCause>;
+
+    /// Executes `command`, or fails with `Error::Invalid` if it does not apply to this role.
+    fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>>;
+
+    /// Explains a read without fetching its page, or fails with `Error::Invalid` on a service.
+    fn explain_read(&self, _request: ExplainRequest) -> BoxFuture<'_, Result<ReadExplanation>> {
+        Box::pin(async { Err(Error::Invalid("only a compute explains reads".into())) })
+    }
+
+    /// Returns a compute's encoded hot list, or fails with `Error::Unavailable` while it is cold.
+    fn export_hot_list(&self, _request: HotListRequest) -> BoxFuture<'_, Result<Vec<u8>>> {
+        Box::pin(async { Err(Error::Invalid("only a compute has a hot list".into())) })
+    }
+
+    /// Finishes or refuses the work in progress, before the process exits.
+    fn shut_down(&self) -> BoxFuture<'_, ()>;
+}
