@@ -9,7 +9,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The deadline passed. Retry.
-    #[error("TIMEOUT waiting_on={waiting_on} need_lsn={need_lsn} have_lsn={have_lsn}")]
+    #[error("TIMEOUT waiting_on={waiting_on} {}", describe_wait(*need_lsn, *have_lsn))]
     Timeout {
         /// The node or stage that did not answer, such as `page-1` or `replay`.
         waiting_on: String,
@@ -84,4 +84,13 @@ pub enum Error {
     /// The service lacks this optional capability.
     #[error("ERR unsupported: {0}")]
     Unsupported(&'static str),
+}
+
+/// Names the LSNs only if they are the cause, so that congestion is not taken for lag.
+fn describe_wait(need_lsn: Lsn, have_lsn: Lsn) -> String {
+    if have_lsn < need_lsn {
+        format!("need_lsn={need_lsn} have_lsn={have_lsn}")
+    } else {
+        "cause=no-reply (congested or unreachable, not behind)".into()
+    }
 }

@@ -31,7 +31,7 @@ pub use log_service::{
 pub use outcome::{
     CommitIdBatch, CommitIdEntry, CommitIdSearch, IdAge, Outcome, REMEMBERED_COMMIT_IDS,
 };
-pub use page_service::{PageImage, PageRequest, PageService, Priority};
+pub use page_service::{FetchSink, PageImage, PageRequest, PageService, Priority};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,

@@ -1,7 +1,10 @@
 //! The interface of a remote page service.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, TryFutureExt};
 
 use crate::{Deadline, Lsn, PageId, Result};
 
@@ -40,8 +43,15 @@ pub struct PageImage {
     pub page_lsn: Lsn,
     /// The lower of the service's applied LSN and `request_lsn`. At least `not_modified_since`.
     pub through_lsn: Lsn,
-    /// The whole page.
+    /// The whole page, or from [`PageService::get_fragment`] the requested bytes.
     pub bytes: Bytes,
+}
+
+/// Receives the results of the fetches that were started with [`PageService::start_fetch`].
+pub trait FetchSink: Send + Sync + 'static {
+    /// Takes results that arrived together, each with its tag. It may run on any thread, must not
+    /// block, and may start more fetches.
+    fn complete_fetches(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>);
 }
 
 /// A store of versioned pages that follows the log, possibly far behind.
@@ -52,6 +62,22 @@ pub trait PageService: Send + Sync + 'static {
     /// Waits until `not_modified_since` is applied, then returns the page as of the lower of the
     /// applied LSN and `request_lsn`. Resolves no later than the deadline.
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>>;
+
+    /// As [`Self::get_page`], for the bytes in `range`, which is not empty and is within a page.
+    fn get_fragment(&self, request: PageRequest, range: Range<usize>) -> BoxFuture<'_, Result<PageImage>> {
+        Box::pin(self.get_page(request).map_ok(move |image| {
+            let bytes = image.bytes.get(range).map(Bytes::copy_from_slice).unwrap_or_default();
+            PageImage { bytes, ..image }
+        }))
+    }
+
+    /// As [`Self::get_page`], with no future: passes the result and `tag` to `sink` exactly once, by
+    /// the deadline, unless the service is dropped first. The sink may run before this returns.
+    ///
+    /// Returns false, and does nothing, if the service has only [`Self::get_page`].
+    fn start_fetch(&self, _request: PageRequest, _sink: &Arc<dyn FetchSink>, _tag: u64) -> bool {
+        false
+    }
 
     /// Returns the highest LSN that a reachable copy of `page` was last known to have applied, or
     /// `None` if that is unknown. It never blocks. A wrong value costs time, not correctness.
