@@ -1,16 +1,19 @@
 //! The client of the bundled page service.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use porthold_config::{ClusterConfig, Role};
-use porthold_core::{Error, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Result};
+use porthold_core::{
+    Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Result,
+};
 
-use crate::ReadClient;
 use crate::log_client::Observation;
-use porthold_net::Transport;
-use porthold_protocol::page_reads::{ReadReply, ReadRequest};
+use crate::page_reads::{Placement, ReadClient, convert_reply};
+use porthold_net::{Transport, Workers};
+use porthold_protocol::page_reads::ReadRequest;
 
 /// A [`PageService`] that sends each fetch to a copy of its page's shard.
 ///
@@ -44,9 +47,18 @@ impl PageClient {
         observation: Option<&Arc<Observation>>,
     ) -> Result<Self> {
         let _span = tracing::warn_span!("page_client", client = client_name).entered();
+        let worker_count = transport.workers().list_runtimes().len();
+        let lane_count = Workers::count_shard_connections(worker_count, cluster.shard_count);
         let shards = (0..cluster.shard_count).map(|shard| {
             let copies = cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
-            ReadClient::with_observation(cluster.database, copies, transport, observation)
+            let placement = Placement { lane_count, client_index: shard as usize };
+            ReadClient::with_observation(
+                cluster.database,
+                copies,
+                transport,
+                observation,
+                placement,
+            )
         });
         Ok(Self { shards: shards.collect::<Result<_>>()?, cluster })
     }
@@ -65,30 +77,43 @@ impl PageClient {
     }
 }
 
+/// Returns the read of the bytes in `range`, or of the whole page if that is empty.
+fn create_read(request: PageRequest, range: Range<usize>) -> Result<ReadRequest> {
+    let PageRequest { page, request_lsn, not_modified_since, priority, deadline } = request;
+    if not_modified_since > request_lsn {
+        return Err(Error::Invalid(format!(
+            "not_modified_since={not_modified_since} exceeds request_lsn={request_lsn}"
+        )));
+    } else if range.end > PAGE_SIZE {
+        return Err(Error::Invalid(format!("range={range:?} ends past page_size={PAGE_SIZE}")));
+    }
+    let (need_lsn, low_lsn, high_lsn) = (not_modified_since, not_modified_since, request_lsn);
+    let (offset, length) = (range.start as u16, range.len() as u16);
+    Ok(ReadRequest { page, need_lsn, low_lsn, high_lsn, offset, length, priority, deadline })
+}
+
 impl PageService for PageClient {
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
+        self.get_fragment(request, 0..0)
+    }
+
+    fn get_fragment(
+        &self,
+        request: PageRequest,
+        range: Range<usize>,
+    ) -> BoxFuture<'_, Result<PageImage>> {
         Box::pin(async move {
-            let PageRequest { page, request_lsn, not_modified_since, priority, deadline } = request;
-            if not_modified_since > request_lsn {
-                return Err(Error::Invalid(format!(
-                    "not_modified_since={not_modified_since} exceeds request_lsn={request_lsn}"
-                )));
-            }
-            let (need_lsn, low_lsn, high_lsn) =
-                (not_modified_since, not_modified_since, request_lsn);
-            let read = ReadRequest { page, need_lsn, low_lsn, high_lsn, priority, deadline };
-            let ReadReply { low_lsn: page_lsn, high_lsn: through_lsn, bytes, .. } =
-                self.find_shard(page).read(read).await?;
-            let is_in_interval = (low_lsn.max(page_lsn)..=high_lsn).contains(&through_lsn);
-            if !is_in_interval || bytes.len() != PAGE_SIZE {
-                return Err(Error::Corrupt(format!(
-                    "page {page} has {} bytes for LSNs {page_lsn}..={through_lsn}, expected \
-                     {PAGE_SIZE} bytes through an LSN in {low_lsn}..={high_lsn}",
-                    bytes.len()
-                )));
-            }
-            Ok(PageImage { page, page_lsn, through_lsn, bytes })
+            let read = create_read(request, range)?;
+            convert_reply(&read, self.find_shard(read.page).read(read).await?)
         })
+    }
+
+    fn start_fetch(&self, request: PageRequest, sink: &Arc<dyn FetchSink>, tag: u64) -> bool {
+        match create_read(request, 0..0) {
+            Ok(read) => self.find_shard(read.page).start_fetch(read, sink, tag),
+            Err(error) => sink.complete_fetches(&mut [(tag, Err(error))].into_iter()),
+        }
+        true
     }
 
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {

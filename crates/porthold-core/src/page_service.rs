@@ -64,7 +64,11 @@ pub trait PageService: Send + Sync + 'static {
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>>;
 
     /// As [`Self::get_page`], for the bytes in `range`, which is not empty and is within a page.
-    fn get_fragment(&self, request: PageRequest, range: Range<usize>) -> BoxFuture<'_, Result<PageImage>> {
+    fn get_fragment(
+        &self,
+        request: PageRequest,
+        range: Range<usize>,
+    ) -> BoxFuture<'_, Result<PageImage>> {
         Box::pin(self.get_page(request).map_ok(move |image| {
             let bytes = image.bytes.get(range).map(Bytes::copy_from_slice).unwrap_or_default();
             PageImage { bytes, ..image }

@@ -88,12 +88,12 @@ pub async fn start_node_with_options(
         threads: Default::default(),
     });
     let page_reads = service::create_page_read_server(&shared);
-    let routes = service::create_routes(&shared, &page_reads);
+    let routes = service::create_routes(&shared);
     let (task_shared, task_page_reads) = (shared.clone(), page_reads.clone());
     tokio::spawn(async move {
         let (shared, page_reads) = (task_shared, task_page_reads);
         let work = futures::future::try_join(
-            shared.transport.serve(listener, routes),
+            shared.transport.serve(listener, routes, Some(page_reads.create_service())),
             run_node(&shared, directory, manifest, &page_reads),
         );
         match shared.stop.run_until_cancelled(AssertUnwindSafe(work).catch_unwind()).await {

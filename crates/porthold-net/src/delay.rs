@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures::stream::{self, BoxStream, Stream, StreamExt};
@@ -53,14 +53,13 @@ impl Delay {
         self.max_nanos == 0
     }
 
-    /// Creates a queue. Fails if the process has no file descriptor left for its timer.
-    pub fn create_queue<T>(&self) -> Result<DelayQueue<T>> {
-        let timer = (!self.is_zero()).then(Timer::new).transpose()?;
-        Ok(DelayQueue { delay: self.clone(), timer, items: BTreeMap::new(), push_count: 0 })
+    /// Creates an empty queue.
+    pub fn create_queue<T>(&self) -> DelayQueue<T> {
+        DelayQueue { delay: self.clone(), items: BTreeMap::new(), push_count: 0 }
     }
 
     /// Delays each item of `input` from its arrival, keeping their order. At most `max_items` are
-    /// held at a time. Fails as [`Self::create_queue`] does.
+    /// held at a time. Fails if the process has no file descriptor left for a timer.
     pub fn delay_stream<T: Send + 'static>(
         &self,
         input: impl Stream<Item = T> + Send + 'static,
@@ -69,7 +68,7 @@ impl Delay {
         if self.is_zero() {
             return Ok(input.boxed());
         }
-        let mut queue = self.create_queue()?;
+        let (mut queue, mut timer) = (self.create_queue(), Timer::new()?);
         let mut input = input.boxed().fuse();
         let output = stream::poll_fn(move |context| {
             while queue.len() < max_items
@@ -80,7 +79,9 @@ impl Delay {
             if queue.is_empty() && input.is_done() {
                 return Poll::Ready(None);
             }
-            queue.poll_due(context).map(Some)
+            let Some(due_at) = queue.get_next_due() else { return Poll::Pending };
+            ready!(timer.poll_until(context, due_at));
+            Poll::Ready(queue.pop_due(Instant::now()))
         });
         Ok(output.boxed())
     }
@@ -114,19 +115,17 @@ impl Delay {
     }
 }
 
-/// Holds each item for its own delay. One task owns and polls it, and bounds its length.
+/// Holds each item for its own delay. Its owner bounds its length.
 #[derive(Debug)]
 pub struct DelayQueue<T> {
     delay: Delay,
-    /// `None` if every delay is zero, so that a read stream takes no second descriptor.
-    timer: Option<Timer>,
     /// Maps the due time and a sequence number to the arrival time and the item.
     items: BTreeMap<(u64, u64), (u64, T)>,
     push_count: u64,
 }
 
 impl<T> DelayQueue<T> {
-    /// Adds an item that may overtake earlier ones. Call [`Self::poll_due`] afterwards.
+    /// Adds an item that may overtake earlier ones.
     pub fn push(&mut self, item: T) {
         self.insert(item, 0);
     }
@@ -146,23 +145,21 @@ impl<T> DelayQueue<T> {
         self.items.is_empty()
     }
 
-    /// Removes the next item once it is due. An empty queue is pending and registers no waker.
-    pub fn poll_due(&mut self, context: &mut Context<'_>) -> Poll<T> {
-        let Some(entry) = self.items.first_entry() else {
-            return Poll::Pending;
-        };
-        let due_nanos = entry.key().0;
-        if let Some(timer) = &mut self.timer {
-            ready!(timer.poll_until(context, self.delay.origin + Duration::from_nanos(due_nanos)));
-        }
-        let (arrival_nanos, item) = entry.remove();
-        if !self.delay.is_zero() {
-            let now_nanos = self.delay.read_clock_nanos();
-            let mut statistics = self.delay.statistics.lock();
-            statistics.delivered_micros.saturating_record((now_nanos - arrival_nanos) / 1000);
-            statistics.overshoot_micros.saturating_record((now_nanos - due_nanos) / 1000);
-        }
-        Poll::Ready(item)
+    /// Returns when the next item is due.
+    pub fn get_next_due(&self) -> Option<Instant> {
+        let ((due_nanos, _), _) = self.items.first_key_value()?;
+        Some(self.delay.origin + Duration::from_nanos(*due_nanos))
+    }
+
+    /// Removes the next item if it is due at `now`.
+    pub fn pop_due(&mut self, now: Instant) -> Option<T> {
+        let now_nanos = (now - self.delay.origin).as_nanos() as u64;
+        let entry = self.items.first_entry().filter(|entry| entry.key().0 <= now_nanos)?;
+        let ((due_nanos, _), (arrival_nanos, item)) = entry.remove_entry();
+        let mut statistics = self.delay.statistics.lock();
+        statistics.delivered_micros.saturating_record((now_nanos - arrival_nanos) / 1000);
+        statistics.overshoot_micros.saturating_record((now_nanos - due_nanos) / 1000);
+        Some(item)
     }
 
     fn insert(&mut self, item: T, min_due_nanos: u64) {

@@ -4,10 +4,12 @@
 use std::io;
 use std::time::Duration;
 
-use porthold_config::{ClusterConfig, Injection, Role};
+use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Error, Result};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
+
+use crate::Workers;
 
 /// Standard streams, listeners, locks, the cache's file, the main runtime, and short-lived files.
 const FIXED_COUNT: usize = 32;
@@ -15,6 +17,8 @@ const FIXED_COUNT: usize = 32;
 const COUNT_PER_WORKER: usize = 4;
 /// The status, subscription, write, bulk and Raft streams to one log node, and their replacements.
 const COUNT_PER_LOG_NODE: usize = 8;
+/// A socket and a timer.
+const COUNT_PER_READ_CONNECTION: usize = 2;
 /// With fewer descriptors left for ports and data files, a node does not start.
 const MIN_SHARED_COUNT: usize = 64;
 const MIN_ADMIN_CONNECTIONS: usize = 16;
@@ -60,15 +64,19 @@ impl DescriptorBudget {
     ) -> Result<Self> {
         let log_count = cluster.list_nodes(Role::Log).count();
         let page_count = cluster.list_nodes(Role::Page).count();
-        // Each worker has a read stream to each node that the role reads pages or records from.
-        let stream_count = match role {
-            Role::Primary | Role::Replica => log_count + page_count,
-            Role::Page => log_count + page_count.div_ceil(cluster.shard_count as usize),
+        let read_connection_count = match role {
+            Role::Primary | Role::Replica => {
+                log_count
+                    + page_count
+                        * Workers::count_shard_connections(worker_count, cluster.shard_count)
+            }
+            Role::Page => page_count.div_ceil(cluster.shard_count as usize),
             Role::Log => 0,
         };
         let reserved_count = FIXED_COUNT
             + COUNT_PER_LOG_NODE * log_count
-            + (COUNT_PER_WORKER + stream_count) * worker_count;
+            + COUNT_PER_WORKER * worker_count
+            + COUNT_PER_READ_CONNECTION * read_connection_count;
         let required_count = reserved_count + MIN_SHARED_COUNT;
         if limit < required_count {
             return Err(Error::Invalid(format!(
@@ -77,9 +85,8 @@ impl DescriptorBudget {
                  (`ulimit -Hn`, or LimitNOFILE in systemd) or lower process.thread_count"
             )));
         }
-        // A read stream with an injected delay has a timer as well as a socket.
-        let has_timers = !role.is_compute() && cluster.injection != Injection::default();
-        Ok(Self::divide(limit - reserved_count, role, 1 + usize::from(has_timers)))
+        let count_per_connection = if role.is_compute() { 1 } else { COUNT_PER_READ_CONNECTION };
+        Ok(Self::divide(limit - reserved_count, role, count_per_connection))
     }
 
     fn divide(shared_count: usize, role: Role, count_per_connection: usize) -> Self {
@@ -132,15 +139,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn leaves_each_worker_its_streams_under_every_limit_that_it_accepts() {
+    fn leaves_each_read_connection_its_descriptors_under_every_limit_that_it_accepts() {
         let spec = ClusterSpec { shard_count: 16, ..ClusterSpec::default() };
         let cluster = spec.build_placeholder_config(Default::default()).unwrap();
-        for (role, stream_count) in [(Role::Replica, 35), (Role::Page, 4), (Role::Log, 0)] {
+        for (role, connection_count) in [(Role::Replica, 35), (Role::Page, 1), (Role::Log, 0)] {
             for limit in (0..5000).chain([1 << 20, usize::MAX]) {
                 match DescriptorBudget::for_limit(limit, &cluster, role, 8) {
                     Ok(DescriptorBudget { port_connections, admin_connections, data_files }) => {
                         let shared_count = port_connections + admin_connections + data_files;
-                        assert!(shared_count + 8 * stream_count + FIXED_COUNT < limit);
+                        assert!(shared_count + 2 * connection_count + FIXED_COUNT < limit);
                         assert!(port_connections >= 8, "{role} at limit={limit}");
                     }
                     Err(error) => assert!(limit < 512, "{error}"),

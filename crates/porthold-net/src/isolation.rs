@@ -7,10 +7,13 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use futures::future::BoxFuture;
+use porthold_core::Result;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
+use crate::server::establish_permit;
 use crate::{ConnectionPermit, Stream};
 
 /// Whether the process is isolated.
@@ -48,8 +51,10 @@ impl Isolation {
 /// Those of an accepted connection fail once it is evicted.
 ///
 /// One task must drive both directions, as HTTP/2 does, because one waker is kept.
-pub(crate) struct PeerStream {
+pub struct PeerStream {
     stream: Stream,
+    /// A byte that was read to tell the protocol, and that the next read returns.
+    pub(crate) first_byte: Option<u8>,
     isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
     permit: Option<Arc<ConnectionPermit>>,
@@ -61,7 +66,26 @@ impl PeerStream {
         isolation: Arc<Isolation>,
         permit: Option<ConnectionPermit>,
     ) -> Self {
-        Self { stream, isolation, healed: None, permit: permit.map(Arc::new) }
+        Self { stream, first_byte: None, isolation, healed: None, permit: permit.map(Arc::new) }
+    }
+
+    /// Marks an accepted connection as authenticated, or fails if its port is full.
+    pub(crate) fn establish(&self, is_node: bool) -> Result<()> {
+        self.permit.as_ref().map_or(Ok(()), |permit| establish_permit(permit, is_node))
+    }
+
+    /// Keeps the kernel from queueing much more than `bytes` that it cannot send yet, so that a
+    /// congested link shows as a write that waits.
+    ///
+    /// # Errors
+    ///
+    /// The operating system's error if it refuses `TCP_NOTSENT_LOWAT`.
+    pub fn limit_unsent_bytes(&self, bytes: u32) -> io::Result<()> {
+        let socket = match &self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Tls(stream) => stream.get_ref().0,
+        };
+        SockRef::from(&socket.0).set_tcp_notsent_lowat(bytes)
     }
 
     fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {
@@ -95,7 +119,12 @@ impl AsyncRead for PeerStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().poll_stream(context))?.poll_read(context, buffer)
+        let this = self.get_mut();
+        if let Some(byte) = this.first_byte.take_if(|_| buffer.remaining() > 0) {
+            buffer.put_slice(&[byte]);
+            return Poll::Ready(Ok(()));
+        }
+        ready!(this.poll_stream(context))?.poll_read(context, buffer)
     }
 }
 

@@ -4,6 +4,7 @@ mod contact;
 mod credentials;
 mod delay;
 mod descriptors;
+mod framed;
 mod isolation;
 mod listener;
 mod server;
@@ -17,12 +18,14 @@ pub use contact::{IsolationCause, LastContact};
 pub use credentials::{Access, Credentials};
 pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
+pub use framed::{FramedConnection, FramedService, describe_connection_error};
+pub use isolation::PeerStream;
 pub use listener::{
     Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
 };
 pub use server::require_write_access;
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket};
-pub use timer::Timer;
+pub use timer::{LazyTimer, Timer};
 pub use transport::{Channel, KEEPALIVE_TIMEOUT, Transport};
 pub use workers::{Workers, run_blocking};

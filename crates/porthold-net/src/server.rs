@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_core::{Error, Result};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -15,6 +16,7 @@ use tonic::service::{InterceptorLayer, Routes};
 use tonic::transport::Server;
 use tonic::{Request, Status};
 
+use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::isolation::PeerStream;
 use crate::transport::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
@@ -73,16 +75,25 @@ impl Transport {
         self.port.connections.collect_metrics("port", metrics);
     }
 
-    /// Serves `routes` on `listener`, to callers with either token, until the future is dropped.
+    /// Serves `routes` and any `framed` service on `listener`, to callers with either token, until
+    /// the future is dropped.
     ///
     /// # Errors
     ///
     /// [`Error::Unavailable`] if the server stops.
-    pub async fn serve(&self, listener: TcpListener, routes: Routes) -> Result<()> {
+    pub async fn serve(
+        &self,
+        listener: TcpListener,
+        routes: Routes,
+        framed: Option<FramedService>,
+    ) -> Result<()> {
         let (mut servers, mut senders) = (JoinSet::new(), Vec::new());
         for runtime in self.workers().list_runtimes() {
             let (sender, sockets) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
-            servers.spawn_on(self.clone().serve_sockets(sockets, routes.clone()), &runtime);
+            servers.spawn_on(
+                self.clone().serve_sockets(sockets, routes.clone(), framed.clone()),
+                &runtime,
+            );
             senders.push(sender);
         }
         let mut listener =
@@ -101,12 +112,26 @@ impl Transport {
         self,
         sockets: mpsc::Receiver<(std::net::TcpStream, ConnectionPermit)>,
         routes: Routes,
+        framed: Option<FramedService>,
     ) -> Result<(), tonic::transport::Error> {
         let transport = self.clone();
         // The listener bounds the handshakes. A second bound would queue peers behind silent ones.
         let incoming = ReceiverStream::new(sockets)
             .map(move |(socket, permit)| transport.clone().accept_peer(socket, permit))
             .buffer_unordered(usize::MAX);
+        // The tasks end with this future, which owns the set.
+        let (transport, mut framed_tasks) = (self.clone(), JoinSet::new());
+        let incoming = incoming.filter_map(move |stream| {
+            while framed_tasks.try_join_next().is_some() {}
+            std::future::ready(match (stream, &framed) {
+                (Ok(mut stream), Some(service)) if stream.first_byte == Some(FRAMED_MARKER) => {
+                    stream.first_byte = None;
+                    framed_tasks.spawn(transport.clone().serve_framed(stream, service.clone()));
+                    None
+                }
+                (stream, _) => Some(stream),
+            })
+        });
         let credentials = self.credentials().clone();
         let authenticate = move |request| admit_call(&credentials, request);
         Server::builder()
@@ -129,8 +154,15 @@ impl Transport {
     ) -> io::Result<PeerStream> {
         let handshake = self.credentials().accept(TcpStream::from_std(socket)?);
         let stream = permit.run_until_evicted(handshake).await.ok_or(io::ErrorKind::TimedOut)??;
-        Ok(PeerStream::new(stream, self.isolation, Some(permit)))
+        let mut stream = PeerStream::new(stream, self.isolation, Some(permit));
+        stream.first_byte = Some(stream.read_u8().await?);
+        Ok(stream)
     }
+}
+
+pub(crate) fn establish_permit(permit: &ConnectionPermit, is_node: bool) -> Result<()> {
+    let kind = if is_node { PeerKind::Node } else { PeerKind::Client };
+    permit.establish(kind).map_err(|full| Error::Unavailable(full.to_string()))
 }
 
 /// Authenticates a call, and establishes its connection.
@@ -140,11 +172,10 @@ fn admit_call(credentials: &Credentials, mut request: Request<()>) -> Result<Req
         .authenticate_header(header)
         .ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
     let is_node = access == Access::ReadWrite && request.metadata().contains_key(NODE_CALL_HEADER);
-    let kind = if is_node { PeerKind::Node } else { PeerKind::Client };
     let permit: &Weak<ConnectionPermit> =
         request.extensions().get().expect("tonic adds the connection's `ConnectInfo`");
     let permit = permit.upgrade().ok_or_else(|| Status::cancelled("the connection has closed"))?;
-    permit.establish(kind).map_err(|full| encode_status(Error::Unavailable(full.to_string())))?;
+    establish_permit(&permit, is_node).map_err(encode_status)?;
     request.extensions_mut().insert(access);
     Ok(request)
 }

@@ -63,3 +63,19 @@ impl Timer {
         }
     }
 }
+
+/// A [`Timer`] that takes a descriptor only once it has to wait.
+#[derive(Debug, Default)]
+pub struct LazyTimer(Option<Timer>);
+
+impl LazyTimer {
+    /// As [`Timer::poll_until`]. Fails if the process has no descriptor left.
+    pub fn poll_until(&mut self, context: &mut Context<'_>, expiry: Instant) -> Poll<Result<()>> {
+        let timer = match &mut self.0 {
+            Some(timer) => timer,
+            None if expiry <= Instant::now() => return Poll::Ready(Ok(())),
+            None => self.0.insert(Timer::new()?),
+        };
+        timer.poll_until(context, expiry).map(Ok)
+    }
+}

@@ -56,7 +56,7 @@ pub struct Transport {
     redirects: Arc<Mutex<HashMap<String, String>>>,
     workers: Workers,
     pub(crate) port: ServerPort,
-    is_node: bool,
+    pub(crate) is_node: bool,
 }
 
 impl Transport {
@@ -65,7 +65,7 @@ impl Transport {
         Self { credentials: Arc::new(credentials), ..Self::default() }
     }
 
-    /// Spreads accepted connections over `workers`, and gives each its own per-page read streams.
+    /// Spreads accepted connections over `workers`, and the connections for per-page reads.
     pub fn with_workers(self, workers: Workers) -> Self {
         Self { workers, ..self }
     }
@@ -115,7 +115,10 @@ impl Transport {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|error| Error::Invalid(format!("address {address:?}: {error}")))?;
         let (transport, address) = (self.clone(), address.to_owned());
-        let connector = tower::service_fn(move |_| transport.clone().connect_peer(address.clone()));
+        let connector = tower::service_fn(move |_| {
+            let (transport, address) = (transport.clone(), address.clone());
+            async move { transport.connect_peer(&address).await.map(TokioIo::new) }
+        });
         let channel = endpoint
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
@@ -134,10 +137,10 @@ impl Transport {
         Ok(InterceptedService::new(channel, Authorization { header, is_node: self.is_node }))
     }
 
-    async fn connect_peer(self, address: String) -> io::Result<TokioIo<PeerStream>> {
+    pub(crate) async fn connect_peer(&self, address: &str) -> io::Result<PeerStream> {
         self.isolation.wait_until_healed().await;
-        let address = self.redirects.lock().get(&address).cloned().unwrap_or(address);
+        let address = self.redirects.lock().get(address).cloned().unwrap_or_else(|| address.into());
         let stream = self.credentials.connect(&address).await?;
-        Ok(TokioIo::new(PeerStream::new(stream, self.isolation, None)))
+        Ok(PeerStream::new(stream, self.isolation.clone(), None))
     }
 }

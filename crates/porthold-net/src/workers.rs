@@ -79,6 +79,13 @@ impl Workers {
         self.0.as_ref().map_or_else(|| vec![Handle::current()], |threads| threads.runtimes.clone())
     }
 
+    /// Returns how many connections `worker_count` workers keep to each page node. With few shards
+    /// each has its own, so that a fetch stays on its thread. With many, they share them, so that
+    /// fetches share packets.
+    pub fn count_shard_connections(worker_count: usize, shard_count: u32) -> usize {
+        (2 * worker_count / shard_count as usize).clamp(1, worker_count)
+    }
+
     /// Returns whether the threads have CPUs reserved for them.
     pub fn are_pinned(&self) -> bool {
         self.0.as_ref().is_some_and(|threads| threads.are_pinned)

@@ -34,7 +34,7 @@ async fn start_server(transport: Transport) -> (String, Arc<CallCounter>) {
     let (address, counter) =
         (listener.local_addr().unwrap().to_string(), Arc::<CallCounter>::default());
     let routes = Routes::new(PageListingServer::from_arc(counter.clone()));
-    tokio::spawn(async move { transport.serve(listener, routes).await });
+    tokio::spawn(async move { transport.serve(listener, routes, None).await });
     (address, counter)
 }
 

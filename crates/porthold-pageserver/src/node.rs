@@ -63,8 +63,8 @@ pub async fn start_node_with_log(
     let capacity = cluster.injection.fetch_rate_limit.map(|total| total as f64 / node_count);
     let delay = cluster.injection.fetch_delay;
     let server = ReadServer::new(&node.name, cluster.database, store.clone(), delay, capacity);
-    let routes = Routes::new(server.create_service())
-        .add_service(PageListingServer::new(PageLister(store.clone())))
+    let reads = server.create_service();
+    let routes = Routes::new(PageListingServer::new(PageLister(store.clone())))
         .add_service(RunTransferServer::new(RunSender(store.clone())));
     let shared = Arc::new(Shared {
         cluster,
@@ -91,7 +91,7 @@ pub async fn start_node_with_log(
     let checker = check_log_contact(shared.clone(), log_contact.clone());
     tasks.spawn(async { match checker.await {} });
     tasks.spawn(async move {
-        let outcome = transport.serve(listener, routes).await;
+        let outcome = transport.serve(listener, routes, Some(reads)).await;
         tracing::error!(?outcome, "the gRPC server stopped");
     });
     Ok(Arc::new(PageNode { shared, log_contact, tasks: Mutex::new(tasks) }))

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{LogService, Result};
@@ -38,11 +39,22 @@ impl CurrentStore {
             let text = format!("have_lsn={} need_lsn={}", image.through_lsn, request.need_lsn);
             return Err(porthold_core::Error::Unavailable(text));
         }
+        let range =
+            usize::from(request.offset)..usize::from(request.offset) + usize::from(request.length);
+        let bytes = match image.bytes.get(range.clone()) {
+            Some([]) => image.bytes,
+            Some(fragment) => Bytes::copy_from_slice(fragment),
+            None => {
+                return Err(porthold_core::Error::Invalid(format!(
+                    "range={range:?} ends past the page"
+                )));
+            }
+        };
         Ok(Some(ReadReply {
             low_lsn: image.page_lsn,
             high_lsn: image.through_lsn,
             epoch_id: store.find_epoch_id(image.through_lsn)?,
-            bytes: image.bytes,
+            bytes,
         }))
     }
 }

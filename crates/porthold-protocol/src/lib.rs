@@ -1,6 +1,7 @@
 //! The wire formats of Porthold's nodes.
 
 mod admin;
+pub mod frame;
 pub mod log_codec;
 pub mod page_reads;
 pub mod wire;

@@ -46,6 +46,11 @@ pub fn decode_status(status: Status) -> domain::Error {
     }
 }
 
+/// Decodes an [`Error`] message.
+pub fn decode_error(bytes: &[u8]) -> domain::Error {
+    Error::decode(bytes).unwrap_or_default().into()
+}
+
 impl From<domain::Error> for Error {
     fn from(error: domain::Error) -> Self {
         let kind = match error {
@@ -107,26 +112,6 @@ impl From<Error> for domain::Error {
                 CAPABILITIES.into_iter().find(|known| *known == text).unwrap_or("a capability"),
             ),
             None => Self::Unknown("the peer sent an unrecognized kind of error".into()),
-        }
-    }
-}
-
-impl From<domain::Priority> for Priority {
-    fn from(priority: domain::Priority) -> Self {
-        match priority {
-            domain::Priority::Commit => Self::Commit,
-            domain::Priority::Demand => Self::Demand,
-            domain::Priority::Prefetch => Self::Prefetch,
-        }
-    }
-}
-
-impl From<Priority> for domain::Priority {
-    fn from(priority: Priority) -> Self {
-        match priority {
-            Priority::Commit => Self::Commit,
-            Priority::Demand => Self::Demand,
-            Priority::Prefetch => Self::Prefetch,
         }
     }
 }

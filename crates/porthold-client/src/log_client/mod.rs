@@ -32,7 +32,7 @@ use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
 pub(crate) use self::observation::Observation;
 use self::writer::Writer;
 use crate::PageClient;
-use crate::ReadClient;
+use crate::page_reads::{Placement, ReadClient};
 use porthold_net::Delay;
 use porthold_net::Transport;
 use porthold_protocol::page_reads::ReadRequest;
@@ -140,7 +140,13 @@ impl LogClient {
             let _runtime = self.runtime.enter();
             let (nodes, observation) =
                 (cluster.list_nodes(Role::Log), Some(&self.nodes.observation));
-            ReadClient::with_observation(cluster.database, nodes, &self.transport, observation)
+            ReadClient::with_observation(
+                cluster.database,
+                nodes,
+                &self.transport,
+                observation,
+                Placement::SHARED,
+            )
         });
         page_reads.as_ref().map_err(Error::clone)
     }
@@ -151,7 +157,16 @@ impl LogIndex for LogClient {
         let PageChangesRequest { page, after_lsn, through_lsn, priority, deadline } = request;
         Box::pin(async move {
             let (need_lsn, low_lsn, high_lsn) = (through_lsn, after_lsn, through_lsn);
-            let request = ReadRequest { page, need_lsn, low_lsn, high_lsn, priority, deadline };
+            let request = ReadRequest {
+                page,
+                need_lsn,
+                low_lsn,
+                high_lsn,
+                offset: 0,
+                length: 0,
+                priority,
+                deadline,
+            };
             let reply = self.get_page_reads()?.read(request).await?;
             count_bytes(&self.nodes.page_read_bytes, &reply.bytes);
             // The bytes are empty, or the LSN of the last change and the fold of every change.

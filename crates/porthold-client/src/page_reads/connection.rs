@@ -1,35 +1,39 @@
-//! The client's stream to one node: batching, verification, liveness and reconnection.
+//! The client's connection to one node: batching, verification, liveness and reconnection.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, Stream};
+use futures::{SinkExt, StreamExt};
 use porthold_config::NodeConfig;
-use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
+use porthold_core::{Error, Lineage, LogPosition, Result};
+use porthold_net::{FramedConnection, LazyTimer, Transport, describe_connection_error};
+use porthold_protocol::frame::{begin_frame, end_frame};
+use porthold_protocol::page_reads::{
+    HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, MAX_BATCH_INTERVAL,
+    ReplyHeader, ReplyMessage, RequestHeader,
+};
 use rand::Rng;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use super::MAX_REPLY_BATCH_BYTES;
 use super::client::Lane;
-use porthold_net::Transport;
-use porthold_protocol::page_reads::{HEARTBEAT_INTERVAL, Progress, compute_reply_checksum};
-use porthold_protocol::wire::page_reads_client::PageReadsClient;
-use porthold_protocol::wire::{self, decode_status};
 
-/// After this many heartbeat intervals of silence, a node's progress is unknown and its requests
-/// move. Intervals are counted, not timed, so a pause of this process does not count as silence.
+/// After this many heartbeat intervals of silence, a node that owes a reply has unknown progress and
+/// its requests move. Intervals are counted, not timed, so a pause of this process is not silence.
 const SILENT_INTERVALS: u32 = 6;
 /// After this many, the connection is replaced: TCP's own retransmission can take minutes.
 const RECONNECT_INTERVALS: u32 = 40;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
-/// Keeps a message of requests far below gRPC's default limit of 4 MiB.
-const MAX_BATCH_REQUESTS: usize = 1024;
+const MAX_REPLY_FRAME_BYTES: usize = 1 << 20;
+/// A frame with this many requests is sent without waiting for more, and the most that one takes.
+const FULL_FRAME_REQUESTS: usize = 64;
+const MAX_FRAME_REQUESTS: usize = 1024;
+/// A shorter batch interval saves less than its timer costs.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(100);
 
 pub(super) async fn maintain_connection(
     lane: Arc<Lane>,
@@ -39,18 +43,19 @@ pub(super) async fn maintain_connection(
 ) {
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     loop {
-        let mut connection = Connection {
-            lane: lane.clone(),
-            index,
-            is_closed: Arc::default(),
-            has_received: false,
-        };
-        let Err(error) = connection.exchange_batches(&transport, &node.address).await;
-        if connection.has_received {
-            tracing::warn!(node = node.name, %error, "read stream broke");
-            reconnect_delay = MIN_RECONNECT_DELAY;
-        }
-        drop(connection);
+        let opening = transport.connect_framed(&node.address, lane.database);
+        let error =
+            match tokio::time::timeout(RECONNECT_INTERVALS * HEARTBEAT_INTERVAL, opening).await {
+                Ok(Ok(frames)) => {
+                    let mut connection = Connection::new(&lane, index, frames);
+                    let Err(error) = poll_fn(|context| connection.poll_frames(context)).await;
+                    tracing::warn!(node = node.name, %error, "read connection broke");
+                    reconnect_delay = MIN_RECONNECT_DELAY;
+                    error
+                }
+                Ok(Err(error)) => error,
+                Err(_) => describe_silence(),
+            };
         lane.update_progress(|dispatcher, now| dispatcher.handle_disconnect(index, error, now));
         let jittered_delay = reconnect_delay.mul_f64(rand::rng().random_range(0.5..1.5));
         tokio::time::sleep(jittered_delay).await;
@@ -58,120 +63,170 @@ pub(super) async fn maintain_connection(
     }
 }
 
-struct Connection {
-    lane: Arc<Lane>,
-    index: usize,
-    /// Ends the request stream, which the HTTP/2 task owns, before it can take the requests of
-    /// the next connection. Accessed under the dispatcher's lock.
-    is_closed: Arc<AtomicBool>,
-    has_received: bool,
+fn describe_silence() -> Error {
+    Error::Unavailable("the node is silent".into())
 }
 
-impl Connection {
-    async fn exchange_batches(
-        &mut self,
-        transport: &Transport,
-        address: &str,
-    ) -> Result<Infallible> {
-        let report_silence = || Error::Unavailable(format!("{address} is silent"));
-        let mut client = PageReadsClient::new(transport.connect(address)?)
-            .max_decoding_message_size(MAX_REPLY_BATCH_BYTES);
-        let opening = client.read(self.create_request_stream());
-        let response =
-            tokio::time::timeout(RECONNECT_INTERVALS * HEARTBEAT_INTERVAL, opening).await;
-        let mut replies =
-            response.map_err(|_| report_silence())?.map_err(decode_status)?.into_inner();
-        let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut silent_count = 0;
+struct Connection<'a> {
+    lane: &'a Lane,
+    index: usize,
+    frames: FramedConnection,
+    /// Storage for the replies of one frame.
+    replies: Vec<ReplyMessage>,
+    opened_at: Instant,
+    /// The moving average of the network's and both event loops' share of a read.
+    round_trip: Duration,
+    sent_at: Instant,
+    timer: LazyTimer,
+    ticks: Interval,
+    /// The heartbeat intervals since the last frame sent and received, and those of the latter in
+    /// which a frame was expected.
+    unsent_ticks: u32,
+    unheard_ticks: u32,
+    silent_ticks: u32,
+}
+
+impl<'a> Connection<'a> {
+    fn new(lane: &'a Lane, index: usize, mut frames: FramedConnection) -> Self {
+        frames.codec_mut().max_body_bytes = MAX_REPLY_FRAME_BYTES;
+        let (mut ticks, now) = (tokio::time::interval(HEARTBEAT_INTERVAL), Instant::now());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            lane,
+            index,
+            frames,
+            replies: Vec::new(),
+            opened_at: now,
+            round_trip: Duration::ZERO,
+            sent_at: now,
+            timer: LazyTimer::default(),
+            ticks,
+            unsent_ticks: 0,
+            unheard_ticks: 0,
+            silent_ticks: 0,
+        }
+    }
+
+    fn poll_frames(&mut self, context: &mut Context<'_>) -> Poll<Result<Infallible>> {
+        while let Poll::Ready(frame) = self.frames.poll_next_unpin(context) {
+            let frame = frame.ok_or_else(|| Error::Unavailable("the node has closed it".into()))?;
+            self.handle_frame(frame.map_err(describe_connection_error)?)?;
+        }
+        while self.ticks.poll_tick(context).is_ready() {
+            self.handle_tick()?;
+        }
         loop {
-            tokio::select! {
-                biased;
-                batch = replies.message() => {
-                    let closed = || Error::Unavailable(format!("{address} closed the stream"));
-                    self.handle_batch(batch.map_err(decode_status)?.ok_or_else(closed)?)?;
-                    silent_count = 0;
+            ready!(self.frames.poll_flush_unpin(context)).map_err(describe_connection_error)?;
+            ready!(self.poll_requests(context))?;
+        }
+    }
+
+    /// Frames are at least half a round trip apart. So a request on a quiet connection never waits,
+    /// and batches grow with the request rate and with any queue in the network or an event loop.
+    /// See `journal/read-transport.md`.
+    fn get_batch_interval(&self) -> Duration {
+        Some(self.round_trip / 2)
+            .filter(|interval| *interval >= MIN_BATCH_INTERVAL)
+            .unwrap_or_default()
+    }
+
+    fn read_clock_micros(&self, now: Instant) -> u32 {
+        (now - self.opened_at).as_micros() as u32
+    }
+
+    /// Resolves once it has written a frame of the requests in the outbox.
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let batch_interval = self.get_batch_interval();
+        loop {
+            let (now, batch_end) = (Instant::now(), self.sent_at + batch_interval);
+            let header =
+                RequestHeader { clock_micros: self.read_clock_micros(now), batch_interval };
+            let mut dispatcher = self.lane.lock_dispatcher();
+            let outbox = &mut dispatcher.outboxes[self.index];
+            let request_count = outbox.requests.len();
+            let is_due =
+                request_count >= FULL_FRAME_REQUESTS || (request_count > 0 && now >= batch_end);
+            if is_due || self.unsent_ticks >= KEEPALIVE_INTERVALS {
+                let output = self.frames.write_buffer_mut();
+                let offset = begin_frame(output);
+                header.encode(output);
+                for (id, request) in outbox.requests.drain(..request_count.min(MAX_FRAME_REQUESTS))
+                {
+                    request.encode(id, now, output);
                 }
-                _ = interval.tick() => {
-                    silent_count += 1;
-                    if silent_count == SILENT_INTERVALS {
-                        self.lane.update_progress(|dispatcher, now| {
-                            dispatcher.handle_progress(self.index, None, now);
-                        });
-                    } else if silent_count == RECONNECT_INTERVALS {
-                        return Err(report_silence());
-                    }
-                }
+                dispatcher.router.nodes[self.index].unsent_count -=
+                    request_count.min(MAX_FRAME_REQUESTS);
+                drop(dispatcher);
+                end_frame(output, offset);
+                (self.sent_at, self.unsent_ticks) = (now, 0);
+                return Poll::Ready(Ok(()));
             }
+            outbox.waker = Some(context.waker().clone());
+            outbox.wakeup_count = if request_count == 0 { 1 } else { FULL_FRAME_REQUESTS };
+            drop(dispatcher);
+            if request_count == 0 {
+                return Poll::Pending;
+            }
+            ready!(self.timer.poll_until(context, batch_end.into_std()))?;
         }
     }
 
-    /// Yields whatever has gathered in the outbox since the HTTP/2 task last ran.
-    fn create_request_stream(&self) -> impl Stream<Item = wire::PageReadBatch> + use<> {
-        let (lane, index, is_closed) = (self.lane.clone(), self.index, self.is_closed.clone());
-        let database = Bytes::copy_from_slice(&lane.database.0.to_le_bytes());
-        stream::poll_fn(move |context| {
-            lane.update(|dispatcher| {
-                if is_closed.load(Relaxed) {
-                    return Poll::Ready(None);
-                }
-                let outbox = &mut dispatcher.outboxes[index];
-                if outbox.requests.is_empty() {
-                    outbox.waker = Some(context.waker().clone());
-                    return Poll::Pending;
-                }
-                let request_count = outbox.requests.len().min(MAX_BATCH_REQUESTS);
-                let requests = outbox.requests.drain(..request_count).collect();
-                dispatcher.router.nodes[index].unsent_count -= request_count;
-                Poll::Ready(Some(wire::PageReadBatch { database: database.clone(), requests }))
-            })
-        })
-    }
-
-    /// An error breaks the stream, because the id of a damaged reply cannot be trusted.
-    fn handle_batch(&mut self, batch: wire::PageReplyBatch) -> Result<()> {
-        let (database, index) = (self.lane.database, self.index);
-        if batch.database[..] != database.0.to_le_bytes() {
-            return Err(Error::Invalid(format!("a node does not hold database {database}")));
-        }
-        let observation = self.lane.observation.as_ref().filter(|_| !batch.replies.is_empty());
+    /// An error breaks the connection, which sends its requests elsewhere.
+    fn handle_frame(&mut self, mut frame: Bytes) -> Result<()> {
+        let header = ReplyHeader::decode(&mut frame)?;
+        let observation = self.lane.observation.as_ref().filter(|_| !frame.is_empty());
         let lineage = observation.map(|observation| observation.get_lineage());
-        for reply in &batch.replies {
-            if reply.checksum != compute_reply_checksum(database, reply) {
-                return Err(Error::Corrupt(format!("checksum mismatch in reply {}", reply.id)));
-            }
-            let position =
-                LogPosition { epoch_id: EpochId(reply.epoch_id), lsn: Lsn(reply.high_lsn) };
-            if lineage.as_ref().is_some_and(|lineage| lineage.contradicts(position)) {
-                return Err(Error::Unavailable(format!(
-                    "a node has another history at lsn={}",
-                    position.lsn
-                )));
-            }
+        while !frame.is_empty() {
+            let reply = ReplyMessage::decode(&mut frame)?;
+            lineage.as_ref().map_or(Ok(()), |lineage| check_history(lineage, &reply))?;
+            self.replies.push(reply);
         }
-        self.has_received = true;
-        let progress = batch.progress.map(|progress| Progress {
-            applied_lsn: Lsn(progress.applied_lsn),
-            durable_lsn: Lsn(progress.durable_lsn),
-        });
+        if let Some(echo_micros) = header.echo_micros {
+            let micros =
+                self.read_clock_micros(Instant::now()).wrapping_sub(echo_micros.get()) as i32;
+            let sample = Duration::from_micros(micros.max(0) as u64).min(2 * MAX_BATCH_INTERVAL);
+            self.round_trip = (self.round_trip * 15 + sample) / 16;
+        }
+        (self.unheard_ticks, self.silent_ticks) = (0, 0);
         self.lane.update_progress(|dispatcher, now| {
-            let health = &mut dispatcher.router.nodes[index];
-            health.last_heard = Some(now);
-            health.refusal = None;
-            dispatcher.handle_progress(index, progress, now);
-            for reply in batch.replies {
-                dispatcher.handle_reply(index, reply, now);
-            }
+            let health = &mut dispatcher.router.nodes[self.index];
+            (health.last_heard, health.refusal) = (Some(now), None);
+            dispatcher.handle_progress(self.index, header.progress, now);
+            self.replies
+                .drain(..)
+                .for_each(|reply| dispatcher.handle_reply(self.index, reply, now));
         });
         Ok(())
     }
+
+    fn handle_tick(&mut self) -> Result<()> {
+        (self.unsent_ticks, self.unheard_ticks) = (self.unsent_ticks + 1, self.unheard_ticks + 1);
+        // A node that has just sent a frame needs no look at the lock.
+        let is_frame_expected = self.unheard_ticks == 1
+            || self.unheard_ticks > IDLE_HEARTBEAT_INTERVALS + SILENT_INTERVALS
+            || self.lane.lock_dispatcher().router.nodes[self.index].unanswered_count > 0;
+        self.silent_ticks += u32::from(is_frame_expected);
+        if is_frame_expected && self.silent_ticks == SILENT_INTERVALS {
+            self.lane.update_progress(|dispatcher, now| {
+                dispatcher.handle_progress(self.index, None, now)
+            });
+        }
+        if self.silent_ticks < RECONNECT_INTERVALS { Ok(()) } else { Err(describe_silence()) }
+    }
 }
 
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.lane.update(|dispatcher| {
-            self.is_closed.store(true, Relaxed);
-            dispatcher.wakers.extend(dispatcher.outboxes[self.index].waker.take());
-        });
+/// Refuses a reply from another history (invariant 12).
+fn check_history(lineage: &Lineage, reply: &ReplyMessage) -> Result<()> {
+    match &reply.outcome {
+        Ok(reply)
+            if lineage
+                .contradicts(LogPosition { epoch_id: reply.epoch_id, lsn: reply.high_lsn }) =>
+        {
+            Err(Error::Unavailable(format!(
+                "the node has another history at lsn={}",
+                reply.high_lsn
+            )))
+        }
+        _ => Ok(()),
     }
 }

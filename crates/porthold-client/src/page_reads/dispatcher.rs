@@ -1,18 +1,18 @@
 //! A client's requests in flight: sending, hedging, retrying and expiring them. No I/O.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use porthold_core::{EpochId, Error, Lsn, Priority, Result};
+use porthold_core::{Error, FetchSink, Priority, Result};
 use rand::Rng;
 use slab::Slab;
 use tokio::time::Instant;
 
 use super::routing::{NodeSet, Router};
 use super::schedule::Schedule;
-use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
-use porthold_protocol::wire;
+use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest, ReplyMessage};
 
 /// An id is a sequence number followed by this many bits of slab index, so it is never reused.
 const INDEX_BITS: u32 = 14;
@@ -51,7 +51,22 @@ impl Budget {
     }
 }
 
-#[derive(Debug)]
+/// Where the result of a request goes.
+pub(super) enum Completion {
+    /// To [`Dispatcher::poll_outcome`], whose caller this wakes.
+    Poll(Option<Waker>),
+    /// To [`Dispatcher::deliveries`], with a tag.
+    Sink(Arc<dyn FetchSink>, u64),
+}
+
+/// A result for a sink.
+pub(super) struct Delivery {
+    pub sink: Arc<dyn FetchSink>,
+    pub tag: u64,
+    pub request: ReadRequest,
+    pub outcome: Result<ReadReply>,
+}
+
 struct Entry {
     id: u64,
     request: ReadRequest,
@@ -68,7 +83,7 @@ struct Entry {
     /// The tick of the next check. The entry's id in any other tick is obsolete.
     check_tick: u64,
     outcome: Option<Result<ReadReply>>,
-    waker: Option<Waker>,
+    completion: Completion,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,20 +95,23 @@ pub(super) struct Counters {
     pub overloads: u64,
 }
 
-/// The requests that wait for one node's stream to take them.
+/// The requests that wait for one node's connection to take them.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
-    pub requests: Vec<wire::PageRead>,
+    pub requests: Vec<(u64, ReadRequest)>,
     pub waker: Option<Waker>,
+    /// The number of requests that wakes it.
+    pub wakeup_count: usize,
 }
 
-#[derive(Debug)]
 pub(super) struct Dispatcher {
     pub router: Router,
     pub outboxes: Vec<Outbox>,
     pub counters: Counters,
     /// Tasks to wake once the caller has released its lock.
     pub wakers: Vec<Waker>,
+    /// Results to pass on once it has.
+    pub deliveries: Vec<Delivery>,
     entries: Slab<Entry>,
     checks: Schedule,
     hedge_budget: Budget,
@@ -108,6 +126,7 @@ impl Dispatcher {
             router,
             counters: Counters::default(),
             wakers: Vec::new(),
+            deliveries: Vec::new(),
             entries: Slab::new(),
             checks: Schedule::new(now),
             hedge_budget: Budget::new(0.045),
@@ -124,9 +143,14 @@ impl Dispatcher {
         !self.checks.is_empty()
     }
 
-    /// Adds a request and returns its id, which the caller must pass to [`Self::poll_outcome`]
-    /// until it is ready, or else to [`Self::cancel`].
-    pub fn submit(&mut self, request: ReadRequest, waker: &Waker, now: Instant) -> Result<u64> {
+    /// Adds a request and returns its id. Without a sink, the caller must pass that to
+    /// [`Self::poll_outcome`] until it is ready, or else to [`Self::cancel`].
+    pub fn submit(
+        &mut self,
+        request: ReadRequest,
+        completion: Completion,
+        now: Instant,
+    ) -> Result<u64> {
         if self.entries.len() == MAX_REQUESTS {
             self.counters.overloads += 1;
             return Err(Error::Overloaded { retry_after_ms: 20 });
@@ -147,7 +171,7 @@ impl Dispatcher {
             is_overdue: false,
             check_tick: 0,
             outcome: None,
-            waker: Some(waker.clone()),
+            completion,
         });
         self.check_entry(index, now);
         Ok(id)
@@ -159,7 +183,9 @@ impl Dispatcher {
             self.cancel(id);
             return Poll::Ready(outcome);
         }
-        entry.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
+        if let Completion::Poll(stored) = &mut entry.completion {
+            stored.get_or_insert_with(|| waker.clone()).clone_from(waker);
+        }
         Poll::Pending
     }
 
@@ -168,32 +194,23 @@ impl Dispatcher {
     }
 
     /// Handles a reply whose checksum is valid. A late or duplicate one is ignored.
-    pub fn handle_reply(&mut self, node: usize, reply: wire::PageReply, now: Instant) {
+    pub fn handle_reply(&mut self, node: usize, reply: ReplyMessage, now: Instant) {
         let health = &mut self.router.nodes[node];
         health.unanswered_count = health.unanswered_count.saturating_sub(1);
         let Some(index) = self.find_unfinished(reply.id) else { return };
         let entry = &mut self.entries[index];
         entry.holders = entry.holders.without(node);
-        let error = match reply.error {
-            _ if reply.page != entry.request.page.0 => Error::Corrupt(format!(
+        let error = match reply.outcome {
+            _ if reply.page != entry.request.page => Error::Corrupt(format!(
                 "reply names page {}, expected {}",
                 reply.page, entry.request.page
             )),
-            Some(error) => error.into(),
-            None => {
+            Err(error) => error,
+            Ok(reply) => {
                 if entry.is_timed && entry.last_node == node {
                     self.router.record_latency(node, now - entry.sent_at);
                 }
-                let (low_lsn, high_lsn) = (Lsn(reply.low_lsn), Lsn(reply.high_lsn));
-                return self.finish(
-                    index,
-                    Ok(ReadReply {
-                        low_lsn,
-                        high_lsn,
-                        epoch_id: EpochId(reply.epoch_id),
-                        bytes: reply.bytes,
-                    }),
-                );
+                return self.finish(index, Ok(reply));
             }
         };
         self.handle_error(index, node, error, now);
@@ -347,16 +364,8 @@ impl Dispatcher {
         entry.sent_at = now;
         entry.is_timed = health.has_applied(request.need_lsn);
         let outbox = &mut self.outboxes[node];
-        outbox.requests.push(wire::PageRead {
-            id: entry.id,
-            page: request.page.0,
-            need_lsn: request.need_lsn.0,
-            low_lsn: request.low_lsn.0,
-            high_lsn: request.high_lsn.0,
-            priority: wire::Priority::from(request.priority).into(),
-            timeout_micros: (request.deadline - now).as_micros() as u64 + 1,
-        });
-        self.wakers.extend(outbox.waker.take());
+        outbox.requests.push((entry.id, request));
+        self.wakers.extend(outbox.waker.take_if(|_| outbox.requests.len() >= outbox.wakeup_count));
     }
 
     fn schedule_check(&mut self, index: usize, check_at: Instant) {
@@ -368,8 +377,14 @@ impl Dispatcher {
         self.counters.timeouts += u64::from(matches!(outcome, Err(Error::Timeout { .. })));
         self.counters.overloads += u64::from(matches!(outcome, Err(Error::Overloaded { .. })));
         let entry = &mut self.entries[index];
-        entry.outcome = Some(outcome);
-        self.wakers.extend(entry.waker.take());
+        if let Completion::Poll(waker) = &mut entry.completion {
+            self.wakers.extend(waker.take());
+            entry.outcome = Some(outcome);
+        } else if let Entry { request, completion: Completion::Sink(sink, tag), .. } =
+            self.entries.remove(index)
+        {
+            self.deliveries.push(Delivery { sink, tag, request, outcome });
+        }
     }
 }
 

@@ -9,10 +9,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
-use super::dispatcher::{Counters, Dispatcher};
+use super::dispatcher::{Completion, Counters, Dispatcher};
 use super::routing::Router;
-use porthold_protocol::page_reads::{Progress, ReadRequest};
-use porthold_protocol::wire;
+use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest, ReplyMessage};
 
 const STEP: Duration = Duration::from_micros(100);
 const REQUEST_COUNT: usize = 20_000;
@@ -43,24 +42,23 @@ fn simulate(respond: impl Fn(usize, usize) -> Result<Duration>) -> Outcome {
                 need_lsn: lsn,
                 low_lsn: lsn,
                 high_lsn: lsn,
+                offset: 0,
+                length: 0,
                 priority,
                 deadline,
             };
-            in_flight.push((dispatcher.submit(request, Waker::noop(), now).unwrap(), now));
+            in_flight.push((dispatcher.submit(request, Completion::Poll(None), now).unwrap(), now));
         } else if in_flight.is_empty() {
             break;
         }
         for (node, outbox) in dispatcher.outboxes.iter_mut().enumerate() {
-            for wire::PageRead { id, page, .. } in outbox.requests.drain(..) {
+            for (id, ReadRequest { page, .. }) in outbox.requests.drain(..) {
                 attempt_counts[node] += 1;
                 let response = respond(node, step);
                 let delay =
                     random.random_range(10..=50) * STEP + response.clone().unwrap_or_default();
-                let error = response.err().map(Into::into);
-                replies.insert(
-                    (now + delay, node, id),
-                    wire::PageReply { id, page, error, ..Default::default() },
-                );
+                let outcome = response.map(|_| ReadReply::default());
+                replies.insert((now + delay, node, id), ReplyMessage { id, page, outcome });
             }
         }
         now += STEP;

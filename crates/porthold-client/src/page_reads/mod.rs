@@ -9,6 +9,4 @@ mod routing;
 mod schedule;
 
 pub use self::client::ReadClient;
-
-/// The largest gRPC message that a client accepts.
-const MAX_REPLY_BATCH_BYTES: usize = 256 << 20;
+pub(crate) use self::client::{Placement, convert_reply};

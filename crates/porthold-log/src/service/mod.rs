@@ -22,7 +22,6 @@ use porthold_protocol::wire::{
     LogDurableReport, LogEmpty, LogFragment, LogRequest, LogState, LogStatusReply, decode_status,
     encode_status,
 };
-use porthold_server::ReadServer;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -38,11 +37,10 @@ struct LogService {
     presence: Arc<WriterPresence>,
 }
 
-pub(crate) fn create_routes(shared: &Arc<Shared>, page_reads: &ReadServer) -> Routes {
+pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
     let service = LogService { shared: shared.clone(), presence: Arc::default() };
     Routes::new(LogServer::new(service))
         .add_service(LogPeerServer::new(peer::PeerService(shared.clone())))
-        .add_service(page_reads.create_service())
 }
 
 impl LogService {

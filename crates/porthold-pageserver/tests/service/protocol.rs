@@ -1,69 +1,55 @@
 //! The client against a scripted node that sends late, duplicate and damaged replies.
 
-use futures::stream::{BoxStream, StreamExt};
+use std::sync::Arc;
+
+use futures::{SinkExt, StreamExt};
 use porthold_client::PageClient;
 use porthold_config::ClusterSpec;
-use porthold_core::{DatabaseId, Error, Lsn, PAGE_SIZE, PageService};
-use porthold_net::Transport;
-use porthold_protocol::page_reads::compute_reply_checksum;
-use porthold_protocol::wire::page_reads_server::{PageReads, PageReadsServer};
-use porthold_protocol::wire::{PageRead, PageReadBatch, PageReply, PageReplyBatch, ReadProgress};
+use porthold_core::{DatabaseId, Deadline, Error, Lsn, PAGE_SIZE, PageId, PageService};
+use porthold_net::{FramedConnection, FramedService, Transport};
+use porthold_protocol::frame::{begin_frame, end_frame};
+use porthold_protocol::page_reads::{
+    Progress, ReadReply, ReadRequest, ReplyHeader, ReplyMessage, RequestHeader,
+};
 use tokio::sync::mpsc;
 use tonic::service::Routes;
-use tonic::{Request, Response, Status, Streaming};
 
 use crate::fixture::{Service, bind_cluster, create_request};
 
-const DATABASE: DatabaseId = DatabaseId(1);
+/// The id and the page of a request.
+type Request = (u64, PageId);
 
-/// Hands each stream to the test.
-struct ScriptedNode(mpsc::UnboundedSender<Session>);
-
-struct Session {
-    requests: Streaming<PageReadBatch>,
-    replies: futures::channel::mpsc::UnboundedSender<PageReplyBatch>,
-}
-
-#[tonic::async_trait]
-impl PageReads for ScriptedNode {
-    type ReadStream = BoxStream<'static, Result<PageReplyBatch, Status>>;
-
-    async fn read(
-        &self,
-        request: Request<Streaming<PageReadBatch>>,
-    ) -> Result<Response<Self::ReadStream>, Status> {
-        let (replies, receiver) = futures::channel::mpsc::unbounded();
-        let session = Session { requests: request.into_inner(), replies };
-        session.send_replies(Vec::new());
-        self.0.send(session).ok();
-        Ok(Response::new(receiver.map(Ok).boxed()))
-    }
-}
+struct Session(FramedConnection);
 
 impl Session {
     /// Returns the next request, and sends heartbeats meanwhile.
-    async fn receive_request(&mut self) -> PageRead {
+    async fn receive_request(&mut self) -> Request {
         loop {
-            self.send_replies(Vec::new());
+            self.queue_replies(Vec::new());
+            self.0.flush().await.unwrap();
             let interval = std::time::Duration::from_millis(20);
-            if let Ok(batch) = tokio::time::timeout(interval, self.requests.message()).await {
-                return batch.unwrap().unwrap().requests[0];
+            if let Ok(frame) = tokio::time::timeout(interval, self.0.next()).await {
+                let mut frame = frame.unwrap().unwrap();
+                RequestHeader::decode(&mut frame).unwrap();
+                let (id, request) = ReadRequest::decode(&mut frame, Deadline::now()).unwrap();
+                return (id, request.page);
             }
         }
     }
 
-    fn send_replies(&self, replies: Vec<PageReply>) {
-        let database = DATABASE.0.to_le_bytes().to_vec().into();
-        let batch = PageReplyBatch { database, progress: Some(ReadProgress::default()), replies };
-        self.replies.unbounded_send(batch).ok();
+    fn queue_replies(&mut self, replies: Vec<ReplyMessage>) {
+        let output = self.0.write_buffer_mut();
+        let offset = begin_frame(output);
+        ReplyHeader { echo_micros: None, progress: Some(Progress::default()) }.encode(output);
+        replies.into_iter().for_each(|reply| reply.encode(output));
+        end_frame(output, offset);
     }
 }
 
 /// Returns a valid reply whose page repeats `label`.
-fn create_reply(PageRead { id, page, .. }: PageRead, label: &[u8; 4]) -> PageReply {
-    let reply =
-        PageReply { id, page, bytes: label.repeat(PAGE_SIZE / 4).into(), ..Default::default() };
-    PageReply { checksum: compute_reply_checksum(DATABASE, &reply), ..reply }
+fn create_reply((id, page): Request, label: &[u8; 4]) -> ReplyMessage {
+    let reply = ReadReply { bytes: label.repeat(PAGE_SIZE / 4).into(), ..Default::default() };
+    ReplyMessage { id, page, outcome: Ok(reply) }
 }
 
 #[tokio::test]
@@ -72,8 +58,14 @@ async fn never_returns_a_late_duplicate_or_damaged_reply() {
         bind_cluster(&ClusterSpec { shard_count: 1, copy_count: 1, ..Default::default() });
     let listener = tokio::net::TcpListener::from_std(listeners.remove(0)).unwrap();
     let (sender, mut sessions) = mpsc::unbounded_channel();
-    let routes = Routes::new(PageReadsServer::new(ScriptedNode(sender)));
-    tokio::spawn(async move { Transport::default().serve(listener, routes).await });
+    let handler = move |connection| {
+        sender.send(Session(connection)).ok();
+        Box::pin(async {}) as _
+    };
+    let service = FramedService { database: cluster.database, handler: Arc::new(handler) };
+    tokio::spawn(async move {
+        Transport::default().serve(listener, Routes::default(), Some(service)).await
+    });
     let client = PageClient::new(cluster, Transport::default(), "test").unwrap();
     let mut session = sessions.recv().await.unwrap();
 
@@ -85,18 +77,20 @@ async fn never_returns_a_late_duplicate_or_damaged_reply() {
         // The second request has the page and the slot of the cancelled one.
         let request = session.receive_request().await;
         let late = create_reply(cancelled, b"late");
-        let misnamed = create_reply(PageRead { page: 1, ..request }, b"page");
-        session.send_replies(vec![late.clone(), late.clone(), misnamed]);
-        let mut damaged = create_reply(session.receive_request().await, b"data");
-        damaged.checksum ^= 1;
-        session.send_replies(vec![damaged]);
+        let misnamed = create_reply((request.0, PageId(1)), b"page");
+        session.queue_replies(vec![late.clone(), late.clone(), misnamed]);
+        let damaged = create_reply(session.receive_request().await, b"data");
+        session.queue_replies(vec![damaged]);
+        *session.0.write_buffer_mut().last_mut().unwrap() ^= 1;
+        session.0.flush().await.unwrap();
         let mut session = sessions.recv().await.unwrap();
         let request = session.receive_request().await;
-        session.send_replies(vec![
+        session.queue_replies(vec![
             late,
             create_reply(request, b"good"),
             create_reply(request, b"copy"),
         ]);
+        session.0.flush().await.unwrap();
         std::future::pending().await
     };
     let image = tokio::select! {

@@ -25,10 +25,6 @@ impl LsnGate {
         self.0.lock().progress
     }
 
-    pub fn count_waiters(&self) -> usize {
-        self.0.lock().waiters.len()
-    }
-
     pub fn set_progress(&self, progress: Option<Progress>) {
         let mut state = self.0.lock();
         state.progress = progress;

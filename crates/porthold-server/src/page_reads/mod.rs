@@ -1,8 +1,10 @@
-//! Serves per-page reads: deadlines, waiting for an LSN, and injected delay and capacity.
+//! Serves per-page reads: deadlines, waiting for an LSN, priorities and fair shares.
 
 mod cached_file;
 mod capacity;
+mod fair_queue;
 mod lsn_gate;
+mod scheduler;
 mod server;
 mod session;
 
@@ -19,7 +21,7 @@ pub trait ReadHandler: Send + Sync + 'static {
     /// Answers `request` on a thread that may block.
     fn read(&self, request: &ReadRequest) -> Result<ReadReply>;
 
-    /// Answers `request` on the connection's task, or returns `None` if that would block.
+    /// Answers `request` on a worker's task, or returns `None` if that would block.
     fn try_read(&self, _request: &ReadRequest) -> Option<Result<ReadReply>> {
         None
     }

@@ -1,206 +1,332 @@
-//! The node's end of one client's stream.
-//!
-//! The reply stream does all the work when the HTTP/2 task polls it, so a read that need not wait
-//! crosses no task or channel. A client that stops reading stops its own requests and no other's.
+//! The node's end of one client's connection: admits requests, holds those that wait for an LSN,
+//! and batches replies. A client that stops reading stops its own requests and no other's.
 
-use std::collections::VecDeque;
-use std::pin::Pin;
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
-use futures::stream::{FuturesUnordered, Stream, StreamExt};
-use porthold_core::{Error, Lsn, PageId, Priority, Result};
-use tokio::time::{Instant, Interval, MissedTickBehavior};
-use tonic::{Status, Streaming};
-
-use super::server::{Client, MAX_CLIENT_WAITERS, Shared, Started};
-use porthold_net::DelayQueue;
+use futures::{SinkExt, StreamExt};
+use porthold_core::{Error, Lsn, Priority, Result};
+use porthold_net::{DelayQueue, FramedConnection, LazyTimer, describe_connection_error};
+use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
-    HEARTBEAT_INTERVAL, ReadReply, ReadRequest, compute_reply_checksum,
+    HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, Progress, ReadRequest,
+    ReplyHeader, ReplyMessage, RequestHeader,
 };
-use porthold_protocol::wire::{self, encode_status};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-/// Requests started or resumed in one poll, so that a burst does not delay the replies that are due.
-const MAX_READS_PER_POLL: usize = 48;
-/// A batch is sent once its payload reaches this size.
-const BATCH_BYTES: usize = 256 << 10;
-/// With this many requests not yet started, the session stops reading more.
-const MAX_BACKLOG: usize = 65_536;
-/// When requests arrive faster than one core serves them, those older than this are refused.
-/// Otherwise the queue would grow until every reply came after its deadline.
-const MAX_BACKLOG_AGE: Duration = Duration::from_millis(20);
-/// A shorter backlog is old only because the process was not running, and is served. So is one
-/// burst of the widest read that a client port accepts.
-const MIN_SHED_BACKLOG: usize = 4096;
-/// With this many requests started and unanswered, more are refused. Waiters cannot fill it.
+use super::scheduler::{Job, OVERLOADED, ReplyQueue, WorkerQueue};
+use super::server::Shared;
+
+const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
+/// A frame of this size is sent without waiting for more. One of twice the size takes no further reply.
+const FULL_FRAME_BYTES: usize = 48 << 10;
+/// Requests that may wait for an LSN: of one client, and of all.
+const MAX_CLIENT_WAITERS: usize = 4096;
+const MAX_WAITERS: usize = 131_072;
+/// With this many requests unanswered, more are refused. Waiters cannot fill it.
 const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
-/// A request with a later deadline times out after this long, and its client sends it again.
-const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+/// With this many, refusals included, the session stops reading.
+const MAX_BACKLOG: usize = 65_536;
+/// Once replies have waited this long for the link, only commits' requests are admitted. Otherwise
+/// the link would carry nothing but replies that are too late.
+const MAX_LINK_WAIT: Duration = Duration::from_millis(50);
+/// A client that has sent a request within this many heartbeat intervals hears of all progress.
+const ACTIVE_INTERVALS: u32 = 100;
 
 pub(super) struct Session {
     shared: Arc<Shared>,
-    client: Client,
-    database: Bytes,
-    inbound: Streaming<wire::PageReadBatch>,
-    /// The requests not yet started, and when they arrived.
-    backlog: VecDeque<(Instant, wire::PageRead)>,
-    pending: FuturesUnordered<BoxFuture<'static, (wire::PageRead, Result<ReadReply>)>>,
-    delayed: DelayQueue<wire::PageReply>,
-    ready: Vec<wire::PageReply>,
-    heartbeat: Interval,
-    has_sent_since_heartbeat: bool,
+    worker: Arc<WorkerQueue>,
+    connection: FramedConnection,
+    finished: Arc<ReplyQueue>,
+    /// Storage for the jobs of one frame, and for the replies taken from `finished`.
+    jobs: Vec<Job>,
+    taken_replies: Vec<ReplyMessage>,
+    /// The requests that wait for an LSN, by that LSN and their id.
+    waiters: BTreeMap<(Lsn, u64), ReadRequest>,
+    /// Resolves once the node has applied this LSN, or has stopped serving.
+    lsn_wait: Option<(Lsn, BoxFuture<'static, ()>)>,
+    delayed: DelayQueue<ReplyMessage>,
+    /// The replies that wait for a frame, each with the time from which it has.
+    ready: VecDeque<(Instant, ReplyMessage)>,
+    ready_bytes: usize,
+    unanswered_count: usize,
+    /// The last request header and when it arrived, until it is echoed.
+    unechoed: Option<(u32, Instant)>,
+    batch_interval: Duration,
+    timer: LazyTimer,
+    sent_at: Instant,
+    sent_progress: Option<Progress>,
+    ticks: Interval,
+    /// The heartbeat intervals since the last frame sent, frame received and request.
+    unsent_ticks: u32,
+    unheard_ticks: u32,
+    idle_ticks: u32,
+    is_heartbeat_due: bool,
+}
+
+fn measure_reply(reply: &ReplyMessage) -> usize {
+    size_of_val(reply) + reply.outcome.as_ref().map_or(0, |reply| reply.bytes.len())
 }
 
 impl Session {
     pub fn new(
         shared: Arc<Shared>,
-        client: Client,
-        inbound: Streaming<wire::PageReadBatch>,
-    ) -> Result<Self> {
-        let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
-        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Self {
-            client,
-            database: Bytes::copy_from_slice(&shared.database.0.to_le_bytes()),
-            inbound,
-            backlog: VecDeque::new(),
-            pending: FuturesUnordered::new(),
-            delayed: shared.delay.create_queue()?,
-            ready: Vec::new(),
-            heartbeat,
-            has_sent_since_heartbeat: false,
+        worker: Arc<WorkerQueue>,
+        mut connection: FramedConnection,
+    ) -> Self {
+        connection.codec_mut().max_body_bytes = MAX_REQUEST_FRAME_BYTES;
+        // Without it, congestion is only noticed later.
+        connection.get_ref().limit_unsent_bytes(2 * FULL_FRAME_BYTES as u32).ok();
+        let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let client = shared.counters.sessions.fetch_add(1, Relaxed);
+        Self {
+            worker,
+            connection,
+            finished: Arc::new(ReplyQueue { client, state: Default::default() }),
+            jobs: Vec::new(),
+            taken_replies: Vec::new(),
+            waiters: BTreeMap::new(),
+            lsn_wait: None,
+            delayed: shared.delay.create_queue(),
+            ready: Default::default(),
+            ready_bytes: 0,
+            unanswered_count: 0,
+            unechoed: None,
+            batch_interval: Duration::ZERO,
+            timer: LazyTimer::default(),
+            sent_at: Instant::now(),
+            sent_progress: None,
+            ticks,
+            unsent_ticks: 0,
+            unheard_ticks: 0,
+            idle_ticks: 0,
+            is_heartbeat_due: true,
             shared,
-        })
-    }
-
-    /// Moves requests to the backlog, where their age is known. Returns `Ready` when the client has
-    /// closed the stream or broken it.
-    fn poll_inbound(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Status>> {
-        while self.backlog.len() < MAX_BACKLOG {
-            let Some(batch) = std::task::ready!(self.inbound.poll_next_unpin(context)?) else {
-                return Poll::Ready(Ok(()));
-            };
-            if batch.database != self.database {
-                let text = format!("this node holds database {}", self.shared.database);
-                return Poll::Ready(Err(encode_status(Error::Invalid(text))));
-            }
-            let arrival = Instant::now();
-            self.backlog.extend(batch.requests.into_iter().map(|message| (arrival, message)));
         }
-        Poll::Pending
     }
 
-    fn start_reads(&mut self) {
-        let (progress, now) = (self.shared.gate.get_progress(), Instant::now());
-        let mut started_count = 0;
-        while started_count < MAX_READS_PER_POLL
-            && let Some((arrival, message)) = self.backlog.pop_front()
+    pub async fn run(mut self) {
+        let Err(error) = poll_fn(|context| self.poll_connection(context)).await;
+        tracing::debug!(%error, "a read connection ended");
+    }
+
+    fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<Result<Infallible>> {
+        while self.unanswered_count < MAX_BACKLOG
+            && let Poll::Ready(frame) = self.connection.poll_next_unpin(context)
         {
-            let timeout = Duration::from_micros(message.timeout_micros).min(MAX_TIMEOUT);
-            let request = ReadRequest {
-                page: PageId(message.page),
-                need_lsn: Lsn(message.need_lsn),
-                low_lsn: Lsn(message.low_lsn),
-                high_lsn: Lsn(message.high_lsn),
-                priority: message.priority().into(),
-                deadline: arrival + timeout,
-            };
-            let is_behind =
-                self.backlog.len() > MIN_SHED_BACKLOG && now - arrival > MAX_BACKLOG_AGE;
-            if request.deadline <= now {
-                self.queue_reply(message, Err(self.shared.report_timeout(&request)));
-                continue;
-            } else if (is_behind && request.priority != Priority::Commit)
-                || self.pending.len() + self.delayed.len() >= MAX_UNANSWERED
-            {
-                self.queue_reply(message, Err(Error::Overloaded { retry_after_ms: 20 }));
-                continue;
+            let frame =
+                frame.ok_or_else(|| Error::Unavailable("the client has closed it".into()))?;
+            self.admit_requests(frame.map_err(describe_connection_error)?)?;
+        }
+        let is_backlogged = self.unanswered_count >= MAX_BACKLOG;
+        self.release_waiters(context);
+        while self.ticks.poll_tick(context).is_ready() {
+            self.handle_tick()?;
+        }
+        self.take_finished(context);
+        self.release_delayed(Instant::now());
+        loop {
+            ready!(self.connection.poll_flush_unpin(context)).map_err(describe_connection_error)?;
+            if is_backlogged && self.unanswered_count < MAX_BACKLOG {
+                context.waker().wake_by_ref();
             }
-            started_count += 1;
-            match self.shared.start_read(&self.client, request, progress) {
-                Started::Finished(outcome) => self.queue_reply(message, outcome),
-                Started::Pending(read) => {
-                    self.pending.push(read.map(move |outcome| (message, outcome)).boxed());
-                }
-            }
+            let now = ready!(self.poll_frame_due(context))?;
+            self.write_frame(now);
         }
     }
 
-    fn poll_pending_reads(&mut self, context: &mut Context<'_>) {
-        for _ in 0..MAX_READS_PER_POLL {
-            match self.pending.poll_next_unpin(context) {
-                Poll::Ready(Some((message, outcome))) => self.queue_reply(message, outcome),
-                _ => return,
+    fn admit_requests(&mut self, mut frame: Bytes) -> Result<()> {
+        let (header, now) = (RequestHeader::decode(&mut frame)?, Instant::now());
+        (self.unechoed, self.batch_interval) =
+            (Some((header.clock_micros, now)), header.batch_interval);
+        self.unheard_ticks = 0;
+        let progress = self.shared.gate.get_progress();
+        let is_congested = !self.connection.write_buffer().is_empty()
+            && self.ready.front().is_some_and(|(since, _)| now - *since > MAX_LINK_WAIT);
+        while !frame.is_empty() {
+            let (id, request) = ReadRequest::decode(&mut frame, now)?;
+            (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
+            if self.unanswered_count > MAX_UNANSWERED
+                || (is_congested && request.priority != Priority::Commit)
+            {
+                self.refuse(id, &request, OVERLOADED);
+            } else {
+                self.start_read(id, request, progress);
             }
         }
-        context.waker().wake_by_ref();
+        self.submit_jobs(now);
+        Ok(())
+    }
+
+    /// `progress` is any recent value of the gate's.
+    fn start_read(&mut self, id: u64, request: ReadRequest, progress: Option<Progress>) {
+        let Some(progress) = progress else {
+            return self.refuse(id, &request, self.shared.report_unavailable());
+        };
+        if request.need_lsn <= progress.applied_lsn {
+            self.jobs.push(Job { id, request, replies: self.finished.clone() });
+        } else if self.waiters.len() >= MAX_CLIENT_WAITERS
+            || self.shared.waiter_count.load(Relaxed) >= MAX_WAITERS
+        {
+            self.refuse(id, &request, Error::Overloaded { retry_after_ms: 100 });
+        } else if let Some(repeated) = self.waiters.insert((request.need_lsn, id), request) {
+            self.refuse(id, &repeated, self.shared.report_timeout(&repeated));
+        } else {
+            self.shared.waiter_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn submit_jobs(&mut self, now: Instant) {
+        if !self.jobs.is_empty() {
+            self.worker.push_jobs(self.jobs.drain(..), now);
+        }
+    }
+
+    fn refuse(&mut self, id: u64, request: &ReadRequest, error: Error) {
+        self.push_ready(
+            ReplyMessage { id, page: request.page, outcome: Err(error) },
+            Instant::now(),
+        );
+    }
+
+    fn push_ready(&mut self, reply: ReplyMessage, now: Instant) {
+        self.ready_bytes += measure_reply(&reply);
+        self.ready.push_back((now, reply));
+    }
+
+    /// Starts the reads whose LSN has been applied, and waits for the lowest LSN of the others.
+    fn release_waiters(&mut self, context: &mut Context<'_>) {
+        while let Some((&(need_lsn, _), _)) = self.waiters.first_key_value() {
+            self.lsn_wait.take_if(|(lsn, _)| *lsn != need_lsn);
+            let (_, wait) = self.lsn_wait.get_or_insert_with(|| {
+                let shared = self.shared.clone();
+                (need_lsn, async move { shared.gate.wait_for_lsn(need_lsn).await }.boxed())
+            });
+            if wait.poll_unpin(context).is_pending() {
+                return;
+            }
+            self.lsn_wait = None;
+            let progress = self.shared.gate.get_progress();
+            while let Some(waiter) = self.waiters.first_entry()
+                && progress.is_none_or(|progress| progress.applied_lsn >= waiter.key().0)
+            {
+                let ((_, id), request) = waiter.remove_entry();
+                self.shared.waiter_count.fetch_sub(1, Relaxed);
+                self.start_read(id, request, progress);
+            }
+            self.submit_jobs(Instant::now());
+        }
+        self.lsn_wait = None;
+    }
+
+    fn handle_tick(&mut self) -> Result<()> {
+        for ticks in [&mut self.unsent_ticks, &mut self.unheard_ticks, &mut self.idle_ticks] {
+            *ticks = ticks.saturating_add(1);
+        }
+        if self.unheard_ticks > 4 * KEEPALIVE_INTERVALS {
+            return Err(Error::Unavailable("the client is silent".into()));
+        }
+        let now = Instant::now();
+        let expired: Vec<_> =
+            self.waiters.extract_if(.., |_, request| request.deadline <= now).collect();
+        self.shared.waiter_count.fetch_sub(expired.len(), Relaxed);
+        for ((_, id), request) in expired {
+            self.refuse(id, &request, self.shared.report_timeout(&request));
+        }
+        let (progress, sent_progress) = (self.shared.gate.get_progress(), self.sent_progress);
+        let has_news = progress != sent_progress && self.idle_ticks <= ACTIVE_INTERVALS;
+        self.is_heartbeat_due |= progress.is_some() != sent_progress.is_some()
+            || self.unsent_ticks
+                >= if has_news || self.unanswered_count > 0 { 2 } else { IDLE_HEARTBEAT_INTERVALS };
+        Ok(())
     }
 
     /// Refusals skip the injected delay, which stands for the time to read a page.
-    fn queue_reply(&mut self, request: wire::PageRead, outcome: Result<ReadReply>) {
-        self.shared.count_outcome(&outcome);
-        let (ReadReply { low_lsn, high_lsn, epoch_id, bytes }, error) = match outcome {
-            Ok(reply) => (reply, None),
-            Err(error) => (ReadReply::default(), Some(error.into())),
-        };
-        let mut reply = wire::PageReply {
-            id: request.id,
-            page: request.page,
-            low_lsn: low_lsn.0,
-            high_lsn: high_lsn.0,
-            epoch_id: epoch_id.0,
-            bytes,
-            error,
-            checksum: 0,
-        };
-        reply.checksum = compute_reply_checksum(self.shared.database, &reply);
-        if reply.error.is_some() || self.shared.delay.is_zero() {
-            self.ready.push(reply);
-        } else {
-            self.delayed.push(reply);
+    fn take_finished(&mut self, context: &Context<'_>) {
+        let mut replies = std::mem::take(&mut self.taken_replies);
+        {
+            let (finished, waker) = &mut *self.finished.state.lock();
+            std::mem::swap(finished, &mut replies);
+            waker.get_or_insert_with(|| context.waker().clone());
         }
+        let now = Instant::now();
+        for reply in replies.drain(..) {
+            if reply.outcome.is_err() || self.shared.delay.is_zero() {
+                self.push_ready(reply, now);
+            } else {
+                self.delayed.push(reply);
+            }
+        }
+        self.taken_replies = replies;
+    }
+
+    fn release_delayed(&mut self, now: Instant) {
+        while let Some(reply) = self.delayed.pop_due(now.into_std()) {
+            self.push_ready(reply, now);
+        }
+    }
+
+    /// Resolves once there is something to send and either the frame is full or the batch interval
+    /// has passed. So a reply on a quiet connection never waits.
+    fn poll_frame_due(&mut self, context: &mut Context<'_>) -> Poll<Result<Instant>> {
+        loop {
+            let now = Instant::now();
+            self.release_delayed(now);
+            let batch_end = self.sent_at + self.batch_interval;
+            let is_due =
+                self.ready_bytes >= FULL_FRAME_BYTES || (self.ready_bytes > 0 && now >= batch_end);
+            if is_due || self.is_heartbeat_due {
+                return Poll::Ready(Ok(now));
+            }
+            let first_due = if self.ready.is_empty() {
+                self.delayed.get_next_due()
+            } else {
+                Some(now.into_std())
+            };
+            let Some(first_due) = first_due else { return Poll::Pending };
+            ready!(self.timer.poll_until(context, first_due.max(batch_end.into_std())))?;
+        }
+    }
+
+    fn write_frame(&mut self, now: Instant) {
+        let echo = |(clock, arrival): (u32, Instant)| {
+            NonZeroU32::new(clock.wrapping_add((now - arrival).as_micros() as u32))
+        };
+        let progress = self.shared.gate.get_progress();
+        let output = self.connection.write_buffer_mut();
+        let offset = begin_frame(output);
+        ReplyHeader { echo_micros: self.unechoed.take().and_then(echo), progress }.encode(output);
+        let mut served_count = 0;
+        while output.len() - offset < 2 * FULL_FRAME_BYTES
+            && let Some((_, reply)) = self.ready.pop_front()
+        {
+            self.ready_bytes -= measure_reply(&reply);
+            self.unanswered_count -= 1;
+            match &reply.outcome {
+                Ok(_) => served_count += 1,
+                Err(error) => self.shared.counters.count_error(error),
+            }
+            reply.encode(output);
+        }
+        end_frame(output, offset);
+        self.shared.counters.served.fetch_add(served_count, Relaxed);
+        self.shared.counters.frames.fetch_add(1, Relaxed);
+        (self.sent_at, self.sent_progress) = (now, progress);
+        (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
     }
 }
 
-impl Stream for Session {
-    type Item = Result<wire::PageReplyBatch, Status>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let session = &mut *self;
-        if let Poll::Ready(outcome) = session.poll_inbound(context) {
-            return Poll::Ready(outcome.err().map(Err));
-        }
-        session.start_reads();
-        session.poll_pending_reads(context);
-        let mut payload_bytes = 0;
-        while payload_bytes < BATCH_BYTES
-            && let Poll::Ready(reply) = session.delayed.poll_due(context)
-        {
-            payload_bytes += reply.bytes.len();
-            session.ready.push(reply);
-        }
-        let mut is_heartbeat_due = false;
-        while session.heartbeat.poll_tick(context).is_ready() {
-            is_heartbeat_due |= !std::mem::take(&mut session.has_sent_since_heartbeat);
-        }
-        if session.ready.is_empty() && !is_heartbeat_due {
-            if !session.backlog.is_empty() {
-                context.waker().wake_by_ref();
-            }
-            return Poll::Pending;
-        }
-        session.has_sent_since_heartbeat = !session.ready.is_empty();
-        let progress = session.shared.gate.get_progress().map(|progress| wire::ReadProgress {
-            applied_lsn: progress.applied_lsn.0,
-            durable_lsn: progress.durable_lsn.0,
-        });
-        Poll::Ready(Some(Ok(wire::PageReplyBatch {
-            database: session.database.clone(),
-            progress,
-            replies: std::mem::take(&mut session.ready),
-        })))
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.shared.waiter_count.fetch_sub(self.waiters.len(), Relaxed);
     }
 }
