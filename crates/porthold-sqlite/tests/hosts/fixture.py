@@ -96,7 +96,8 @@ class SecureCluster:
     def start_nodes(self, *options):
         for node in self.nodes:
             self.processes.append(subprocess.Popen(
-                [BUILD_DIRECTORY / "porthold", "node", node["name"], "--cluster", "cluster.toml", *options],
+                [BUILD_DIRECTORY / "porthold", "node", node["name"], "--cluster", "cluster.toml",
+                 "--data-dir", f"data/{node['name']}", *options],
                 cwd=self.directory, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
             ))
 

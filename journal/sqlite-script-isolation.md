@@ -1,0 +1,71 @@
+# What a `porthold_execute` script means
+
+Every script ran on one connection that the process shared. State leaked in both directions. One caller's
+`CREATE TEMP TABLE payments` swallowed another's inserts, and its `PRAGMA ignore_check_constraints=1` let
+another overdraw. A caller's own temporary tables, `case_sensitive_like`, `query_only` and authorizer were
+ignored. `ROLLBACK; BEGIN` committed the second half of a script.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Copy the caller's state to the queue's connection | Impossible. SQLite has no way to read an authorizer, a function or a collation |
+| Refuse scripts by a list of pragmas and temporary objects | Cannot see an authorizer that answers `SQLITE_IGNORE`, or a trigger's effects. A list is also never complete |
+| Run each script on its caller's connection, on top of the queue's changes | Exact by construction, and not built. The caller holds the connection's mutex, and hosts such as Node need their callbacks on their own thread, so the lock would pass between threads for each script. That adds a wakeup and a cold page cache to a serial section of 20 us |
+| **Compile on both connections, and queue only what compiles alike** | Chosen. Anything else runs on the caller's connection with its own commit, so the comparison can be conservative without breaking a program |
+
+`EXPLAIN` lists a statement's bytecode with that of its triggers. The other inputs were found by reading every
+use of `db->flags` in `vdbe.c`, `vdbeaux.c`, `btree.c` and `func.c` of SQLite 3.55, and the pager's own settings:
+five pragmas, three limits, and the identity of functions, collations and virtual tables. The queue now runs
+only `INSERT`, `UPDATE`, `DELETE` and `SELECT` on the main database, so its connection has no state to leak but
+`last_insert_rowid`, which is set for each script.
+
+The queue's side is compiled on the caller's thread, on a spare connection, because the queue's thread is the
+bottleneck. That thread only checks that the schema's version is still the one that was compared.
+
+## When to compare again
+
+| Option | Why not |
+|---|---|
+| In every call | See the cost below |
+| A prepared statement of our own on the caller's connection, and `sqlite3_expired` | `sqlite3_close` fails while it exists, and some hosts finalize every statement that they can list. An authorizer that changes its mind without being set again would never be asked |
+| **As long as the calling statement is not compiled again** | Chosen. It is what a prepared statement means in SQLite anyway |
+
+A statement has no identity but its address, which `malloc` reuses. An entry therefore needs the same text, the
+same count of recompilations, and a count of runs that is exactly one higher. That still mistakes
+`SELECT porthold_execute(?) WHERE ?` for an earlier statement if its first runs make no call, so only a
+statement without branches is remembered.
+
+## Speed
+
+MEASUREMENTS
+
+## Wrong guesses
+
+- `EXPLAIN` has no side effect. `EXPLAIN PRAGMA` applies the pragma, so a statement's kind is read from its
+  first keyword before it is compiled. `EXPLAIN UPDATE` sets `changes()` to 0, which the test against a plain
+  transaction caught. Nothing can set it back, so a script that reads it before writing is refused.
+- Reading settings is harmless. `PRAGMA max_page_count` ends a read transaction, which turns
+  `defer_foreign_keys` off, so that one is read first.
+- A pragma can run in a script on the caller's connection. By the source, `case_sensitive_like` cannot replace
+  `like()` while the calling statement runs, and no pragma is undone by a rollback. Only three are allowed.
+
+## What cannot be seen
+
+Hooks can be replaced but not read. A replaced built-in collation could be detected exactly by registering our
+own with a destructor, but that would overwrite one that an earlier automatic extension had installed, and
+corrupt its indexes. Its order on sample strings is compared instead.
+
+## Import and export
+
+Both work below SQLite's statements, so `query_only` and authorizers did not reach them. They now compile an
+`ATTACH` of the path and a `CREATE TABLE`, and look at the bytecode. A directory parameter was considered for
+exports, but `VACUUM INTO` already takes any path from whoever may `ATTACH`.
+
+## The tests on 23d1ca3
+
+`tests/vfs/script_state.rs` runs each script three times, changes the connection's state, runs it again, and
+compares the result code and all tables with a plain transaction's. It also asserts that the state changes the
+plain result. All 13 tests failed on 23d1ca3. For example, balances rose in `main.items` while a temporary
+`items` existed, `LIKE 'a%'` matched `Alice` under `case_sensitive_like`, a denied `UPDATE` committed, and a
+replica's export succeeded. `ROLLBACK; BEGIN` in a `WriterQueue` function committed too.
