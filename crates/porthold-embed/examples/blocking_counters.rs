@@ -7,7 +7,7 @@
 
 use porthold_embed::{
     BlockingCompute, ClusterHandle, Error, OpenMode, Operation, PageId, Position, Result,
-    Transaction,
+    Transaction, create_commit_id,
 };
 
 const COUNTER_PAGE: PageId = PageId(0);
@@ -16,11 +16,8 @@ const INCREMENTS_PER_THREAD: usize = 100;
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 fn increment_counter(compute: &BlockingCompute) -> Result<()> {
-    let transaction = Transaction {
-        id: rand::random::<u128>().to_le_bytes().to_vec().into(),
-        since: Some(compute.compute().cache().visible_lsn()),
-        operations: vec![Operation::Add { page: COUNTER_PAGE, offset: 0, delta: 1 }],
-    };
+    let increment = Operation::Add { page: COUNTER_PAGE, offset: 0, delta: 1 };
+    let transaction = Transaction::new(create_commit_id(), vec![increment]);
     // Resending the same id is always safe, and settles an unknown outcome.
     for _ in 1..MAX_ATTEMPT_COUNT {
         match compute.commit(transaction.clone()) {

@@ -13,7 +13,9 @@ use porthold_core::{
     Error, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PAGE_SIZE, PageId, PageImage,
     PageRequest, PageService, PatchRedo, Record, Redo, Result, WriterIdentity, encode_epoch,
 };
-use porthold_embed::{Compute, ComputeConfig, Operation, Position, ReadOptions, Transaction};
+use porthold_embed::{
+    Compute, ComputeConfig, Operation, Position, ReadOptions, Transaction, create_commit_id,
+};
 use tokio::sync::watch;
 
 #[derive(Default)]
@@ -203,7 +205,8 @@ async fn main() -> Result<()> {
     primary.promote_if_vacant(deadline).await?;
     replica.wait_until_ready(deadline).await?;
     let deposit = Operation::Add { page: PageId(7), offset: 0, delta: 25 };
-    let token = primary.commit(Transaction::new("deposit", vec![deposit]), deadline).await?;
+    let token =
+        primary.commit(Transaction::new(create_commit_id(), vec![deposit]), deadline).await?;
     let snapshot = replica.snapshot(Position::Min(token), deadline).await?;
     let page = snapshot.read_page(PageId(7), ReadOptions::new(deadline)).await?;
     assert_eq!(page[..8], 25_i64.to_le_bytes());

@@ -7,20 +7,20 @@ use std::time::Duration;
 
 use porthold_embed::{
     Compute, ComputeConfig, Deadline, Error, Lsn, Operation, PageId, Position, ReadOptions, Result,
-    Slice, Transaction,
+    Slice, Transaction, create_commit_id,
 };
 use porthold_memory::{MemoryLog, MemoryPages};
 
 const PAYER: PageId = PageId(1);
 const PAYEE: PageId = PageId(2);
 
-fn create_payment(id: &str, amount: i64) -> Transaction {
+fn create_payment(amount: i64) -> Transaction {
     let operations = vec![
         Operation::CheckMin { page: PAYER, offset: 0, minimum: amount },
         Operation::Add { page: PAYER, offset: 0, delta: -amount },
         Operation::Add { page: PAYEE, offset: 0, delta: amount },
     ];
-    Transaction::new(id.to_owned(), operations)
+    Transaction::new(create_commit_id(), operations)
 }
 
 /// Reads both balances at one LSN, and fetches their pages in parallel.
@@ -48,9 +48,11 @@ async fn main() -> Result<()> {
     replica.wait_until_ready(deadline).await?;
 
     let deposit = Operation::Add { page: PAYER, offset: 0, delta: 100 };
-    let funded = primary.commit(Transaction::new("deposit", vec![deposit]), deadline).await?;
-    let token = primary.commit(create_payment("rent", 70), deadline).await?;
-    let overdraft = primary.commit(create_payment("holiday", 70), deadline).await;
+    let funded =
+        primary.commit(Transaction::new(create_commit_id(), vec![deposit]), deadline).await?;
+    let rent = create_payment(70);
+    let token = primary.commit(rent.clone(), deadline).await?;
+    let overdraft = primary.commit(create_payment(70), deadline).await;
     assert!(matches!(overdraft, Err(Error::Conflict { operation: 0, .. })));
 
     // A token makes a replica show the session's own commit. An older LSN is still readable.
@@ -59,13 +61,13 @@ async fn main() -> Result<()> {
 
     // A chain does not wait for the log between commits. Its last commit confirms them all.
     let mut chain = primary.begin_chain()?;
-    let _fee = chain.submit(create_payment("fee", 1), deadline).await?;
-    let tax = chain.submit(create_payment("tax", 2), deadline).await?;
+    let _fee = chain.submit(create_payment(1), deadline).await?;
+    let tax = chain.submit(create_payment(2), deadline).await?;
     tax.wait().await?;
 
     // An id commits at most once, across a failover too.
     replica.promote(deadline).await?;
-    assert_eq!(replica.commit(create_payment("rent", 70), deadline).await?, token);
+    assert_eq!(replica.commit(rent, deadline).await?, token);
     let balances = read_balances(&replica, Position::Latest, deadline).await?;
     assert_eq!(balances, [27, 73]);
     println!("balances: {balances:?}");

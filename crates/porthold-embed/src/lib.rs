@@ -4,7 +4,9 @@
 //! Tokio runtime, and [`ClusterHandle::open_blocking`] a [`BlockingCompute`] with its own.
 //!
 //! ```no_run
-//! use porthold_embed::{ClusterHandle, OpenMode, Operation, PageId, Position, Transaction};
+//! use porthold_embed::{
+//!     ClusterHandle, OpenMode, Operation, PageId, Position, Transaction, create_commit_id,
+//! };
 //!
 //! # fn main() -> porthold_embed::Result<()> {
 //! // A directory of `porthold up`, or a cluster file.
@@ -12,7 +14,7 @@
 //! let compute = cluster.open_blocking(OpenMode::Primary)?;
 //!
 //! let deposit = Operation::Add { page: PageId(7), offset: 0, delta: 25 };
-//! let token = compute.commit(Transaction::new("deposit-1", vec![deposit]))?;
+//! let token = compute.commit(Transaction::new(create_commit_id(), vec![deposit]))?;
 //!
 //! let page = compute.snapshot(Position::Min(token))?.read_page(PageId(7))?;
 //! println!("balance: {:?}", &page[..8]);
@@ -27,6 +29,6 @@ pub use blocking::{BlockingCompute, BlockingSnapshot};
 pub use cluster::{ClusterHandle, OpenMode};
 pub use porthold_compute::{
     CommitChain, CommitOrder, Compute, ComputeConfig, ComputeStatus, Operation, PageGuard,
-    PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction,
+    PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction, create_commit_id,
 };
 pub use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
