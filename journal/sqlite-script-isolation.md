@@ -18,7 +18,7 @@ ignored. `ROLLBACK; BEGIN` committed the second half of a script.
 use of `db->flags` in `vdbe.c`, `vdbeaux.c`, `btree.c` and `func.c` of SQLite 3.55, and the pager's own settings:
 five pragmas, three limits, and the identity of functions, collations and virtual tables. The queue now runs
 only `INSERT`, `UPDATE`, `DELETE` and `SELECT` on the main database, so its connection has no state to leak but
-`last_insert_rowid`, which is set for each script.
+`last_insert_rowid`, `foreign_keys` and those limits, which are set for each script.
 
 The queue's side is compiled on the caller's thread, on a spare connection, because the queue's thread is the
 bottleneck. That thread only checks that the schema's version is still the one that was compared.
@@ -47,6 +47,8 @@ MEASUREMENTS
   transaction caught. Nothing can set it back, so a script that reads it before writing is refused.
 - Reading settings is harmless. `PRAGMA max_page_count` ends a read transaction, which turns
   `defer_foreign_keys` off, so that one is read first.
+- Few hosts change a limit, so a difference can cost a commit. better-sqlite3 lowers `SQLITE_LIMIT_LENGTH` on every
+  connection, and lost group commit altogether. The run-time limits now travel with the script.
 - A pragma can run in a script on the caller's connection. By the source, `case_sensitive_like` cannot replace
   `like()` while the calling statement runs, and no pragma is undone by a rollback. Only three are allowed.
 

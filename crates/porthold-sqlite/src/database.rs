@@ -113,8 +113,14 @@ impl Database {
                 })?
             }
         };
-        let store = open_store(name, cluster, options, fork_guard)?;
-        check_store(&store, name, options)?;
+        let mut store = open_store(name, cluster.clone(), options, fork_guard)?;
+        let mut result = check_store(&store, name, options);
+        // The check can be the request by which an older compute learns that the log was restored.
+        if store.compute().is_stopped() {
+            store = open_store(name, cluster, options, ForkGuard::new()?)?;
+            result = check_store(&store, name, options);
+        }
+        result?;
         Ok(Self::create_handle(store, options.mode == OpenMode::Replica))
     }
 
@@ -161,7 +167,7 @@ impl Drop for Handle {
     }
 }
 
-/// Returns this process's compute for `cluster`. A new one starts as a replica.
+/// Returns this process's running compute for `cluster`. A new one starts as a replica.
 fn open_store(
     name: &str,
     mut cluster: ClusterHandle,
@@ -171,7 +177,9 @@ fn open_store(
     let key = cluster.cluster().database.0;
     let mut stores = STORES.lock();
     stores.retain(|_, store| store.strong_count() > 0);
-    if let Some(store) = stores.get(&key).and_then(Weak::upgrade) {
+    if let Some(store) = stores.get(&key).and_then(Weak::upgrade)
+        && !store.compute().is_stopped()
+    {
         return Ok(store);
     }
     cluster.timeout = options.connection.timeout;

@@ -40,6 +40,7 @@ pub(crate) fn export_file(store: &Store, lsn: Lsn, path: &Path, timeout: Duratio
         }
         output.flush().map_err(describe)
     })?;
+    store.check_running()?;
     file.as_file().sync_all().map_err(describe)?;
     file.persist_noclobber(path).map_err(|error| describe(error.error))?;
     File::open(directory).and_then(|directory| directory.sync_all()).map_err(describe)

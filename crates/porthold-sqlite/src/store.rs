@@ -81,6 +81,15 @@ impl Store {
         pollster::block_on(tokio::task::unconstrained(future))
     }
 
+    /// Fails once the compute has stopped. Its cached pages may be of another history (invariant 12).
+    #[inline]
+    pub fn check_running(&self) -> Result<()> {
+        match self.compute().is_stopped() {
+            true => self.compute().try_snapshot(Position::Latest).map(drop),
+            false => Ok(()),
+        }
+    }
+
     pub fn take_snapshot(&self, position: Position, timeout: Duration) -> Result<Snapshot<'_>> {
         match self.compute().try_snapshot(position)? {
             Some(snapshot) => Ok(snapshot),

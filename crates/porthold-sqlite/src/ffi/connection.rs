@@ -60,8 +60,13 @@ impl RawConnection {
     }
 
     pub fn get_limit(self, category: c_int) -> c_int {
-        // SAFETY: see `new`. A negative value changes nothing.
-        unsafe { (get_api().limit)(self.0, category, -1) }
+        self.replace_limit(category, -1)
+    }
+
+    /// Returns the previous value. A negative `value` changes nothing.
+    pub fn replace_limit(self, category: c_int, value: c_int) -> c_int {
+        // SAFETY: see `new`.
+        unsafe { (get_api().limit)(self.0, category, value) }
     }
 
     pub fn get_last_rowid(self) -> i64 {

@@ -122,7 +122,9 @@ unsafe fn run_method(
         Ok(file) => file,
         Err(error) => return report_error(error, SQLITE_CANTOPEN),
     };
-    let Err(error) = check_process().and_then(|()| method(file)) else { return SQLITE_OK };
+    // This also ends an open transaction: SQLite calls `xFetch` before it looks in its own cache.
+    let result = check_process().and_then(|()| Ok(file.session.store.check_running()?));
+    let Err(error) = result.and_then(|()| method(file)) else { return SQLITE_OK };
     let code = report_error(&error, get_code(&error));
     file.record_failure(error, code);
     code

@@ -259,6 +259,7 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> Resu
     let call = calls.next().filter(|call| call.schema == c"main" || calls.next().is_none());
     let text = "the main database, or exactly one attached, must use vfs=porthold";
     let call = call.ok_or_else(|| VfsError::Refused(text.into()))?;
+    call.database.store().check_running()?;
     match call.with_file(OpenFile::check_earlier_commit) {
         Ok(()) => Ok(call),
         Err(error) => {

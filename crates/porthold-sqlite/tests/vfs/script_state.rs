@@ -258,6 +258,9 @@ fn leaves_nothing_for_another_callers_script() {
         let (first, second) = (primary.connect(), primary.connect());
         first.execute_batch(SCHEMA).unwrap();
         let _ = execute_script(&first, script);
+        first.set_limit(Limit::SQLITE_LIMIT_LENGTH, 200).unwrap();
+        let _ = execute_script(&first, "SELECT 1");
+        execute_script(&second, "SELECT hex(zeroblob(500))").unwrap();
         execute_script(&second, "UPDATE items SET amount = 1 + last_insert_rowid()").unwrap();
         assert_contains(execute_script(&second, OVERDRAW).unwrap_err(), "CHECK constraint failed");
         let result = execute_script(&second, "SELECT * FROM local.sqlite_schema");
@@ -317,6 +320,8 @@ fn ordinary_scripts_share_commits_despite_unrelated_state() {
     connection.create_scalar_function("custom", 0, FunctionFlags::default(), |_| Ok(7)).unwrap();
     connection.create_collation("custom", |left, right| right.cmp(left)).unwrap();
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true).unwrap();
+    // better-sqlite3 does this on every connection.
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, 1 << 29).unwrap();
     set_authorizer(&mut connection, |action| {
         matches!(action, AuthAction::DropTable { .. }).then_some(Authorization::Deny)
     });

@@ -1,16 +1,14 @@
 //! What a script means on a connection, in a form that two connections can compare.
 //!
 //! The bytecode shows all that SQLite decides as it compiles: name resolution, temporary triggers,
-//! the authorizer's answers, and most pragmas and options. To it are added the settings that are
+//! the authorizer's answers, and most pragmas and options. To it are added the pragmas that are
 //! read at run time, and a check of each function, collation and virtual table that it names.
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, CString, c_int};
+use std::ffi::{CStr, CString};
 
 use rusqlite::ErrorCode;
-use rusqlite::ffi::{
-    SQLITE_ERROR, SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH,
-};
+use rusqlite::ffi::SQLITE_ERROR;
 
 use super::keyword::split_keyword;
 use crate::ffi::connection::{RawConnection, create_sql_error};
@@ -28,8 +26,6 @@ const RUN_TIME_PRAGMAS: [&CStr; 4] = [
     c"PRAGMA main.secure_delete",
     c"PRAGMA main.max_page_count",
 ];
-const RUN_TIME_LIMITS: [c_int; 3] =
-    [SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH];
 const FUNCTION_OPCODES: [&str; 6] =
     ["Function", "PureFunc", "AggStep", "AggInverse", "AggValue", "AggFinal"];
 /// The built-in functions that depend on the connection, other than `last_insert_rowid` and `changes`.
@@ -85,8 +81,7 @@ impl Program {
     /// Returns how this program differs from the queue's.
     pub fn compare(&self, queue_program: &Self) -> Result<(), Mismatch> {
         let reason = if self.settings != queue_program.settings {
-            "the connection has changed query_only, cell_size_check, secure_delete, \
-             max_page_count or a run-time limit"
+            "the connection has changed query_only, cell_size_check, secure_delete or max_page_count"
         } else if self.collation_orders != queue_program.collation_orders {
             "the connection has replaced a built-in collation"
         } else if self != queue_program {
@@ -110,7 +105,7 @@ impl Program {
         if is_deferred {
             return Err(Failure::Mismatch("defer_foreign_keys is on".into()));
         }
-        let mut settings = RUN_TIME_LIMITS.map(|limit| connection.get_limit(limit).into()).to_vec();
+        let mut settings = Vec::new();
         for pragma in RUN_TIME_PRAGMAS {
             connection.query_rows(pragma, |row| settings.push(row.get_integer(0)))?;
         }

@@ -1,10 +1,13 @@
 //! The writer queue that a process's connections share for their scripts.
 
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_int};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use porthold_core::Lsn;
+use rusqlite::ffi::{
+    SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH,
+};
 use rustc_hash::FxHashSet;
 
 use super::program::{Mismatch, Program};
@@ -15,6 +18,9 @@ use crate::{Result, WriterQueue};
 
 /// The set of programs is emptied at this size.
 const MAX_PROGRAM_COUNT: usize = 256;
+/// The caller's connection has applied the other limits, as it compiled the script.
+const RUN_TIME_LIMITS: [c_int; 3] =
+    [SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH];
 
 pub(crate) struct SharedQueue {
     uri: CString,
@@ -93,14 +99,20 @@ impl SharedQueue {
         let script = CString::from(script);
         let enforces_foreign_keys = call.connection.configure_foreign_keys(None);
         let last_rowid = call.connection.get_last_rowid();
+        let limits =
+            RUN_TIME_LIMITS.map(|category| (category, call.connection.get_limit(category)));
         let transaction = self.queue.submit_job(call.options.timeout, move |connection| {
             connection.set_foreign_keys(enforces_foreign_keys);
             if schema_version.is_some() && connection.read_schema_version()? != schema_version {
                 return Ok(None);
             }
-            connection.get_raw().set_last_rowid(last_rowid);
-            connection.execute_script(&script, &arguments)?;
-            Ok(Some(connection.get_raw().get_last_rowid()))
+            let raw = connection.get_raw();
+            let replace_limit = |(category, value)| (category, raw.replace_limit(category, value));
+            let own_limits = limits.map(replace_limit);
+            raw.set_last_rowid(last_rowid);
+            let result = connection.execute_script(&script, &arguments);
+            let _ = own_limits.map(replace_limit);
+            result.map(|()| Some(raw.get_last_rowid()))
         });
         let committed = call.database.store().block_on(transaction)?;
         Ok(committed.value.map(|last_rowid| {
