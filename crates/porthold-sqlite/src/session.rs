@@ -95,6 +95,11 @@ impl<'a> Session<'a> {
         self.is_reading.then_some(self.view.lsn)
     }
 
+    /// Returns the last durable commit at the start of the transaction, or of the queue's turn.
+    pub fn get_commit_lsn(&self) -> Option<Lsn> {
+        self.commit_lsn
+    }
+
     pub fn get_ticket(&self) -> Option<Ticket> {
         self.ticket
     }

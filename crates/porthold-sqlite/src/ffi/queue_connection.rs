@@ -1,10 +1,11 @@
 //! The connection of a writer queue: a `rusqlite::Connection`, or one of the extension's host.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString};
 use std::rc::Rc;
 
+use porthold_core::Lsn;
 use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OPEN_FULLMUTEX, SQLITE_OPEN_READWRITE, SQLITE_OPEN_URI};
 use rustc_hash::FxHashMap;
@@ -21,6 +22,8 @@ const MAX_STATEMENT_COUNT: usize = 256;
 pub(crate) struct QueueConnection {
     /// By the rest of the script that each one begins. Dropped before `owner`.
     statements: RefCell<FxHashMap<CString, Rc<Statement>>>,
+    /// A version of the file, and that of its schema.
+    schema_version: Cell<(Option<Lsn>, Option<i64>)>,
     raw: RawConnection,
     /// Keeps `raw` open. Its type is erased, so that the extension does not link `rusqlite`'s SQLite.
     owner: Box<dyn Any>,
@@ -33,7 +36,12 @@ unsafe impl Send for QueueConnection {}
 impl QueueConnection {
     pub fn new(connection: Connection) -> Self {
         let raw = get_raw_connection(&connection);
-        Self { statements: RefCell::default(), raw, owner: Box::new(connection) }
+        Self {
+            statements: RefCell::default(),
+            schema_version: Cell::default(),
+            raw,
+            owner: Box::new(connection),
+        }
     }
 
     /// Opens `uri` in the SQLite that loaded the VFS.
@@ -43,7 +51,12 @@ impl QueueConnection {
         if !owner.0.has_mutex() {
             return Err(create_sql_error(SQLITE_MISUSE, "SQLite is in single-thread mode"));
         }
-        Ok(Self { statements: RefCell::default(), raw: owner.0, owner: Box::new(owner) })
+        Ok(Self {
+            statements: RefCell::default(),
+            schema_version: Cell::default(),
+            raw: owner.0,
+            owner: Box::new(owner),
+        })
     }
 
     /// Returns the argument of [`Self::new`]. Panics after [`Self::open`].
@@ -77,9 +90,15 @@ impl QueueConnection {
         execute_statements(script, arguments, |rest| self.prepare_cached(rest))
     }
 
+    /// Reads it once for each hold of the write lock, so the queue itself must not change the schema.
     pub fn read_schema_version(&self) -> rusqlite::Result<Option<i64>> {
-        let (statement, mut version) = (self.prepare_cached(c"PRAGMA schema_version")?, None);
-        statement.execute(&[], |row| version = Some(row.get_integer(0)))?;
+        let commit_lsn = self.with_session(|session| session.get_commit_lsn());
+        let (read_at, mut version) = self.schema_version.get();
+        if read_at != commit_lsn {
+            let statement = self.prepare_cached(c"PRAGMA schema_version")?;
+            statement.execute(&[], |row| version = Some(row.get_integer(0)))?;
+            self.schema_version.set((commit_lsn, version));
+        }
         Ok(version)
     }
 

@@ -122,7 +122,7 @@ impl Row {
 }
 
 /// One row of `EXPLAIN`.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash)]
 pub(super) struct Instruction {
     pub opcode: String,
     /// P1, P2, P3 and P5.

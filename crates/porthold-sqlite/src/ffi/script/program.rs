@@ -39,7 +39,7 @@ const COLLATION_SAMPLES: &str = "('a'),('A'),('b'),('B'),('a '),(' a'),('a-b'),(
 /// Why the queue could give a script another meaning than the caller's connection.
 pub(super) struct Mismatch(pub String);
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash)]
 pub(super) struct Program {
     /// The schema that the script was compiled for, if it uses any table.
     pub schema_version: Option<i64>,

@@ -1,14 +1,15 @@
 //! The writer queue that a process's connections share for their scripts.
 
 use std::ffi::{CStr, CString, c_int};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use porthold_core::Lsn;
 use rusqlite::ffi::{
     SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH,
 };
-use rustc_hash::FxHashSet;
 
 use super::program::{Mismatch, Program};
 use crate::ffi::QueueConnection;
@@ -16,16 +17,17 @@ use crate::ffi::functions::Call;
 use crate::ffi::statement::OwnedValue;
 use crate::{Result, WriterQueue};
 
-/// The set of programs is emptied at this size.
-const MAX_PROGRAM_COUNT: usize = 256;
+const DIGEST_SLOT_COUNT: usize = 1024;
 /// The caller's connection has applied the other limits, as it compiled the script.
 const RUN_TIME_LIMITS: [c_int; 3] =
     [SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH];
 
 pub(crate) struct SharedQueue {
     uri: CString,
-    /// Scripts, and what the queue's connection compiles them to.
-    programs: RwLock<FxHashSet<(CString, Program)>>,
+    /// A direct-mapped cache of the digests of scripts with what the queue's connection compiles them
+    /// to. It has no lock, because scripts with literal values would all write it.
+    digests: [AtomicU64; DIGEST_SLOT_COUNT],
+    hasher: RandomState,
     /// Idle connections in the same state as the queue's, at most one for each concurrent caller.
     /// Callers compile on these, because the queue's thread is the bottleneck.
     references: Mutex<Vec<QueueConnection>>,
@@ -46,8 +48,9 @@ impl SharedQueue {
                 let uri = format!("{}&timeout_ms={timeout_ms}", call.database.get_uri());
                 let uri = CString::new(uri).expect("the name is percent-encoded");
                 let queue = WriterQueue::start_thread(QueueConnection::open(&uri)?)?;
-                let (programs, references) = Default::default();
-                Arc::new(Self { uri, programs, references, queue })
+                let (hasher, references) = Default::default();
+                let digests = [const { AtomicU64::new(0) }; _];
+                Arc::new(Self { uri, digests, hasher, references, queue })
             }
         };
         *shared_queue = Arc::downgrade(&queue);
@@ -60,7 +63,9 @@ impl SharedQueue {
         script: &CStr,
         program: &Program,
     ) -> Result<Result<(), Mismatch>> {
-        if self.programs.read().contains(&(script.into(), program.clone())) {
+        let digest = self.hasher.hash_one((script, program));
+        let slot = &self.digests[digest as usize % DIGEST_SLOT_COUNT];
+        if slot.load(Ordering::Relaxed) == digest {
             return Ok(Ok(()));
         }
         let reference = self.references.lock().pop();
@@ -78,11 +83,7 @@ impl SharedQueue {
         }
         self.references.lock().push(reference);
         if result.is_ok() {
-            let mut programs = self.programs.write();
-            if programs.len() == MAX_PROGRAM_COUNT {
-                programs.clear();
-            }
-            programs.insert((script.into(), program.clone()));
+            slot.store(digest, Ordering::Relaxed);
         }
         Ok(result)
     }
