@@ -38,7 +38,33 @@ statement without branches is remembered.
 
 ## Speed
 
-MEASUREMENTS
+The load is `benchmark compare`'s payments from 512 threads, on a 32-core VM that other work kept busy, so
+CPU time says more than the rates do. Five alternating runs of 3 s on new connections, at load averages of 23 to 39:
+
+| Calling statement | Version | Payments/s | Queue thread, us each | Process, us each |
+|---|---|---|---|---|
+| Kept prepared | 23d1ca3 | 25,884 to 32,772 | 20.4 to 24.4 | 109 to 134 |
+| | Now | 13,968 to 30,351 | 22.9 to 26.7 | 121 to 158 |
+| Prepared for each call | 23d1ca3 | 29,008 to 32,022 | 19.9 to 20.9 | 122 to 131 |
+| | Now | 15,789 to 25,893 | 21.3 to 24.6 | 234 to 304 |
+| With literal values in the script | 23d1ca3 | 19,619 to 29,320 | 32.0 to 40.1 | 132 to 147 |
+| | Now | 11,702 to 25,799 | 34.9 to 41.8 | 372 to 413 |
+| A script with its own commit | Now | 175 to 349 | | |
+
+Those runs include each connection's first comparisons, and other changes since 23d1ca3. To isolate the check, one
+process alternated rounds of 1 s with it and without it, on warm connections. These are the medians of 20 rounds for
+the first row and of 10 for the others, in two runs at load averages of 45 to 133:
+
+| Calling statement | Without the check | With it |
+|---|---|---|
+| Kept prepared | 7,828; 10,335 | 7,558; 9,731 |
+| Prepared for each call | 7,392; 14,112 | 4,162; 8,463 |
+| With literal values | 5,556; 22,549 | 2,601; 15,115 |
+
+So a comparison costs about 130 us of the caller's CPU for each connection that compiles, and a prepared statement
+avoids it. The first version kept the queue's programs in a set behind a `RwLock`, which scripts with literal values
+wrote in every call: 3,000 to 12,000 a second. An array of atomic digests raised that to 6,500 to 22,000.
+Reading the schema's version once for each hold of the lock, instead of for each script, had no measurable effect.
 
 ## Wrong guesses
 
