@@ -15,7 +15,7 @@ use crate::frames::{FramePool, FrameTable};
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::miss::{Admission, FlightTable, Prefetcher, ScanDetector};
+use crate::miss::{Admission, FlightTable, FragmentPolicy, Prefetcher, ScanDetector};
 use crate::sampling::{ReadSample, spawn_tuner};
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, CacheWriter, Snapshot};
@@ -70,6 +70,7 @@ pub(crate) struct State {
     pub(crate) pool: FramePool,
     pub(crate) history: History,
     pub(crate) flights: FlightTable,
+    pub(crate) fragments: FragmentPolicy,
     /// The LSN of the last change that replay applied, or of the last skip if that is higher.
     pub(crate) replayed_lsn: Lsn,
     /// Identifies the catch-up work that belongs to the latest skip.
@@ -110,6 +111,7 @@ impl Cache {
                     Lsn(0),
                 ),
                 flights: FlightTable::default(),
+                fragments: FragmentPolicy::new(config.whole_fetches_per_second),
                 replayed_lsn: Lsn(0),
                 skip_count: 0,
             })),

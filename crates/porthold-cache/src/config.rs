@@ -43,6 +43,10 @@ pub struct CacheConfig {
     pub roll_forward: bool,
     /// Whether sequential scans are read ahead.
     pub readahead: bool,
+    /// How many pages a second the misses of commits may fetch whole before the pages have shown
+    /// reuse. Past that they fetch only the bytes that they read, and cache nothing, if the page
+    /// service and the [`Redo`](porthold_core::Redo) allow it. See `journal/partial-fetches.md`.
+    pub whole_fetches_per_second: u32,
     /// Whether the whole capacity is committed in the background from the start, instead of as the
     /// cache fills. That keeps the first touch of memory, up to 4 s of CPU for each GiB, away from
     /// the first load. It is off because an idle cache would hold its memory: turn it on where the
@@ -66,6 +70,7 @@ impl Default for CacheConfig {
             last_written: LastWrittenKind::Window,
             roll_forward: true,
             readahead: true,
+            whole_fetches_per_second: 500,
             preallocate: false,
             shared_memory: None,
             seed: 0,

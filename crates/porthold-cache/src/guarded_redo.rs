@@ -12,10 +12,15 @@ use porthold_core::{Error, PageMut, Redo, Result};
 
 pub(crate) struct GuardedRedo(pub(crate) Arc<dyn Redo>);
 
+#[deny(clippy::missing_trait_methods)]
 impl Redo for GuardedRedo {
     fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
         // After an error the caller discards the image, so no broken state is observed.
         catch_unwind(AssertUnwindSafe(|| self.0.apply(record, page))).map_err(describe_panic)?
+    }
+
+    fn is_bytewise(&self) -> bool {
+        self.0.is_bytewise()
     }
 
     fn predict_range(&self, record: &[u8]) -> Range<usize> {

@@ -25,6 +25,8 @@ porthold_core::define_counters! {
     AbandonedSharedMisses => "cache_abandoned_shared_misses_total",
     /// Requests sent to the page service.
     Fetches => "cache_fetches_total",
+    /// Misses of commits that fetched only their bytes.
+    FragmentLoads => "cache_fragment_loads_total",
     /// Fetches sent with an LSN that the page service was not known to have applied.
     Waits => "cache_waits_total",
     /// Per-page reads sent to the log service.

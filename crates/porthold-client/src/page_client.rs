@@ -116,6 +116,10 @@ impl PageService for PageClient {
         true
     }
 
+    fn supports_fragments(&self) -> bool {
+        true
+    }
+
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
         Some(self.find_shard(page).get_progress()?.applied_lsn)
     }

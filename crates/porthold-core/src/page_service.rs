@@ -63,6 +63,11 @@ pub trait PageService: Send + Sync + 'static {
     /// applied LSN and `request_lsn`. Resolves no later than the deadline.
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>>;
 
+    /// Returns whether [`Self::get_fragment`] costs less than a whole page, and so should be used.
+    fn supports_fragments(&self) -> bool {
+        false
+    }
+
     /// As [`Self::get_page`], for the bytes in `range`, which is not empty and is within a page.
     fn get_fragment(
         &self,

@@ -160,6 +160,10 @@ impl Patch {
 pub struct PatchRedo;
 
 impl Redo for PatchRedo {
+    fn is_bytewise(&self) -> bool {
+        true
+    }
+
     fn predict_range(&self, record: &[u8]) -> Range<usize> {
         let first_run = record.get(1..).and_then(|mut runs| split_run(&mut runs));
         first_run.map_or(0..0, |(offset, run)| offset..offset + run.len())

@@ -13,6 +13,12 @@ pub trait Redo: Send + Sync + 'static {
     /// Returns an error if `record` is malformed. The caller then discards the image.
     fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()>;
 
+    /// Returns whether the new value of each byte depends only on the record and on that byte's old
+    /// value. A commit's miss can then fetch and roll forward only the bytes that it reads.
+    fn is_bytewise(&self) -> bool {
+        false
+    }
+
     /// Returns a range of the page that `record` probably changes, which replay then prefetches
     /// into the processor's cache. A wrong answer costs only time.
     fn predict_range(&self, _record: &[u8]) -> Range<usize> {

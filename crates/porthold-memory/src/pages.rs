@@ -127,6 +127,10 @@ impl PageService for MemoryPages {
         })
     }
 
+    fn supports_fragments(&self) -> bool {
+        true
+    }
+
     fn get_applied_lsn(&self, _page: PageId) -> Option<Lsn> {
         self.get_durable_lsn()
     }

@@ -172,6 +172,7 @@ pub(crate) fn draw_cache_config(context: &Context) -> CacheConfig {
         },
         roll_forward: context.draw_bool(0.75),
         readahead: context.draw_bool(0.75),
+        whole_fetches_per_second: context.choose(&[0, 0, 2, 500]),
         // The path is added after the configuration is traced, because it differs between runs.
         shared_memory: None,
         seed: context.draw(0..=u64::MAX),

@@ -68,6 +68,10 @@ impl PageService for RemotePages {
         })
     }
 
+    fn supports_fragments(&self) -> bool {
+        true
+    }
+
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
         self.distort_hint(self.get_shard(page).iter().map(MemoryPages::applied_lsn).max())
     }

@@ -41,10 +41,13 @@ pub(super) async fn fetch_image(
             shared.admission.acquire_slot(plan.options).await?.ok_or_else(describe_timeout)?
         };
         shared.metrics.add(Counter::Fetches, 1);
-        let result = pages.get_page(request).await;
+        let (result, length) = match plan.fragment.clone() {
+            Some(range) => (pages.get_fragment(request, range.clone()).await, range.len()),
+            None => (pages.get_page(request).await, shared.frames.page_size()),
+        };
         let delay = match (permit.complete(&result, plan.options), result) {
             (Some(delay), _) => delay,
-            (None, result) => match validate_image(result?, &request, shared.frames.page_size()) {
+            (None, result) => match validate_image(result?, &request, length) {
                 Ok(image) => return Ok(image),
                 Err(error) => {
                     tracing::warn!(%error, "retrying the fetch");
@@ -67,9 +70,9 @@ pub(super) fn admit_wait(shared: &Shared) -> Result<Permit<'_>> {
 }
 
 /// Checks that `image` answers `request` and that its interval joins the plan's (invariant 6).
-fn validate_image(image: PageImage, request: &PageRequest, page_size: usize) -> Result<PageImage> {
+fn validate_image(image: PageImage, request: &PageRequest, length: usize) -> Result<PageImage> {
     if image.page == request.page
-        && image.bytes.len() == page_size
+        && image.bytes.len() == length
         && image.page_lsn <= image.through_lsn
         && (request.not_modified_since..=request.request_lsn).contains(&image.through_lsn)
     {

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::future::{BoxFuture, Either, Shared, WeakShared};
 use porthold_core::{Lsn, PageId, PageImage, Result};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -169,7 +169,7 @@ impl Snapshot<'_> {
         let mut policy = JoinPolicy::Any;
         loop {
             let is_first_attempt = policy == JoinPolicy::Any;
-            let (future, joined_terms) = {
+            let source = {
                 let now = Instant::now();
                 let state = &mut *shared.state.lock();
                 let is_resident = state.pool.prepare_read(page);
@@ -179,17 +179,30 @@ impl Snapshot<'_> {
                     return Ok(page_lsn);
                 }
                 if let Some((future, terms)) = state.flights.join(page, self.lsn, policy, options) {
-                    (future, Some(terms))
+                    Either::Left((future, Some(terms)))
                 } else {
-                    let plan = (is_first_attempt && !is_resident)
-                        .then(|| self.plan_newest_load(state, page, options))
-                        .flatten()
-                        .unwrap_or_else(|| LoadPlan::new(shared, state, page, self.lsn, options));
-
-                    (self.start_flight(state, plan, placement, now), None)
+                    let mut plan = LoadPlan::new(shared, state, page, self.lsn, options);
+                    if plan.choose_fragment(shared, state, offset..offset + output.len(), now) {
+                        Either::Right(plan)
+                    } else {
+                        let plan = (is_first_attempt && !is_resident)
+                            .then(|| self.plan_newest_load(state, page, options))
+                            .flatten()
+                            .unwrap_or(plan);
+                        Either::Left((self.start_flight(state, plan, placement, now), None))
+                    }
                 }
             };
             shared.metrics.add(Counter::Misses, usize::from(is_first_attempt));
+            let (future, joined_terms) = match source {
+                Either::Left(flight) => flight,
+                Either::Right(plan) => {
+                    shared.metrics.add(Counter::FragmentLoads, 1);
+                    let fragment = Box::pin(plan.load(shared)).await?;
+                    output.copy_from_slice(&fragment.bytes);
+                    return Ok(fragment.page_lsn);
+                }
+            };
             let image = if let Some(terms) = joined_terms {
                 shared.metrics.add(Counter::SharedMisses, usize::from(is_first_attempt));
                 // Boxing the rare path keeps the future of an ordinary miss small.

@@ -1,19 +1,22 @@
 //! Gets the exact image of a page at an LSN: a base image, rolled forward by the log's records and
 //! then the tail's. Each part states the interval that it covers, and they must join (invariant 6).
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use porthold_core::{Error, Lsn, PageChangesRequest, PageId, PageImage, PageRecord, Result};
+use porthold_core::{
+    Error, Lsn, PageChangesRequest, PageId, PageImage, PageRecord, Priority, Result,
+};
 use tokio::time::Instant;
 
 use super::budget::Reservation;
 use super::fetch::fetch_image;
 use crate::cache::{Shared, State};
 use crate::metrics::Counter;
-use crate::{ReadOptions, ReadSource};
+use crate::{CacheServices, ReadOptions, ReadSource};
 
 /// The least that all loads together may copy from the tail, however small `log_memory` is.
 const MIN_COPIED_RECORD_LIMIT_BYTES: usize = 4 << 20;
@@ -31,6 +34,8 @@ pub(crate) struct LoadPlan {
     pub(crate) applied_lsn: Option<Lsn>,
     may_read_log: bool,
     pub(super) options: ReadOptions,
+    /// The only bytes that the load fetches and returns, unless it is of the whole page.
+    pub(super) fragment: Option<Range<usize>>,
 }
 
 impl LoadPlan {
@@ -63,7 +68,28 @@ impl LoadPlan {
             applied_lsn,
             may_read_log: shared.can_read_log(),
             options,
+            fragment: None,
         }
+    }
+
+    /// Limits the load to `range` and returns true, if it is a commit's and the policy prefers that.
+    /// The result must then not be cached or shared.
+    pub(super) fn choose_fragment(
+        &mut self,
+        shared: &Shared,
+        state: &mut State,
+        range: Range<usize>,
+        now: Instant,
+    ) -> bool {
+        let CacheServices { pages, redo, .. } = &shared.services;
+        let is_fragment = self.options.priority == Priority::Commit
+            && self.surviving_image.is_none()
+            && (1..=shared.frames.page_size() / 4).contains(&range.len())
+            && pages.supports_fragments()
+            && redo.is_bytewise()
+            && state.fragments.choose_fragment(self.page, now);
+        self.fragment = is_fragment.then_some(range);
+        is_fragment
     }
 
     fn is_service_ready(&self) -> bool {
@@ -229,7 +255,13 @@ impl LoadPlan {
         if records.peek().is_none() {
             return Ok(PageImage { through_lsn: self.lsn, ..base });
         }
-        let (mut bytes, mut page_lsn) = (base.bytes.to_vec(), base.page_lsn);
+        // Records apply to a whole page. Around a fragment it holds zeros, which are dropped again.
+        let (page_size, mut page_lsn) = (shared.frames.page_size(), base.page_lsn);
+        let range = self.fragment.clone().unwrap_or(0..page_size);
+        let mut bytes = Vec::with_capacity(page_size);
+        bytes.resize(range.start, 0);
+        bytes.extend_from_slice(&base.bytes);
+        bytes.resize(page_size, 0);
         for record in records {
             match &record.record {
                 Some(record) => shared.services.redo.apply(record, &mut &mut bytes[..])?,
@@ -237,6 +269,11 @@ impl LoadPlan {
             }
             page_lsn = record.lsn;
         }
-        Ok(PageImage { page: self.page, page_lsn, through_lsn: self.lsn, bytes: bytes.into() })
+        Ok(PageImage {
+            page: self.page,
+            page_lsn,
+            through_lsn: self.lsn,
+            bytes: Bytes::from(bytes).slice(range),
+        })
     }
 }

@@ -5,6 +5,7 @@
 //! | `flight` | Shares one load among concurrent misses, and orders it against replay |
 //! | `sharing` | Keeps a miss's priority and deadline while it shares a load |
 //! | `load` | Builds the exact image from a base image and later records |
+//! | `fragment` | Chooses between the whole page and the bytes that a commit reads |
 //! | `fetch` | Sends one request to the page service |
 //! | `admission` | Limits fetches in flight and waiting misses, and refuses excess reads early |
 //! | `budget` | Counts what waiting work holds |
@@ -15,6 +16,7 @@ mod admission;
 mod budget;
 mod fetch;
 mod flight;
+mod fragment;
 mod load;
 mod prefetch;
 mod readahead;
@@ -22,6 +24,7 @@ mod sharing;
 
 pub(crate) use admission::{Admission, MAX_CONCURRENT_MISSES, MAX_SMALL_READ_MISSES};
 pub(crate) use flight::FlightTable;
+pub(crate) use fragment::FragmentPolicy;
 pub(crate) use load::LoadPlan;
 pub(crate) use prefetch::Prefetcher;
 pub(crate) use readahead::ScanDetector;

@@ -5,6 +5,7 @@ mod commit_ids;
 mod commit_order;
 mod failover;
 mod fixture;
+mod fragments;
 mod operations;
 mod pipeline;
 mod replica;

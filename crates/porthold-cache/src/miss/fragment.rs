@@ -1,0 +1,82 @@
+//! Decides whether a commit's miss fetches its whole page, to cache it, or only the bytes that it
+//! reads. A whole page costs the network as much as about 50 fragments. See `journal/partial-fetches.md`.
+
+use porthold_core::PageId;
+use tokio::time::Instant;
+
+/// A page is forgotten after about this many misses on other pages.
+const SLOT_BITS: u32 = 19;
+/// A page with this many recent misses is fetched whole, whatever the budget.
+const HOT_MISS_COUNT: u16 = 4;
+const COUNT_BITS: u32 = 2;
+/// The budget saves up this much of its rate.
+const BURST_SECONDS: f64 = 4.0;
+
+pub(crate) struct FragmentPolicy {
+    /// A page's hash and its earlier misses, up to 3. Allocated by the first miss.
+    slots: Vec<u16>,
+    /// The budget of whole fetches.
+    rate: f64,
+    tokens: f64,
+    refilled_at: Instant,
+}
+
+impl FragmentPolicy {
+    pub(crate) fn new(whole_fetches_per_second: u32) -> Self {
+        let rate = f64::from(whole_fetches_per_second);
+        Self { slots: Vec::new(), rate, tokens: rate * BURST_SECONDS, refilled_at: Instant::now() }
+    }
+
+    /// Records a miss on `page`, and returns whether a fragment should serve it.
+    pub(super) fn choose_fragment(&mut self, page: PageId, now: Instant) -> bool {
+        let max_tokens = self.rate * BURST_SECONDS;
+        self.tokens =
+            max_tokens.min(self.tokens + (now - self.refilled_at).as_secs_f64() * self.rate);
+        self.refilled_at = self.refilled_at.max(now);
+        // A first miss leaves half of the budget to pages that have shown reuse.
+        let is_whole = match self.count_miss(page) {
+            1 => self.tokens >= max_tokens / 2.0 + 1.0,
+            HOT_MISS_COUNT.. => true,
+            _ => self.tokens >= 1.0,
+        };
+        self.tokens = (self.tokens - f64::from(u8::from(is_whole))).max(0.0);
+        !is_whole
+    }
+
+    /// Returns the recent misses on `page`, with this one.
+    fn count_miss(&mut self, page: PageId) -> u16 {
+        if self.slots.is_empty() {
+            self.slots = vec![0; 1 << SLOT_BITS];
+        }
+        let hash = (page.0 ^ page.0 >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let (slot, tag) = (
+            &mut self.slots[(hash >> (64 - SLOT_BITS)) as usize],
+            (hash >> 29) as u16 >> COUNT_BITS,
+        );
+        let miss_count = 1 + if *slot >> COUNT_BITS == tag { *slot % HOT_MISS_COUNT } else { 0 };
+        *slot = tag << COUNT_BITS | miss_count.min(HOT_MISS_COUNT - 1);
+        miss_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn spends_its_budget_on_any_page_and_more_only_on_hot_ones() {
+        let (mut policy, start) = (FragmentPolicy::new(500), Instant::now());
+        let mut count_whole = |pages: std::ops::Range<u64>, second| {
+            let now = start + Duration::from_secs(second);
+            pages.filter(|page| !policy.choose_fragment(PageId(24 * page), now)).count()
+        };
+        assert_eq!(count_whole(0..1000, 0), 1000);
+        assert_eq!(count_whole(1000..11_000, 0), 0);
+        assert_eq!(count_whole(1000..11_000, 0), 1000);
+        assert_eq!(count_whole(1000..11_000, 1), 500);
+        assert!(count_whole(1000..11_000, 1) > 9500);
+        assert_eq!(count_whole(20_000..1_000_000, 1), 0);
+    }
+}
