@@ -57,6 +57,41 @@ roll-forward existed, and each that the simulation caught was repeated and caugh
 | 11 | The commit queue has no bound † | Not caught | 2 |
 | 11 | A cancelled fetch keeps its slot † | A leaked slot | 0 |
 
+## Histories and outcomes
+
+These ran against the simulation alone, after it gained restores, late first attempts and the three kinds of id,
+and grew to 2,000 seeds. That changed what every seed draws, and the table above was not repeated.
+
+| Invariant | Break | Simulation | A failing seed |
+|---|---|---|---|
+| 12 | A saved cache is not compared with the lineage | Wrong bytes | 1 |
+| 12 | A saved cache may be above the log's end | Wrong bytes | 47 |
+| 12 | A compute ignores `Diverged` | It never stops | 1 |
+| 13 | A conflict appends no record | A conflict that the log lacks | 5 |
+| 13 | A new primary loads no conflicts | Two outcomes | 5 |
+| 13 | The result of the search of the log is ignored | Two outcomes | 1 |
+| 13 | A search that ends below the forgotten ids is accepted | Two outcomes | 30 |
+| 13 | A new primary does not search for the ids that it never loaded | Two outcomes | 199 |
+| 13 | A deposed primary uses an outcome that its successor wrote | A panic | 653 |
+| 13 | `forgotten_age` is ignored | Two outcomes | 6 |
+| 13 | An id exactly as old as `forgotten_age` runs | Two outcomes | 30 |
+| 13 | A new primary ignores the log's `forgotten_age` | Two outcomes | 141 |
+| 13 | `forgotten_age` is the last age, not the greatest | Two outcomes | 6 |
+| 13 | `since` is ignored | Two outcomes | 6 |
+| 13 | `since` expires one byte early | `EXPIRED` without cause | 5 |
+| 13 | A UUIDv7 expires one second early | `EXPIRED` without cause | 30 |
+| 13 | The age is checked before the id is looked up | `EXPIRED` for a remembered id | 7 |
+| 13 | A full id budget refuses dated ids | A refusal without cause | 0 |
+| 13 | A full id budget refuses a resend | A refusal without cause | 11 |
+| 13 | The id budget is ignored | An undated id past the budget | 0 |
+
+The first break passed all 2,000 seeds at first. A saved cache seldom met a log that had already grown past it,
+because the node that would extend the log was as late as the others. Holding a node back until the log reaches its old end
+gave 3 failing seeds. Runs whose only fault is the restore, about one in eleven, gave 31.
+
+The deposed primary's panic was a real bug, which the new workload found in one of its first 2,000 seeds. The old
+workload gave every id `since` whenever ids could be forgotten, so it never searched the log.
+
 ## Services
 
 The simulation does not run these crates.
