@@ -56,3 +56,19 @@ Restarted log nodes waited 3 s for observers. With page nodes 6 s late, old disk
 They now wait without a timeout for one copy of each shard: a shard with no copy serves no miss anyway. A copy with an
 empty disk proves nothing, so it counts only when all copies have reported. The override is a command, not a setting, so that
 it cannot stay on.
+
+## A page node that starts while the log is down
+
+A page node may start to serve once it has reached the other copy's LSN. That compared only LSNs, so with the log paused a node
+with runs of another history reported `running`. Computes rejected its images, but took its progress. It now reads one page
+from the other copy at its own LSN, and compares the epoch. A node that is ahead of that copy waits for the log.
+
+## Tests on real processes
+
+| Test | On 23d1ca3 |
+|---|---|
+| `drops_a_saved_cache_after_a_restore_of_every_directory` | The replica read 1000, the primary 100, and the promoted replica spent it |
+| `drops_a_saved_cache_after_the_database_is_created_again` | The same |
+| `fails_a_page_node_whose_runs_are_of_another_history` | It was `running` |
+| `rejects_pages_of_a_restored_history_before_it_hears_from_the_log` | A read at one LSN gave 1000, and then 105 |
+| `acknowledges_no_commit_on_old_log_disks_while_the_page_nodes_are_late` | A commit was acknowledged after 3.1 s |

@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_client::ReadClient;
-use porthold_core::{Error, LogPosition, LogStatus, Lsn};
+use porthold_core::{Error, LogPosition, LogStatus, Lsn, PageId, Priority, Result};
 use porthold_protocol::NodeState;
+use porthold_protocol::page_reads::ReadRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;
@@ -30,7 +31,7 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
         let store = shared.store.get();
         let log_start_lsn = tokio::select! {
             log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log() => log_start_lsn.map(Some),
-            error = detect_other_history(&shared, &store) => Err(error),
+            Err(error) = verify_history(&shared, &store) => Err(error),
             () = serve_until_damaged(&shared, &store) => Ok(None),
             never = maintain_store(&shared, &store) => match never {},
         };
@@ -54,7 +55,8 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
 }
 
 /// Compares the opened runs with the log, which an idle log's subscription does not (invariant 12).
-async fn detect_other_history(shared: &Shared, store: &Store) -> Error {
+/// Returns the log's end.
+async fn verify_history(shared: &Shared, store: &Store) -> Result<Lsn> {
     let durable_lsn = store.get_progress().durable_lsn;
     let position =
         store.find_epoch_id(durable_lsn).map(|epoch_id| LogPosition { epoch_id, lsn: durable_lsn });
@@ -62,11 +64,11 @@ async fn detect_other_history(shared: &Shared, store: &Store) -> Error {
     let lineage = shared.log.get_lineage();
     if status.end_lsn < durable_lsn || position.is_ok_and(|position| lineage.contradicts(position))
     {
-        return Error::Diverged(format!(
+        return Err(Error::Diverged(format!(
             "this node has other records at or below lsn={durable_lsn}"
-        ));
+        )));
     }
-    std::future::pending().await
+    Ok(status.end_lsn)
 }
 
 async fn read_status(shared: &Shared) -> LogStatus {
@@ -96,7 +98,8 @@ async fn serve_until_damaged(shared: &Shared, store: &Store) {
     }
 }
 
-/// Waits until the store has reached what the log, or a serving copy, had when first asked.
+/// Waits until the store has reached what the log, or a serving copy, had when first asked,
+/// and that source has the store's history.
 ///
 /// A node cannot tell that its disk is old. Its replies would still be exact, but its progress
 /// would pull back the durable LSN that computes see.
@@ -106,22 +109,56 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
             sleep(CATCH_UP_INTERVAL).await;
         }
     };
-    let reach_log = async { wait_for_lsn(read_status(shared).await.end_lsn).await };
+    let reach_log = async {
+        match verify_history(shared, store).await {
+            Ok(end_lsn) => wait_for_lsn(end_lsn).await,
+            // `supervise` fails the node.
+            Err(_) => std::future::pending().await,
+        }
+    };
     let reach_peer = async {
         // The only copy of a shard has no client.
-        let peers =
-            ReadClient::new(shared.cluster.database, shared.list_peers(), &shared.transport).ok();
+        let Ok(peers) =
+            ReadClient::new(shared.cluster.database, shared.list_peers(), &shared.transport)
+        else {
+            return std::future::pending().await;
+        };
         loop {
-            match peers.as_ref().and_then(ReadClient::get_progress) {
-                Some(progress) => return wait_for_lsn(progress.applied_lsn).await,
-                None => sleep(STATUS_RETRY_DELAY).await,
+            if let Some(progress) = peers.get_progress() {
+                wait_for_lsn(progress.applied_lsn).await;
+                if has_history_of_peer(shared, store, &peers).await {
+                    return;
+                }
             }
+            sleep(STATUS_RETRY_DELAY).await;
         }
     };
     tokio::select! {
         () = reach_log => {}
         () = reach_peer => {}
     }
+}
+
+/// Returns whether a serving copy has the store's applied LSN in the same epoch (invariant 12).
+async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient) -> bool {
+    let mut pages = (0..shared.cluster.page_count).map(PageId);
+    // A shard with no page serves nothing of any history.
+    let Some(page) = pages.find(|page| shared.cluster.locate_shard(*page) == shared.shard) else {
+        return true;
+    };
+    let (lsn, deadline) = (store.get_progress().applied_lsn, Instant::now() + STATUS_TIMEOUT);
+    let priority = Priority::Demand;
+    let request = ReadRequest {
+        page,
+        offset: 0,
+        length: 1,
+        need_lsn: lsn,
+        low_lsn: lsn,
+        high_lsn: lsn,
+        priority,
+        deadline,
+    };
+    peers.read(request).await.is_ok_and(|reply| store.find_epoch_id(lsn) == Ok(reply.epoch_id))
 }
 
 /// Retries until another copy has supplied runs that reach `log_start_lsn`.
