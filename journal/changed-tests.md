@@ -91,3 +91,25 @@ The independent check changed one of its own assertions after it failed. It acce
 because SQLite rolls back an open transaction on an I/O error. The page now lists it, and the check
 accepts it only with the message `porthold: TIMEOUT`. A second reviewer, who did not write that edit, found it sound: it admits one
 more way to fail with a timeout, and no check of a returned value changed.
+
+## Review of the test edits in `2ae9bfe`
+
+That commit proves each position's history and makes a conflict an outcome. The reviewer wrote none of it, and read
+every change to an existing test file, inline test module, fuzz target and the simulation. No test was deleted or
+ignored, and no seed or limit was changed. One edit was weaker. The edits that are not listed are changed signatures.
+
+| Edit | Verdict |
+|---|---|
+| The `run_file` fuzz target requires that an index decodes again, not that it keeps its length | **Weaker.** The original was wrong, since an empty or ragged list of epochs is normalized. But the edit would pass a decoder that drops discards |
+| `failed_check_names_its_operation_and_changes_nothing` uses a new id for each conflict, and no longer requires an unchanged log | As strict. A conflict is a record now. The test requires that those records change nothing, and that the page's LSN is still 0 |
+| The client port's `applies_every_operation_and_reports_conflicts` uses a new id for each conflict | As strict, but for the reuse of an id after a conflict, which is now refused and has its own test |
+| `since_refuses_a_retry_older_than_the_remembered_ids` expects `Expired`, not `Unknown` | As strict, on the same LSNs |
+| The log's fixture turns `waits_for_shards` off | As strict. The wait is new, and `lost_records` turns it on |
+| `refuses_old_log_disks_while_a_page_node_or_a_compute_remembers_more` parses the new `last-record` | As strict. Only its wait changed |
+| The conformance suite passes 12 checks, not 11 | Stricter. But no defect showed that the new check can fail, so one was added |
+| The simulation bounds a conflict's LSN by the id's first attempt, not by this one | As strict. A resend returns the original LSN, which must now be that of the record |
+| The simulation accepts any `Expired`, as it did any `Unknown` | As strict, and too loose for the new promises. It also gave every id `since` whenever ids could be forgotten, so the search of the log never ran, and it checked a conflict against the model only if a client was told. All three are fixed |
+
+`tests/independent` was then changed by this reviewer. Its chain of dependent commits resent a conflicted id until it
+committed, and now takes a new id. "A true `CHECK` gives no `CONFLICT`" exempts an id only if one of its attempts may
+have overtaken its predecessor. Three checks were added: two that a conflict is final, and that only an old id expires.

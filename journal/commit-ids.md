@@ -48,3 +48,16 @@ states the LSN that it covered. If the table has forgotten past that by the time
 
 The old snapshot sent all id files as one packet, in memory. With gigabytes that fails, and a slow copy never converges,
 because the leader truncates past it. The receiver now pulls the files that it lacks, one at a time, so a second round is short.
+
+## Tests on real processes
+
+On 23d1ca3, both tests in `late_attempts.rs` got an LSN after `CONFLICT`. `tests/independent/forgotten_ids.py` resends after
+4.32 million commits. There the undated id and the UUIDv7 ran twice, the refused payment ran, and `SINCE` gave `UNKNOWN`.
+
+The script's commits are pipelined one-byte writes with undated ids, from 8 processes. These are thousands a second, in release builds,
+run alternately on 32 AMD EPYC cores with a load average of 40 to 107 from other work. They show no more than the direction.
+
+| Commits | With the search | 23d1ca3 |
+|---|---|---|
+| The first 1.92 million | 239, 196, 139 | 238, 224, 124 |
+| The next 2.4 million, nearly all of which search the log | 165, 155, 91 | 334, 161, 162 |
