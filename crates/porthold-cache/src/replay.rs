@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Release;
 
 use porthold_core::{Change, Error, Lineage, LogPosition, Lsn, Result};
+use smallvec::SmallVec;
 
 use crate::Cache;
 use crate::cache::{Shared, State};
@@ -196,11 +197,15 @@ impl CacheWriter {
 fn apply_chunk(shared: &Shared, chunk: &[Change<'_>], durable_lsn: Option<Lsn>) -> Result<()> {
     let redo = &*shared.services.redo;
     chunk.iter().filter_map(Change::page).for_each(|page| shared.frames.prefetch_bucket(page));
+    // Without calls between them, more of the prefetches overlap.
+    let mut targets = SmallVec::<[_; CHUNK_CHANGES]>::new();
     for change in chunk {
         if let Change::Page { page, record, .. } = *change {
-            let range = redo.predict_range(record);
-            shared.frames.prefetch_frame(page, range.start, range.len());
+            targets.push((page, redo.predict_range(record)));
         }
+    }
+    for (page, range) in &targets {
+        shared.frames.prefetch_frame(*page, range.start, range.len());
     }
     // The history and the frame change under one hold of the lock. So an install either finds a
     // change in the history, or precedes it and has it applied here.

@@ -57,7 +57,8 @@ pub(in crate::frames) unsafe fn load_bytes(source: *const u8, output: &mut [u8])
         }
         match length {
             33.. => copy_ends!(32, [0, 16], __m128i, "movups {}", xmm_reg),
-            17.. => copy_ends!(16, [0], __m128i, "movups {}", xmm_reg),
+            // The fields of an undo entry then go straight to registers.
+            17.. => copy_ends!(16, [0, 8], u64, "mov {}", reg),
             8.. => copy_ends!(8, [0], u64, "mov {}", reg),
             4.. => copy_ends!(4, [0], u32, "mov {:e}", reg),
             2.. => copy_ends!(2, [0], u16, "mov {:x}", reg),
