@@ -25,9 +25,6 @@ pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 /// The first bytes of page 0 in a SQLite database, which filler or raw pages would corrupt.
 pub const SQLITE_MAGIC: [u8; 8] = *b"PHSQLITE";
 
-/// Consecutive pages on one shard, so that the misses of one read usually share a message.
-const STRIPE_PAGES: u64 = 64;
-
 /// The contents of a cluster file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -206,8 +203,6 @@ impl ClusterConfig {
 
     /// Returns the shard that holds `page`. Stored data depends on this function.
     pub fn locate_shard(&self, page: PageId) -> u32 {
-        // Hashing keeps strided layouts, such as one account every 24 pages, off a single shard.
-        let hash = (page.0 / STRIPE_PAGES).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        ((hash * u64::from(self.shard_count)) >> 32) as u32
+        porthold_core::locate_shard(page, self.shard_count)
     }
 }

@@ -15,6 +15,7 @@ mod page_service;
 mod patch;
 mod record;
 mod redo;
+mod shard;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
 pub use error::{Error, Result};
@@ -38,6 +39,7 @@ pub use record::{
     encode_commit, encode_epoch, encode_outcome, encode_retention, measure_commit,
 };
 pub use redo::{Change, PageMut, Redo};
+pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
 
 /// Page size of the bundled log service, page service and compute, in bytes.
 pub const PAGE_SIZE: usize = 8192;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, StreamExt};
 
 use crate::{
     CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch, Lsn,
-    PageId, PageRange, Priority, Result, Retention,
+    PageId, PageRange, Priority, Result, Retention, Shard, ShardBatch,
 };
 
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
@@ -130,6 +130,20 @@ pub trait LogService: LogIndex {
     /// The stream reconnects by itself and buffers a bounded amount. It ends only after an error
     /// that retrying cannot fix, such as [`Error::TooOld`] when the position was truncated.
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>>;
+
+    /// As [`Self::subscribe`], for the part of the log that `shard` needs.
+    ///
+    /// The default receives every record, and filters them in the caller's process.
+    fn subscribe_shard(
+        &self,
+        start_lsn: Lsn,
+        shard: Shard,
+    ) -> BoxStream<'static, Result<ShardBatch>> {
+        let select_shard = move |batch: Result<LogBatch>| {
+            Ok(ShardBatch::split_log(&batch?, shard.count)?.swap_remove(shard.index as usize))
+        };
+        self.subscribe(start_lsn).map(select_shard).boxed()
+    }
 
     /// Commits an epoch record for `previous_epoch + 1`, which fences earlier writers.
     ///

@@ -19,6 +19,7 @@ use crate::consensus::ConsensusHandle;
 use crate::index::PageIndex;
 use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
+use crate::service::ShardCache;
 use crate::storage::Storage;
 
 /// A node that has not been level with a leader for this long sends its subscribers elsewhere.
@@ -39,8 +40,11 @@ pub(crate) struct Shared {
     pub consensus: OnceLock<ConsensusHandle>,
     pub index: PageIndex,
     pub committed_lsn: watch::Sender<Lsn>,
-    /// Wakes the subscriptions after commits, at a limited rate. Each holds one receiver.
-    pub subscribers: watch::Sender<()>,
+    /// Follows `committed_lsn` at a limited rate. Each subscription to records holds one receiver.
+    pub subscribers: watch::Sender<Lsn>,
+    /// The same for the subscriptions to one shard.
+    pub shard_subscribers: watch::Sender<Lsn>,
+    pub shard_cache: ShardCache,
     /// The Raft term in memory, which may be ahead of the manifest's.
     pub term: AtomicU64,
     /// The Raft library may still ask for any entry above this one.

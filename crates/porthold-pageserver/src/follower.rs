@@ -1,4 +1,4 @@
-//! Applies the log to the store, as far as injected lag allows.
+//! Applies the shard's part of the log to the store, as far as injected lag allows.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use porthold_core::{Error, LogBatch, Lsn, Result};
+use porthold_core::{Error, Lsn, Result, Shard, ShardBatch};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -33,7 +33,7 @@ pub(crate) enum IngestMode {
 }
 
 /// A batch, the LSN to stop at, and where the outcome goes.
-type IngestJob = (LogBatch, Lsn, oneshot::Sender<Result<Applied>>);
+type IngestJob = (ShardBatch, Lsn, oneshot::Sender<Result<Applied>>);
 
 pub(crate) struct Follower {
     shared: Arc<Shared>,
@@ -74,7 +74,9 @@ impl Follower {
     }
 
     async fn follow_subscription(&mut self) -> Result<Infallible> {
-        let mut batches = self.shared.log.subscribe(self.store.get_progress().applied_lsn);
+        let shard = Shard { index: self.shared.shard, count: self.shared.cluster.shard_count };
+        let start_lsn = self.store.get_progress().applied_lsn;
+        let mut batches = self.shared.log.subscribe_shard(start_lsn, shard);
         let mut horizon_interval = tokio::time::interval(HORIZON_INTERVAL);
         horizon_interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -89,7 +91,7 @@ impl Follower {
         }
     }
 
-    async fn apply_batch(&mut self, mut batch: LogBatch) -> Result<()> {
+    async fn apply_batch(&mut self, mut batch: ShardBatch) -> Result<()> {
         self.store.follow_lineage(self.shared.log.get_lineage())?;
         loop {
             while !self.store.has_room() {
@@ -101,10 +103,10 @@ impl Follower {
                 IngestMode::Stop => Lsn(0),
                 IngestMode::HoldLag(bytes) => Lsn(self.log_end_lsn.0.saturating_sub(bytes)),
             };
-            if limit_lsn > batch.start_lsn {
+            if limit_lsn > batch.after_lsn() {
                 self.apply_prefix(&mut batch, limit_lsn).await?;
             }
-            if batch.bytes.is_empty() {
+            if batch.after_lsn() == batch.through_lsn() {
                 return Ok(());
             }
             self.wait_for_higher_limit().await;
@@ -112,8 +114,8 @@ impl Follower {
     }
 
     /// Applies the records of `batch` through `limit_lsn`, and removes them from it.
-    async fn apply_prefix(&mut self, batch: &mut LogBatch, limit_lsn: Lsn) -> Result<()> {
-        let applied = if batch.bytes.len() <= MAX_INLINE_BATCH_BYTES {
+    async fn apply_prefix(&mut self, batch: &mut ShardBatch, limit_lsn: Lsn) -> Result<()> {
+        let applied = if batch.count_bytes() <= MAX_INLINE_BATCH_BYTES {
             tokio::task::consume_budget().await;
             self.store.apply_batch(batch, limit_lsn)
         } else {
@@ -124,15 +126,14 @@ impl Follower {
             self.shared.memtable_frozen.notify_one();
         }
         let applied = applied?;
-        batch.bytes = batch.bytes.slice((applied.lsn.0 - batch.start_lsn.0) as usize..);
-        batch.start_lsn = applied.lsn;
+        batch.skip_through(applied.lsn);
         if let Some(horizon) = applied.horizon {
             self.defer_horizon(horizon);
         }
         Ok(())
     }
 
-    async fn apply_on_thread(&self, batch: LogBatch, limit_lsn: Lsn) -> Result<Applied> {
+    async fn apply_on_thread(&self, batch: ShardBatch, limit_lsn: Lsn) -> Result<Applied> {
         let (sender, outcome) = oneshot::channel();
         self.ingest_jobs.send((batch, limit_lsn, sender)).await.ok();
         outcome.await.expect("the ingest thread ends only by a panic")

@@ -17,6 +17,8 @@ use tonic::Streaming;
 use crate::wire::{LogFragment, decode_status};
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// A record's shard batch can be up to a third larger than the record.
+const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
 /// A header message and its payload.
 pub type Packet<Header> = (Header, Bytes);
@@ -96,9 +98,9 @@ impl<Header: Message + Default> PacketReader<Header> {
                 let length = fragment.payload_bytes as usize;
                 if length == fragment.chunk.len() {
                     return Ok(Some((header, fragment.chunk)));
-                } else if length > MAX_RECORD_BYTES {
+                } else if length > MAX_PAYLOAD_BYTES {
                     return Err(Error::Invalid(format!(
-                        "payload_bytes={length} exceeds {MAX_RECORD_BYTES}"
+                        "payload_bytes={length} exceeds {MAX_PAYLOAD_BYTES}"
                     )));
                 }
                 (header, BytesMut::with_capacity(length), length)

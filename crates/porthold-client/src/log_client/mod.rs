@@ -4,6 +4,7 @@ mod bulk_reads;
 mod id_search;
 mod nodes;
 mod observation;
+mod shard_stream;
 mod status;
 mod subscription;
 mod writer;
@@ -15,13 +16,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage,
     LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
-    PageRecord, Result, WriterIdentity,
+    PageRecord, Result, Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -131,6 +132,17 @@ impl LogClient {
         }
     }
 
+    /// Applies the injected stream delay.
+    fn delay_batches<Batch: Send + 'static>(
+        &self,
+        batches: impl Stream<Item = Result<Batch>> + Send + 'static,
+    ) -> BoxStream<'static, Result<Batch>> {
+        let _runtime = self.runtime.enter();
+        Delay::new(self.nodes.cluster.injection.log_stream_delay)
+            .delay_stream(batches, MAX_DELAYED_BATCHES)
+            .unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
+    }
+
     fn get_page_reads(&self) -> Result<&ReadClient> {
         let cluster = &self.nodes.cluster;
         if !cluster.settings.log_page_reads {
@@ -206,11 +218,15 @@ impl LogService for LogClient {
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
-        let _runtime = self.runtime.enter();
-        let batches = subscription::subscribe(self.nodes.clone(), start_lsn);
-        Delay::new(self.nodes.cluster.injection.log_stream_delay)
-            .delay_stream(batches, MAX_DELAYED_BATCHES)
-            .unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
+        self.delay_batches(subscription::subscribe(self.nodes.clone(), start_lsn))
+    }
+
+    fn subscribe_shard(
+        &self,
+        start_lsn: Lsn,
+        shard: Shard,
+    ) -> BoxStream<'static, Result<ShardBatch>> {
+        self.delay_batches(shard_stream::subscribe_shard(self.nodes.clone(), start_lsn, shard))
     }
 
     fn open_writer(

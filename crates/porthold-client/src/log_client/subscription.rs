@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::stream::{self, Stream};
-use porthold_core::{Error, LogBatch, Lsn, Result};
+use bytes::Bytes;
+use futures::stream::{self, Stream, StreamExt};
+use porthold_core::{Error, LogBatch, Lsn, Result, Shard};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, count_bytes};
 use porthold_protocol::log_codec::PacketReader;
-use porthold_protocol::wire::LogInterval;
+use porthold_protocol::wire::{LogInterval, LogShardRequest};
 
 /// A node follows its last records with a heartbeat within 10 ms, so this much silence after
 /// records starts a connection to another node. The first of the two to send anything is kept.
@@ -33,6 +34,7 @@ struct Source {
 
 struct Subscription {
     nodes: Arc<Nodes>,
+    shard: Option<Shard>,
     position: Lsn,
     source: Option<Source>,
     rebalance: Option<AbortOnDropHandle<Option<Source>>>,
@@ -43,9 +45,28 @@ struct Subscription {
 
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
+    stream_intervals(nodes, None, start_lsn).map(|packet| {
+        let (start_lsn, LogInterval { after_lsn, through_lsn, .. }, bytes) = packet?;
+        if through_lsn - after_lsn != bytes.len() as u64 {
+            let length = bytes.len();
+            return Err(Error::Corrupt(format!("({after_lsn}, {through_lsn}] has {length} bytes")));
+        }
+        Ok(LogBatch { start_lsn, bytes: bytes.slice((start_lsn.0 - after_lsn) as usize..) })
+    })
+}
+
+/// Streams the packets of every record, or of `shard`, each with the position that it continues.
+/// Its interval contains that position: a source that was opened in the background repeats what
+/// arrived meanwhile.
+pub(super) fn stream_intervals(
+    nodes: Arc<Nodes>,
+    shard: Option<Shard>,
+    start_lsn: Lsn,
+) -> impl Stream<Item = Result<(Lsn, LogInterval, Bytes)>> {
     let rebalance_at = Instant::now() + REBALANCE_INTERVAL;
     let subscription = Subscription {
         nodes,
+        shard,
         position: start_lsn,
         source: None,
         rebalance: None,
@@ -59,8 +80,20 @@ pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item =
 }
 
 /// Subscribes on one node, which confirms with a heartbeat that it can serve `position`.
-async fn open_source(nodes: &Nodes, index: usize, position: Lsn) -> Result<Source> {
-    let response = nodes.connect(index)?.subscribe(nodes.create_request(position, position)).await;
+async fn open_source(
+    nodes: &Nodes,
+    index: usize,
+    shard: Option<Shard>,
+    position: Lsn,
+) -> Result<Source> {
+    let (mut stub, request) = (nodes.connect(index)?, nodes.create_request(position, position));
+    let response = match shard {
+        None => stub.subscribe(request).await,
+        Some(Shard { index: shard, count: shard_count }) => {
+            stub.subscribe_shard(LogShardRequest { request: Some(request), shard, shard_count })
+                .await
+        }
+    };
     let mut packets = nodes.create_reader(response)?;
     let (heartbeat, _): (LogInterval, _) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
     nodes.observation.observe_reply(Lsn(0), heartbeat.lineage.as_ref())?;
@@ -68,17 +101,23 @@ async fn open_source(nodes: &Nodes, index: usize, position: Lsn) -> Result<Sourc
     Ok(Source { index, packets, silence_timeout: SILENCE_TIMEOUT })
 }
 
-async fn find_source(nodes: &Nodes, first_index: usize, position: Lsn) -> Result<Source> {
-    nodes.race(first_index, HEDGE_DELAY, |index| open_source(nodes, index, position)).await
+async fn find_source(
+    nodes: &Nodes,
+    first_index: usize,
+    shard: Option<Shard>,
+    position: Lsn,
+) -> Result<Source> {
+    nodes.race(first_index, HEDGE_DELAY, |index| open_source(nodes, index, shard, position)).await
 }
 
 impl Subscription {
-    async fn read_batch(&mut self) -> Result<LogBatch> {
+    async fn read_batch(&mut self) -> Result<(Lsn, LogInterval, Bytes)> {
         loop {
             self.return_to_preferred_node().await;
-            let (nodes, position) = (&*self.nodes, self.position);
+            let (nodes, shard, position) = (&*self.nodes, self.shard, self.position);
             let Some(source) = &mut self.source else {
-                self.source = Some(find_source(nodes, nodes.preferred_index, position).await?);
+                self.source =
+                    Some(find_source(nodes, nodes.preferred_index, shard, position).await?);
                 continue;
             };
             if self.timed_out_at.elapsed() > BACKOFF_RESET_INTERVAL {
@@ -91,7 +130,7 @@ impl Subscription {
                 sleep(silence_timeout).await;
                 self.backoff_factor = MAX_BACKOFF_FACTOR.min(self.backoff_factor * 4);
                 self.timed_out_at = Instant::now();
-                Box::pin(find_source(nodes, next_index, position)).await
+                Box::pin(find_source(nodes, next_index, shard, position)).await
             };
             let fragment = tokio::select! {
                 biased;
@@ -106,22 +145,22 @@ impl Subscription {
                 Ok(None) => {}
                 Ok(Some((interval, bytes))) if interval.after_lsn <= position.0 => {
                     count_bytes(&nodes.subscription_bytes, &bytes);
-                    // Only records show that their interval is committed.
-                    let end_lsn = Lsn(if bytes.is_empty() { 0 } else { interval.through_lsn });
+                    // A heartbeat does not show that its position is committed.
+                    let is_heartbeat = interval.after_lsn == interval.through_lsn;
+                    let end_lsn = Lsn(if is_heartbeat { 0 } else { interval.through_lsn });
                     nodes.observation.observe_reply(end_lsn, interval.lineage.as_ref())?;
-                    // A source that was opened in the background repeats what arrived meanwhile.
-                    let repeated_bytes = (position.0 - interval.after_lsn) as usize;
-                    if repeated_bytes < bytes.len() {
-                        source.silence_timeout = BUSY_SILENCE_TIMEOUT;
-                        let bytes = bytes.slice(repeated_bytes..);
-                        let batch = LogBatch { start_lsn: position, bytes };
-                        self.position = batch.end_lsn();
-                        return Ok(batch);
+                    if end_lsn > position {
+                        // The stream of a shard has no early heartbeat.
+                        if shard.is_none() {
+                            source.silence_timeout = BUSY_SILENCE_TIMEOUT;
+                        }
+                        self.position = end_lsn;
+                        return Ok((position, interval, bytes));
                     }
                 }
                 Err(error @ Error::Invalid(_)) => return Err(error),
                 Ok(Some(_)) | Err(_) => {
-                    self.source = Some(find_source(nodes, next_index, position).await?);
+                    self.source = Some(find_source(nodes, next_index, shard, position).await?);
                 }
             }
         }
@@ -138,9 +177,9 @@ impl Subscription {
             && Instant::now() >= self.rebalance_at
         {
             self.rebalance_at = Instant::now() + REBALANCE_INTERVAL;
-            let (nodes, position) = (self.nodes.clone(), self.position);
+            let (nodes, shard, position) = (self.nodes.clone(), self.shard, self.position);
             self.rebalance = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-                let source = open_source(&nodes, preferred_index, position);
+                let source = open_source(&nodes, preferred_index, shard, position);
                 timeout(SILENCE_TIMEOUT, source).await.ok()?.ok()
             })));
         }

@@ -5,6 +5,7 @@ mod history;
 mod page_reads;
 mod peer;
 mod replies;
+mod shard_cache;
 mod subscribe;
 mod write;
 
@@ -13,14 +14,14 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use porthold_config::Role;
-use porthold_core::{Error, Lsn};
+use porthold_core::{Error, Lsn, Shard};
 use porthold_net::require_write_access;
 use porthold_protocol::log_codec::check_database;
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
 use porthold_protocol::wire::log_server::{Log, LogServer};
 use porthold_protocol::wire::{
-    LogDurableReport, LogEmpty, LogFragment, LogRequest, LogState, LogStatusReply, decode_status,
-    encode_status,
+    LogDurableReport, LogEmpty, LogFragment, LogRequest, LogShardRequest, LogState, LogStatusReply,
+    decode_status, encode_status,
 };
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -28,6 +29,8 @@ use tonic::{Request, Response, Status, Streaming};
 use self::history::{SentEpochs, verify_client};
 pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
 use self::replies::{FragmentStream, Replies, StreamResult, spawn_handler};
+pub(crate) use self::shard_cache::ShardCache;
+use self::subscribe::Content;
 pub(crate) use self::subscribe::wake_subscribers;
 use self::write::WriterPresence;
 use crate::shared::Shared;
@@ -68,6 +71,7 @@ impl Log for LogService {
     type ReadStatusStream = FragmentStream;
     type WriteStream = FragmentStream;
     type SubscribeStream = FragmentStream;
+    type SubscribeShardStream = FragmentStream;
     type ReadCommitIdsStream = FragmentStream;
     type FindCommitIdsStream = FragmentStream;
     type ReadChangedPagesStream = FragmentStream;
@@ -116,7 +120,15 @@ impl Log for LogService {
 
     async fn subscribe(&self, request: Request<LogRequest>) -> StreamResult {
         self.serve_request(request, |shared, start_lsn, _, replies| {
-            subscribe::serve_subscription(shared, start_lsn, replies)
+            subscribe::serve_subscription(shared, Content::Records, start_lsn, replies)
+        })
+    }
+
+    async fn subscribe_shard(&self, request: Request<LogShardRequest>) -> StreamResult {
+        let shard = Shard { index: request.get_ref().shard, count: request.get_ref().shard_count };
+        let request = request.map(|outer| outer.request.unwrap_or_default());
+        self.serve_request(request, move |shared, start_lsn, _, replies| {
+            subscribe::serve_subscription(shared, Content::Shard(shard), start_lsn, replies)
         })
     }
 

@@ -1,30 +1,65 @@
-//! Streams committed records from any node.
+//! Streams committed records, or one shard's part of them, from any node.
 
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use porthold_core::{Error, LogBatch, Lsn, Result};
+use porthold_core::{Error, LogBatch, Lsn, Result, Shard};
 use porthold_net::Timer;
 use porthold_protocol::wire::LogInterval;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::history::SentEpochs;
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use super::shard_cache::ShardCache;
 use crate::shared::Shared;
 
 const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// The first heartbeat after records comes early, so that a busy subscriber can tell an idle log
 /// from a lost node within milliseconds.
 const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
-/// The least time between two wakeups, for each subscriber. A message costs about this much
-/// processor time, so fan-out takes at most about one core, and a lone subscriber never waits.
-const WAKEUP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
-const MAX_WAKEUP_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The least time between two wakeups. The first commit after an idle period never waits.
+#[derive(Clone, Copy)]
+struct WakeupInterval {
+    per_subscriber: Duration,
+    max: Duration,
+}
+
+/// A message costs about 50 us of processor time, so fan-out takes at most about one core, and a
+/// lone subscriber never waits.
+const PROMPT_WAKEUPS: WakeupInterval =
+    WakeupInterval { per_subscriber: Duration::from_micros(50), max: Duration::from_millis(2) };
+/// For page nodes whose images are rolled forward: 2,000 messages a second, up to 16 subscribers.
+const BATCHED_WAKEUPS: WakeupInterval =
+    WakeupInterval { per_subscriber: Duration::from_micros(500), max: Duration::from_millis(8) };
+
+/// What a subscription carries.
+#[derive(Clone, Copy)]
+pub(super) enum Content {
+    Records,
+    Shard(Shard),
+}
 
 /// Tells the subscriptions of new commits until the node stops.
 pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
+    let can_lag = shared.cluster.settings.roll_forward;
+    let shard_interval = if can_lag { BATCHED_WAKEUPS } else { PROMPT_WAKEUPS };
+    tokio::join!(
+        release_commits(shared, &shared.subscribers, PROMPT_WAKEUPS),
+        release_commits(shared, &shared.shard_subscribers, shard_interval),
+    );
+    Ok(())
+}
+
+/// Copies the committed LSN to `subscribers`, at most once in each `interval`.
+async fn release_commits(
+    shared: &Shared,
+    subscribers: &watch::Sender<Lsn>,
+    interval: WakeupInterval,
+) {
     let mut timer = loop {
         match Timer::new() {
             Ok(timer) => break timer,
@@ -33,15 +68,14 @@ pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     };
     let mut commits = shared.committed_lsn.subscribe();
+    commits.mark_changed();
     let mut next_wakeup = Instant::now();
     while commits.changed().await.is_ok() {
         poll_fn(|context| timer.poll_until(context, next_wakeup)).await;
-        commits.mark_unchanged();
-        shared.subscribers.send_replace(());
-        let interval = WAKEUP_INTERVAL_PER_SUBSCRIBER * shared.subscribers.receiver_count() as u32;
-        next_wakeup = Instant::now() + interval.min(MAX_WAKEUP_INTERVAL);
+        subscribers.send_replace(*commits.borrow_and_update());
+        let delay = interval.per_subscriber * subscribers.receiver_count() as u32;
+        next_wakeup = Instant::now() + delay.min(interval.max);
     }
-    Ok(())
 }
 
 fn describe_behind(shared: &Shared) -> Error {
@@ -59,53 +93,80 @@ pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
 
 pub(super) async fn serve_subscription(
     shared: Arc<Shared>,
+    content: Content,
     mut position: Lsn,
     replies: Replies,
 ) -> Result<()> {
     let storage = shared.get_storage()?;
-    let mut wakeups = shared.subscribers.subscribe();
+    let shard_count = shared.cluster.shard_count;
+    let (mut released_lsn, first_heartbeat_delay) = match content {
+        Content::Records => (shared.subscribers.subscribe(), FIRST_HEARTBEAT_DELAY),
+        Content::Shard(Shard { index, count }) if count == shard_count && index < count => {
+            (shared.shard_subscribers.subscribe(), HEARTBEAT_INTERVAL)
+        }
+        Content::Shard(Shard { index, count }) => {
+            return Err(Error::Invalid(format!(
+                "shard={index} of shard_count={count} does not exist: the cluster file of {} has \
+                 shard_count={shard_count}",
+                shared.name
+            )));
+        }
+    };
     let mut sent_epochs = SentEpochs::default();
-    let mut send_batch = |Lsn(after_lsn), bytes: Bytes| {
+    let mut send_batch = |(Lsn(after_lsn), Lsn(through_lsn), bytes)| {
         // Read after the records, so that it has their epochs.
         let lineage = sent_epochs.take_update(storage.table.read().get_committed());
-        let through_lsn = after_lsn + bytes.len() as u64;
         replies.send(LogInterval { after_lsn, through_lsn, lineage, earlier_age: 0 }, bytes)
     };
     let mut heartbeat_delay = None;
     loop {
-        wakeups.mark_unchanged();
-        let plan = storage.plan_log_read(position, MAX_BATCH_BYTES)?;
+        let is_released = position < *released_lsn.borrow_and_update();
+        let is_at_end = storage.table.read().find_committed_index(position)?.is_none();
         // Only a node that is level with the leader may say that there is nothing new.
-        if plan.is_none() && !shared.is_current() {
+        if is_at_end && !shared.is_current() {
             return Err(describe_behind(&shared));
         }
+        let heartbeat = (position, position, Bytes::new());
         // The first heartbeat confirms that this node can serve the position.
         if heartbeat_delay.is_none() {
-            send_batch(position, Bytes::new()).await?;
+            send_batch(heartbeat.clone()).await?;
         }
         let delay = *heartbeat_delay.get_or_insert(HEARTBEAT_INTERVAL);
-        let Some(plan) = plan else {
-            if timeout(delay, wakeups.changed()).await.is_err() {
-                send_batch(position, Bytes::new()).await?;
+        if !is_released {
+            if timeout(delay, released_lsn.changed()).await.is_err() {
+                send_batch(heartbeat).await?;
                 heartbeat_delay = Some(HEARTBEAT_INTERVAL);
             }
             continue;
-        };
-        let batch = if plan.is_in_memory() {
-            plan.read_batch()?
-        } else {
-            let mut read = std::pin::pin!(shared.run_blocking(|_, _| plan.read_batch()));
-            loop {
-                match timeout(delay, &mut read).await {
-                    Ok(batch) => break batch?,
-                    Err(_) => send_batch(position, Bytes::new()).await?,
-                }
+        }
+        let mut read = std::pin::pin!(read_batch(&shared, content, position));
+        let batch = loop {
+            match timeout(delay, &mut read).await {
+                Ok(batch) => break batch?,
+                Err(_) => send_batch(heartbeat.clone()).await?,
             }
         };
-        let end_lsn = batch.end_lsn();
-        send_batch(position, skip_records(batch, position)?).await?;
-        (position, heartbeat_delay) = (end_lsn, Some(FIRST_HEARTBEAT_DELAY));
+        (position, heartbeat_delay) = (batch.1, Some(first_heartbeat_delay));
+        send_batch(batch).await?;
     }
+}
+
+/// Returns the bounds and the payload of an interval that covers the committed byte at `position`.
+async fn read_batch(
+    shared: &Arc<Shared>,
+    content: Content,
+    position: Lsn,
+) -> Result<(Lsn, Lsn, Bytes)> {
+    if let Content::Shard(shard) = content {
+        return Ok(ShardCache::read_batch(shared, position, shard.index).await?.into_encoded());
+    }
+    let plan = shared.get_storage()?.plan_committed_read(position, MAX_BATCH_BYTES)?;
+    let batch = if plan.is_in_memory() {
+        plan.read_batch()?
+    } else {
+        shared.run_blocking(|_, _| plan.read_batch()).await?
+    };
+    Ok((position, batch.end_lsn(), skip_records(batch, position)?))
 }
 
 /// Returns the records of `batch` from `start_lsn`, which must be the start of one.

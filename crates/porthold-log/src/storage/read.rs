@@ -19,13 +19,21 @@ const SCAN_BYTES: u64 = 1 << 20;
 /// Entries that were located under the table's lock, and are read without it.
 pub(crate) struct ReadPlan {
     start_lsn: Lsn,
+    end_lsn: Lsn,
     sources: Vec<Source>,
 }
 
 impl ReadPlan {
     fn new(table: &EntryTable, indexes: Range<u64>) -> Self {
         let start_lsn = Lsn(table.get_end_lsn(indexes.start - 1));
-        Self { start_lsn, sources: indexes.map(|index| table.locate_payload(index)).collect() }
+        let end_lsn = Lsn(table.get_end_lsn(indexes.end - 1));
+        let sources = indexes.map(|index| table.locate_payload(index)).collect();
+        Self { start_lsn, end_lsn, sources }
+    }
+
+    /// Returns the start of the first entry and the end of the last.
+    pub fn get_interval(&self) -> (Lsn, Lsn) {
+        (self.start_lsn, self.end_lsn)
     }
 
     /// Returns whether reading needs no I/O.
@@ -101,6 +109,12 @@ impl Storage {
         }))
     }
 
+    /// As [`Self::plan_log_read`], for an `offset` that is known to be committed.
+    pub fn plan_committed_read(&self, offset: Lsn, max_bytes: u64) -> Result<ReadPlan> {
+        let plan = self.plan_log_read(offset, max_bytes)?;
+        plan.ok_or_else(|| Error::Unavailable(format!("lsn={offset} is the end")))
+    }
+
     /// Plans a read of `entries`, as [`EntryTable::describe_entry`] returned them. Returns `None`
     /// if they were truncated or replaced since.
     pub fn plan_entry_read(&self, entries: &[Entry]) -> Option<ReadPlan> {
@@ -120,9 +134,8 @@ impl Storage {
         mut visit: impl FnMut(LogBatch) -> Result<()>,
     ) -> Result<()> {
         while offset < through_lsn {
-            let plan = self.plan_log_read(offset, SCAN_BYTES.min(through_lsn.0 - offset.0))?;
             let plan =
-                plan.ok_or_else(|| Error::Unavailable(format!("lsn={offset} is the end")))?;
+                self.plan_committed_read(offset, SCAN_BYTES.min(through_lsn.0 - offset.0))?;
             offset = plan.start_lsn;
             for bytes in plan.read_payloads()? {
                 let batch = LogBatch { start_lsn: offset, bytes };

@@ -8,5 +8,6 @@ mod lost_records;
 mod page_index;
 mod random_faults;
 mod recovery;
+mod shard_streams;
 mod truncation;
 mod writing;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::RwLock;
-use porthold_core::{CommitView, Lsn, PageId, Patch, Result};
+use porthold_core::{Lsn, PageId, PageRange, Patch, Result};
 use rustc_hash::FxHashMap;
 
 use super::discards::Discards;
@@ -183,31 +183,22 @@ impl Memtable {
             .flat_map(|partition| Vec::from_iter(partition.read().slots.keys().copied()))
     }
 
-    /// Adds the discards of `commit`, and its changes to the pages that `is_owned` accepts.
-    pub fn insert_commit(
-        &self,
-        lsn: Lsn,
-        commit: CommitView<'_>,
-        is_owned: impl Fn(PageId) -> bool,
-    ) -> Result<()> {
-        let mut added_bytes = 0;
-        for range in commit.discards() {
-            added_bytes += KEY_OVERHEAD_BYTES * self.discards.write().insert(range, lsn);
-        }
-        let discards = self.discards.read();
-        for (page, patch) in commit.pages().filter(|(page, _)| is_owned(*page)) {
-            let entry = Entry { page, lsn, patch };
-            let is_new =
-                self.find_partition(page).write().push(entry, discards.find_last(page, lsn))?;
-            added_bytes += entry.count_bytes() + usize::from(is_new) * KEY_OVERHEAD_BYTES;
-        }
+    pub fn insert_discard(&self, lsn: Lsn, range: PageRange) {
+        let key_count = self.discards.write().insert(range, lsn);
+        self.size_bytes.fetch_add(KEY_OVERHEAD_BYTES * key_count, Relaxed);
+    }
+
+    pub fn insert_patch(&self, lsn: Lsn, page: PageId, patch: &[u8]) -> Result<()> {
+        let (entry, discard_lsn) =
+            (Entry { page, lsn, patch }, self.discards.read().find_last(page, lsn));
+        let is_new = self.find_partition(page).write().push(entry, discard_lsn)?;
+        let added_bytes = entry.count_bytes() + usize::from(is_new) * KEY_OVERHEAD_BYTES;
         self.size_bytes.fetch_add(added_bytes, Relaxed);
         Ok(())
     }
 
     pub fn apply(&self, builder: &mut PageBuilder) -> Result<()> {
         let (page, lsn) = (builder.page, builder.through_lsn);
-        // The partition's lock is released first: the writer takes the two in the other order.
         let entry_lsn = self.find_partition(page).read().apply(page, lsn, &mut builder.image)?;
         builder.finish_layer(entry_lsn, &self.discards.read());
         Ok(())

@@ -26,7 +26,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
 use porthold_core::{
-    DatabaseId, EpochId, Error, Lineage, LogBatch, Lsn, PageId, PageImage, Record, Result,
+    DatabaseId, EpochId, Error, Lineage, Lsn, PageId, PageImage, Result, ShardBatch, ShardEntry,
 };
 use porthold_protocol::log_codec::decode_epochs;
 use porthold_protocol::page_reads::Progress;
@@ -229,8 +229,8 @@ impl Store {
     }
 
     /// Applies the records of `batch`, which starts at the applied LSN, that end at or below
-    /// `limit_lsn`. After an error, the records before the bad one are applied.
-    pub fn apply_batch(&self, batch: &LogBatch, limit_lsn: Lsn) -> Result<Applied> {
+    /// `limit_lsn`.
+    pub fn apply_batch(&self, batch: &ShardBatch, limit_lsn: Lsn) -> Result<Applied> {
         let _ingest = self.ingest_lock.lock();
         if self.layers.read().get_active().get_size_bytes() >= MEMTABLE_BYTES {
             self.freeze_active();
@@ -238,23 +238,25 @@ impl Store {
         let layers = self.layers.read().clone();
         let memtable = layers.get_active();
         let mut applied = Applied { lsn: memtable.get_end_lsn(), horizon: None };
-        if batch.start_lsn != applied.lsn {
-            let text = format!("batch starts at {}, expected {}", batch.start_lsn, applied.lsn);
+        if batch.after_lsn() != applied.lsn {
+            let text = format!("batch starts at {}, expected {}", batch.after_lsn(), applied.lsn);
             return Err(Error::Corrupt(text));
         }
-        for record in batch.records() {
-            let (lsn, record) = record?;
-            match record {
-                _ if lsn > limit_lsn => break,
-                Record::Commit(commit) => {
-                    memtable.insert_commit(lsn, commit, |page| self.is_owned(page))?
-                }
-                Record::Retention(retention) => applied.horizon = Some(retention.horizon.min(lsn)),
-                Record::Epoch(_) => {}
+        for (lsn, entry) in batch.entries().take_while(|(lsn, _)| *lsn <= limit_lsn) {
+            if lsn > applied.lsn {
+                memtable.publish(applied.lsn);
             }
-            memtable.publish(lsn);
+            match entry {
+                ShardEntry::Page(page, patch) => memtable.insert_patch(lsn, page, patch)?,
+                ShardEntry::Discard(range) => memtable.insert_discard(lsn, range),
+                ShardEntry::Horizon(horizon) => applied.horizon = Some(horizon.min(lsn)),
+            }
             applied.lsn = lsn;
         }
+        if batch.through_lsn() <= limit_lsn {
+            applied.lsn = batch.through_lsn();
+        }
+        memtable.publish(applied.lsn);
         Ok(applied)
     }
 

@@ -59,6 +59,7 @@ impl Fixture {
     fn catch_up(&self) {
         let batch =
             self.log.read_records(self.store.get_progress().applied_lsn, self.log.end_lsn());
+        let batch = ShardBatch::split_log(&batch, 1).unwrap().remove(0);
         assert_eq!(self.store.apply_batch(&batch, Lsn(u64::MAX)).unwrap().lsn, self.log.end_lsn());
     }
 
