@@ -4,25 +4,24 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use porthold_core::{ChangedPages, Deadline, Error, Lsn};
+use porthold_core::{CompactChangedPages, Deadline, Error, Lsn, PageId, PageSet};
 use rangemap::RangeInclusiveSet;
 
 use crate::cache::{Shared, State};
 use crate::discard::to_inclusive;
 use crate::frames::FramePool;
-use crate::history::PageSet;
 use crate::metrics::Counter;
 
 /// Pages or frames handled for each hold of the lock, which takes under 1 ms. Each hold is followed
 /// by a yield, which on a busy runtime takes about as long.
 const CHUNK_LENGTH: usize = 4096;
-/// The pause after a page set lasts this many times as long as loading it took, so that computes
-/// which start together slow each other and the log little. Misses read the log in the meantime.
-const PAUSE_RATIO: u32 = 1;
 /// Bounds the memory of the discarded ranges that one pass over the frames serves, to about 32 MiB.
 const MAX_DISCARDED_RANGES: usize = 1 << 20;
-const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// A request has this long, and as long again for each `BYTES_PER_TIMEOUT` of its interval, whose
+/// pages may come as one set from a log that every other compute is asking too.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const BYTES_PER_TIMEOUT: u64 = 64 << 20;
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The work for one skip. Each step returns `None` once the cache is dropped or has skipped again.
@@ -35,8 +34,7 @@ impl CatchUp {
     pub(crate) fn spawn(shared: &Arc<Shared>, skip_count: u64) {
         let catch_up = Self { shared: Arc::downgrade(shared), skip_count };
         shared.runtime.spawn(async move {
-            catch_up.revalidate_frames().await?;
-            catch_up.load_lag_window().await
+            futures::join!(catch_up.load_lag_window(), catch_up.revalidate_frames())
         });
     }
 
@@ -47,13 +45,28 @@ impl CatchUp {
         (state.skip_count == self.skip_count).then(|| step(&mut state))
     }
 
+    /// Runs `step` on each chunk of `pages`, which is decoded outside the lock.
+    async fn visit_pages(
+        &self,
+        pages: &PageSet,
+        step: impl Fn(&mut State, &[PageId]),
+    ) -> Option<()> {
+        let mut pages = pages.iter().peekable();
+        while pages.peek().is_some() {
+            let chunk = Vec::from_iter(pages.by_ref().take(CHUNK_LENGTH));
+            self.run_step(|state| step(state, &chunk)).await?;
+        }
+        Some(())
+    }
+
     /// Makes one attempt to read the newest page set of `(after_lsn, through_lsn]`.
     async fn read_page_set(&self, after_lsn: Lsn, through_lsn: Lsn) -> Option<PageSetReply> {
         let Some(log) = self.shared.upgrade()?.services.log.clone() else {
             return Some(PageSetReply::Unavailable);
         };
-        let deadline = Deadline::now() + REQUEST_TIMEOUT;
-        Some(match log.read_changed_pages(after_lsn, through_lsn, deadline).await {
+        let factor = 1.0 + ((through_lsn.0 - after_lsn.0) / BYTES_PER_TIMEOUT) as f64;
+        let deadline = Deadline::now() + REQUEST_TIMEOUT.mul_f64(factor).min(MAX_REQUEST_TIMEOUT);
+        Some(match log.read_compact_changed_pages(after_lsn, through_lsn, deadline).await {
             Ok(set) if set.through_lsn == through_lsn && set.after_lsn < through_lsn => {
                 self.shared.upgrade()?.metrics.add(Counter::PageSets, 1);
                 PageSetReply::Loaded(set)
@@ -83,9 +96,7 @@ impl CatchUp {
                     return self.run_step(|state| state.pool.abandon_survivors()).await;
                 }
             };
-            for pages in set.pages.chunks(CHUNK_LENGTH) {
-                self.run_step(|state| state.pool.mark_changed(pages)).await?;
-            }
+            self.visit_pages(&set.pages, |state, pages| state.pool.mark_changed(pages)).await?;
             for ranges in set.discards.chunks(CHUNK_LENGTH) {
                 discarded.extend(ranges.iter().copied().filter_map(to_inclusive));
                 if discarded.len() >= MAX_DISCARDED_RANGES {
@@ -126,37 +137,28 @@ impl CatchUp {
             if durable_lsn >= through_lsn {
                 return Some(());
             }
-            let work_start = Deadline::now();
             let set = match self.read_page_set(durable_lsn, through_lsn).await? {
                 PageSetReply::Loaded(set) => set,
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => return None,
             };
-            let is_kept = match PageSet::new(&set.pages) {
-                Some(pages) => {
-                    self.run_step(|state| state.history.try_keep_page_set(pages)).await?
-                }
-                None => false,
-            };
-            for pages in set.pages.chunks(CHUNK_LENGTH).filter(|_| !is_kept) {
-                self.run_step(|state| state.history.record_page_set(pages, &[])).await?;
+            if let Err(pages) =
+                self.run_step(|state| state.history.try_keep_page_set(set.pages)).await?
+            {
+                self.visit_pages(&pages, |state, pages| state.history.record_page_set(pages, &[]))
+                    .await?;
             }
             for discards in set.discards.chunks(CHUNK_LENGTH) {
                 self.run_step(|state| state.history.record_page_set(&[], discards)).await?;
             }
             self.run_step(|state| state.history.extend_backwards(set.after_lsn..through_lsn))
                 .await?;
-            drop(set);
-            // Without per-page reads, misses wait until this work is done.
-            if self.shared.upgrade()?.can_read_log() {
-                tokio::time::sleep((work_start.elapsed() * PAUSE_RATIO).min(MAX_PAUSE)).await;
-            }
         }
     }
 }
 
 enum PageSetReply {
-    Loaded(ChangedPages),
+    Loaded(CompactChangedPages),
     Retry,
     /// The log has no page sets, or has truncated the interval.
     Unavailable,

@@ -12,6 +12,7 @@ mod lock;
 mod log_service;
 mod outcome;
 mod page_service;
+mod page_set;
 mod patch;
 mod record;
 mod redo;
@@ -26,13 +27,14 @@ pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
 pub use lock::lock_spinning;
 pub use log_service::{
-    ChangedPages, LogIndex, LogService, LogStatus, LogWriter, PageChanges, PageChangesRequest,
-    PageRecord, WriterIdentity,
+    ChangedPages, CompactChangedPages, LogIndex, LogService, LogStatus, LogWriter, PageChanges,
+    PageChangesRequest, PageRecord, WriterIdentity,
 };
 pub use outcome::{
     CommitIdBatch, CommitIdEntry, CommitIdSearch, IdAge, Outcome, REMEMBERED_COMMIT_IDS,
 };
 pub use page_service::{FetchSink, PageImage, PageRequest, PageService, Priority};
+pub use page_set::{PageSet, PageSetBuilder};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,

@@ -8,7 +8,7 @@ use futures::stream::{BoxStream, StreamExt};
 
 use crate::{
     CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch, Lsn,
-    PageId, PageRange, Priority, Result, Retention, Shard, ShardBatch,
+    PageId, PageRange, PageSet, Priority, Result, Retention, Shard, ShardBatch,
 };
 
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
@@ -64,6 +64,32 @@ pub struct ChangedPages {
     pub discards: Vec<PageRange>,
 }
 
+/// [`ChangedPages`] with its pages compressed, as a cache keeps them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CompactChangedPages {
+    /// The exclusive start of the interval.
+    pub after_lsn: Lsn,
+    /// The inclusive end of the interval.
+    pub through_lsn: Lsn,
+    /// The pages with a page record.
+    pub pages: PageSet,
+    /// The discarded ranges.
+    pub discards: Vec<PageRange>,
+}
+
+impl From<ChangedPages> for CompactChangedPages {
+    fn from(ChangedPages { after_lsn, through_lsn, pages, discards }: ChangedPages) -> Self {
+        Self { after_lsn, through_lsn, pages: pages.into_iter().collect(), discards }
+    }
+}
+
+impl From<CompactChangedPages> for ChangedPages {
+    fn from(set: CompactChangedPages) -> Self {
+        let CompactChangedPages { after_lsn, through_lsn, pages, discards } = set;
+        Self { after_lsn, through_lsn, pages: pages.iter().collect(), discards }
+    }
+}
+
 /// The optional capabilities of a log that indexes its records by page.
 ///
 /// Each call resolves by its deadline. A truncated interval gives [`Error::TooOld`], and a missing
@@ -88,6 +114,18 @@ pub trait LogIndex: Send + Sync + 'static {
         _deadline: Deadline,
     ) -> BoxFuture<'_, Result<ChangedPages>> {
         Box::pin(future::ready(Err(Error::Unsupported("log page sets"))))
+    }
+
+    /// Returns [`Self::read_changed_pages`] compressed. A cache calls this one, so a log whose sets
+    /// are already compressed overrides it, and a wrapper of another log forwards it.
+    fn read_compact_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CompactChangedPages>> {
+        let set = self.read_changed_pages(after_lsn, through_lsn, deadline);
+        Box::pin(async { Ok(set.await?.into()) })
     }
 }
 

@@ -159,7 +159,7 @@ async fn measure_reads(cluster: &Cluster, rate: u64) -> Result<()> {
 
     let (start, mut through_lsn, mut count) = (Instant::now(), end_lsn, 0);
     while through_lsn > Lsn(0) {
-        let set = log.read_changed_pages(Lsn(0), through_lsn, create_deadline()).await?;
+        let set = log.read_compact_changed_pages(Lsn(0), through_lsn, create_deadline()).await?;
         (through_lsn, count) = (set.after_lsn, count + set.pages.len());
     }
     let mut metrics = Default::default();

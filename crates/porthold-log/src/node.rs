@@ -167,6 +167,7 @@ impl Node for LogNode {
             ("log_index_bytes", shared.index.count_memory_bytes() as u64),
             ("log_observed_lsn", shared.observations.get_highest_lsn()),
             ("log_indexed_lsn", shared.index.get_end_lsn().0),
+            ("log_merged_pages_total", shared.index.get_merged_page_count()),
         ];
         let mut lsn = Lsn(0);
         if let Some(storage) = shared.storage.get() {

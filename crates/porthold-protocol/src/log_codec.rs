@@ -5,16 +5,15 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::{self, Stream, StreamExt};
 use porthold_core::{
-    CommitIdEntry, DatabaseId, EpochId, EpochStart, Error, Lineage, Lsn, MAX_RECORD_BYTES, PageId,
-    Result, compute_checksum,
+    CommitIdEntry, CompactChangedPages, DatabaseId, EpochId, EpochStart, Error, Lineage, Lsn,
+    MAX_RECORD_BYTES, PageId, PageRange, PageSet, Result, compute_checksum,
 };
 use prost::Message;
-use prost::encoding::decode_varint;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
-use crate::wire::{LogFragment, decode_status};
+use crate::wire::{LogFragment, LogPageSet, decode_status};
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 /// A record's shard batch can be up to a third larger than the record.
@@ -152,42 +151,39 @@ pub fn decode_epochs(bytes: &[u8]) -> Lineage {
     bytes.chunks_exact(16).map(decode_epoch).collect()
 }
 
-/// Decodes `page_count` ascending pages from the varints of their differences.
-pub fn decode_page_set(mut bytes: &[u8], page_count: usize) -> Result<Vec<PageId>> {
-    let corrupt = || Error::Corrupt(format!("malformed page set with page_count={page_count}"));
-    let mut pages = Vec::with_capacity(page_count.min(bytes.len()));
-    let mut page = 0u64;
-    while !bytes.is_empty() {
-        let difference = match *bytes {
-            // A dense set mixes lengths 1 and 2 at random, so a branch on the length mispredicts.
-            [first, second, ..] if first & second < 0x80 => {
-                let is_long = u64::from(first >> 7);
-                bytes = &bytes[1 + is_long as usize..];
-                u64::from(first & 0x7F) | (is_long * (u64::from(second) << 7))
-            }
-            _ => decode_varint(&mut bytes).map_err(|_| corrupt())?,
-        };
-        page = page.checked_add(difference).ok_or_else(corrupt)?;
-        pages.push(PageId(page));
+/// Encodes a page set.
+pub fn encode_page_set(set: &CompactChangedPages) -> Packet<LogPageSet> {
+    let header = LogPageSet {
+        after_lsn: set.after_lsn.0,
+        through_lsn: set.through_lsn.0,
+        page_count: set.pages.len() as u64,
+        discard_count: set.discards.len() as u64,
+    };
+    if set.discards.is_empty() {
+        return (header, set.pages.as_bytes().clone());
     }
-    if pages.len() == page_count { Ok(pages) } else { Err(corrupt()) }
+    let fields = set.discards.iter().flat_map(|range| [range.first.0, range.count]);
+    let discards = Vec::from_iter(fields.flat_map(u64::to_le_bytes));
+    (header, [&discards[..], set.pages.as_bytes()].concat().into())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn decodes_page_differences_of_every_length_and_refuses_a_truncated_one() {
-        let differences = [0, 127, 128, 1, 16_383, 16_384, 5, 1 << 40, 300];
-        let (mut bytes, mut expected, mut page) = (Vec::new(), Vec::new(), 0);
-        for difference in differences {
-            prost::encoding::encode_varint(difference, &mut bytes);
-            page += difference;
-            expected.push(PageId(page));
-            assert_eq!(decode_page_set(&bytes, expected.len()), Ok(expected.clone()));
-        }
-        bytes.pop();
-        assert!(matches!(decode_page_set(&bytes, expected.len()), Err(Error::Corrupt(_))));
+/// Decodes the result of [`encode_page_set`].
+pub fn decode_page_set((header, mut payload): Packet<LogPageSet>) -> Result<CompactChangedPages> {
+    let LogPageSet { after_lsn, through_lsn, page_count, discard_count } = header;
+    if discard_count > payload.len() as u64 / 16 {
+        return Err(Error::Corrupt(format!("page set lacks discard_count={discard_count} ranges")));
     }
+    let decode_range =
+        |_| PageRange { first: PageId(payload.get_u64_le()), count: payload.get_u64_le() };
+    let discards = (0..discard_count).map(decode_range).collect();
+    if discard_count > 0 {
+        // The pages may be kept for long, and must not hold the memory of the ranges.
+        payload = Bytes::copy_from_slice(&payload);
+    }
+    Ok(CompactChangedPages {
+        after_lsn: Lsn(after_lsn),
+        through_lsn: Lsn(through_lsn),
+        pages: PageSet::decode(payload, page_count as usize)?,
+        discards,
+    })
 }

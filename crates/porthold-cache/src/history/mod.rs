@@ -12,12 +12,11 @@ mod window;
 
 use std::ops::Range;
 
-use porthold_core::{Change, Lsn, PageId, PageRange};
+use porthold_core::{Change, Lsn, PageId, PageRange, PageSet};
 use smallvec::SmallVec;
 
 use self::discards::DiscardMap;
 use self::global_floor::GlobalFloorMap;
-pub(crate) use self::page_sets::PageSet;
 use self::page_sets::PageSetList;
 use self::tail::{LogTail, TailEntry};
 use self::window::WindowIndex;
@@ -106,9 +105,9 @@ impl History {
         matches!(self.index, LastWrittenIndex::Window(_)).then_some(self.start_lsn)
     }
 
-    /// Keeps the pages of an interval that ends at `start_lsn`. If this returns false, the caller
+    /// Keeps the pages of an interval that ends at `start_lsn`. If they are returned, the caller
     /// passes them to [`Self::record_page_set`] instead.
-    pub(crate) fn try_keep_page_set(&mut self, set: PageSet) -> bool {
+    pub(crate) fn try_keep_page_set(&mut self, set: PageSet) -> Result<(), PageSet> {
         self.page_sets.try_push(self.start_lsn, set)
     }
 

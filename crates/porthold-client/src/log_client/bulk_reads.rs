@@ -1,18 +1,14 @@
-//! The reads that a starting compute makes: commit ids and page sets.
+//! Reads the commit ids that a starting primary needs.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, Stream};
-use porthold_core::{
-    ChangedPages, CommitIdBatch, Deadline, Error, IdAge, Lsn, PageId, PageRange, Result,
-};
+use porthold_core::{CommitIdBatch, Deadline, Error, IdAge, Lsn, Result};
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
-use porthold_protocol::log_codec::{
-    Packet, PacketReader, decode_commit_id_entries, decode_page_set,
-};
-use porthold_protocol::wire::{LogInterval, LogPageSet};
+use porthold_protocol::log_codec::{Packet, PacketReader, decode_commit_id_entries};
+use porthold_protocol::wire::LogInterval;
 
 /// A node answers with a heartbeat before it does the work, so only a lost node is hedged.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -76,34 +72,4 @@ impl CommitIdReader {
             self.packets = Some(nodes.race(nodes.preferred_index, HEDGE_DELAY, attempt).await?);
         }
     }
-}
-
-/// Reads one page set, starting with node `first_index`, and returns the node that answered too.
-pub(super) async fn read_changed_pages(
-    nodes: &Nodes,
-    first_index: usize,
-    after_lsn: Lsn,
-    through_lsn: Lsn,
-) -> Result<(usize, ChangedPages)> {
-    let request = &nodes.create_request(after_lsn, through_lsn);
-    let attempt = |index| async move {
-        let response = nodes.connect(index)?.read_changed_pages(request.clone()).await;
-        let mut packets = nodes.create_reader::<LogPageSet>(response)?;
-        Ok((index, packets.read_packet(ATTEMPT_TIMEOUT).await?))
-    };
-    let (index, (header, payload)) = nodes.race(first_index, 3 * HEDGE_DELAY, attempt).await?;
-    count_bytes(&nodes.page_set_bytes, &payload);
-    // A full set takes milliseconds to decode.
-    let decode = move || decode_page_set(&payload, header.page_count as usize);
-    let pages = porthold_net::run_blocking(decode).await?;
-    let discards = header.discards.iter();
-    let changed_pages = ChangedPages {
-        after_lsn: Lsn(header.after_lsn),
-        through_lsn: Lsn(header.through_lsn),
-        pages,
-        discards: discards
-            .map(|range| PageRange { first: PageId(range.first), count: range.count })
-            .collect(),
-    };
-    Ok((index, changed_pages))
 }

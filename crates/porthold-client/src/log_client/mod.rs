@@ -4,6 +4,7 @@ mod bulk_reads;
 mod id_search;
 mod nodes;
 mod observation;
+mod page_sets;
 mod shard_stream;
 mod status;
 mod subscription;
@@ -11,7 +12,7 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,9 +21,9 @@ use futures::stream::{self, BoxStream, Stream, StreamExt};
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage,
-    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
-    PageRecord, Result, Shard, ShardBatch, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
+    Error, Lineage, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges,
+    PageChangesRequest, PageRecord, Result, Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -31,6 +32,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
 pub(crate) use self::observation::Observation;
+use self::page_sets::PageSetReader;
 use self::writer::Writer;
 use crate::PageClient;
 use crate::page_reads::{Placement, ReadClient};
@@ -55,8 +57,7 @@ pub struct LogClient {
     /// Created on first use, because page nodes never need it.
     page_reads: OnceLock<Result<ReadClient>>,
     transport: Transport,
-    /// The node that last answered a request for a page set.
-    page_set_index: AtomicUsize,
+    page_sets: PageSetReader,
     reports: Reports,
     report_task: OnceLock<AbortOnDropHandle<()>>,
     _request_tasks: [AbortOnDropHandle<()>; 2],
@@ -77,7 +78,7 @@ impl LogClient {
         let id_task = tokio::spawn(id_search::serve_waiters(nodes.clone(), queue));
         Ok(Self {
             id_waiters,
-            page_set_index: AtomicUsize::new(nodes.preferred_index),
+            page_sets: PageSetReader::new(&nodes),
             nodes,
             runtime: Handle::current(),
             status_waiters,
@@ -197,14 +198,18 @@ impl LogIndex for LogClient {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<ChangedPages>> {
-        Box::pin(run_until(deadline, through_lsn, async move {
-            let first_index = self.page_set_index.load(Ordering::Relaxed);
-            let (index, changed_pages) =
-                bulk_reads::read_changed_pages(&self.nodes, first_index, after_lsn, through_lsn)
-                    .await?;
-            self.page_set_index.store(index, Ordering::Relaxed);
-            Ok(changed_pages)
-        }))
+        let set = self.read_compact_changed_pages(after_lsn, through_lsn, deadline);
+        Box::pin(async { Ok(set.await?.into()) })
+    }
+
+    fn read_compact_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CompactChangedPages>> {
+        let set = self.page_sets.read_page_set(&self.nodes, after_lsn, through_lsn);
+        Box::pin(run_until(deadline, through_lsn, set))
     }
 }
 

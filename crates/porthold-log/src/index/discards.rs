@@ -33,12 +33,12 @@ impl Discards {
         candidates.filter(move |discard| discard.range.contains(page)).map(|discard| discard.lsn)
     }
 
-    /// Returns the distinct ranges that were discarded at or below `through_lsn`.
-    pub fn list_ranges(&self, through_lsn: Lsn) -> Vec<PageRange> {
-        let discards = self.0.iter().filter(|discard| discard.lsn <= through_lsn);
-        let mut ranges: Vec<_> = discards.map(|discard| discard.range).collect();
-        ranges.dedup();
-        ranges
+    pub fn list_ranges(&self) -> impl Iterator<Item = PageRange> {
+        self.0.iter().map(|discard| discard.range)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub fn count_memory_bytes(&self) -> usize {

@@ -5,7 +5,9 @@
 //! builds the index again, and refuses the intervals that it has not reached.
 
 mod discards;
+mod page_sets;
 mod page_table;
+mod page_union;
 mod run;
 
 use std::collections::VecDeque;
@@ -15,9 +17,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use porthold_core::{Error, Lsn, PageId, Patch, Result};
-use porthold_protocol::log_codec::Packet;
-use porthold_protocol::wire::LogPageSet;
 
+use self::page_sets::{PageSetCache, PendingPageSet};
 use self::run::{Run, RunBuilder, Step};
 use crate::shared::Shared;
 use crate::storage::Storage;
@@ -37,6 +38,7 @@ pub(crate) struct PageIndex {
     runs: RwLock<Runs>,
     /// Held while the run at the end is built.
     extend_lock: Mutex<()>,
+    page_sets: Mutex<PageSetCache>,
 }
 
 /// Runs that cover `(start_lsn, end_lsn]`.
@@ -57,6 +59,7 @@ pub(crate) fn start_indexing(shared: &Arc<Shared>) {
         shared.index.extend_through(shared, storage, committed_lsn)
     });
     shared.spawn_periodic("log-index-merge", MERGE_INTERVAL, |shared, storage| {
+        shared.index.page_sets.lock().evict_sets();
         while shared.index.merge_runs(storage, shared.options.index_run_bytes)?
             && !shared.stop.is_cancelled()
         {}
@@ -206,14 +209,20 @@ impl PageIndex {
         Ok(is_complete)
     }
 
-    /// Returns the page set of the run that holds `through_lsn`.
-    pub fn find_page_set(&self, through_lsn: Lsn) -> Result<Packet<LogPageSet>> {
-        let run = {
+    /// Returns the page set of the newest part of `(after_lsn, through_lsn]`, which is not empty.
+    pub fn find_page_set(&self, after_lsn: Lsn, through_lsn: Lsn) -> Result<PendingPageSet> {
+        let runs: Vec<_> = {
             let runs = self.runs.read();
             runs.check_start(Lsn(through_lsn.0 - 1))?;
-            runs.list[runs.find_run(through_lsn)?].clone()
+            let range = runs.find_run(Lsn(after_lsn.0 + 1))?..=runs.find_run(through_lsn)?;
+            runs.list.range(range).cloned().collect()
         };
-        Ok(run.encode_page_set(through_lsn))
+        Ok(self.page_sets.lock().get_page_set(&runs, through_lsn))
+    }
+
+    /// Returns how many pages of runs were merged into page sets since the node started.
+    pub fn get_merged_page_count(&self) -> u64 {
+        self.page_sets.lock().merged_page_count
     }
 
     /// Finds the changes to `page` in `(after_lsn, through_lsn]`, without I/O.

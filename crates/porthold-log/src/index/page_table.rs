@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use porthold_core::PageId;
 use prost::encoding::{decode_varint, encode_varint};
 
@@ -23,8 +22,8 @@ struct Block {
 #[derive(Debug)]
 pub(super) struct PageTable {
     pub page_count: usize,
-    /// The varint differences of the ascending pages. It is also the page set on the wire.
-    pub differences: Bytes,
+    /// The varint differences of the ascending pages.
+    differences: Box<[u8]>,
     /// The varint number of changes to each page.
     counts: Box<[u8]>,
     blocks: Box<[Block]>,
@@ -61,11 +60,29 @@ impl PageTable {
         }
         Self {
             page_count,
-            differences: differences.into_boxed_slice().into(),
+            differences: differences.into(),
             counts: counts.into(),
             blocks: blocks.into(),
             filter: filter.into(),
         }
+    }
+
+    /// Returns the pages, ascending.
+    pub fn list_pages(&self) -> impl Iterator<Item = u64> {
+        let (mut bytes, mut page) = (&*self.differences, 0);
+        std::iter::from_fn(move || {
+            page += match *bytes {
+                [] => return None,
+                // A dense table mixes lengths 1 and 2 at random, so a branch on them mispredicts.
+                [first, second, ..] if first & second < 0x80 => {
+                    let is_long = u64::from(first >> 7);
+                    bytes = &bytes[1 + is_long as usize..];
+                    u64::from(first & 0x7F) | (is_long * (u64::from(second) << 7))
+                }
+                _ => decode_varint(&mut bytes).expect("the table encoded it"),
+            };
+            Some(page)
+        })
     }
 
     pub fn may_contain(&self, PageId(page): PageId) -> bool {

@@ -10,8 +10,6 @@ use bytes::Bytes;
 use porthold_core::{
     Error, LogBatch, Lsn, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
 };
-use porthold_protocol::log_codec::Packet;
-use porthold_protocol::wire::{LogPageSet, log_page_set};
 
 use super::discards::Discards;
 use super::page_table::PageTable;
@@ -46,12 +44,12 @@ struct Fold {
 pub(super) struct Run {
     pub after_lsn: Lsn,
     pub through_lsn: Lsn,
-    pages: PageTable,
+    pub pages: PageTable,
     /// Sorted by page, then by LSN.
     changes: Box<[Change]>,
     folds: Box<[Fold]>,
     fold_bytes: Bytes,
-    discards: Discards,
+    pub discards: Discards,
 }
 
 /// One change to a page, or the fold of several.
@@ -242,20 +240,6 @@ impl Run {
         let Some(lsn) = discard_lsn else { return ControlFlow::Continue(()) };
         steps.push(Step { lsn, action: Action::Discard });
         ControlFlow::Break(())
-    }
-
-    /// Returns the run's pages, as a superset of those changed through `through_lsn`.
-    pub fn encode_page_set(&self, through_lsn: Lsn) -> Packet<LogPageSet> {
-        let ranges = self.discards.list_ranges(through_lsn).into_iter();
-        let header = LogPageSet {
-            after_lsn: self.after_lsn.0,
-            through_lsn: through_lsn.0,
-            page_count: self.pages.page_count as u64,
-            discards: ranges
-                .map(|range| log_page_set::Range { first: range.first.0, count: range.count })
-                .collect(),
-        };
-        (header, self.pages.differences.clone())
     }
 
     pub fn count_memory_bytes(&self) -> usize {

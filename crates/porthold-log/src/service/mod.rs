@@ -3,6 +3,7 @@
 mod commit_ids;
 mod history;
 mod page_reads;
+mod page_sets;
 mod peer;
 mod replies;
 mod shard_cache;
@@ -144,20 +145,7 @@ impl Log for LogService {
     }
 
     async fn read_changed_pages(&self, request: Request<LogRequest>) -> StreamResult {
-        self.serve_request(request, |shared, after_lsn, through_lsn, replies| async move {
-            if after_lsn >= through_lsn {
-                return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
-            }
-            subscribe::wait_for_lsn(&shared, through_lsn).await?;
-            let (header, payload) = shared
-                .run_blocking(move |shared, storage| {
-                    storage.table.read().find_committed_index(Lsn(through_lsn.0 - 1))?;
-                    shared.index.extend_for_read(shared, storage, through_lsn)?;
-                    shared.index.find_page_set(through_lsn)
-                })
-                .await?;
-            replies.send(header, payload).await
-        })
+        self.serve_request(request, page_sets::serve_page_set)
     }
 
     async fn report_durable_lsn(

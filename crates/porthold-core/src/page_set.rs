@@ -1,0 +1,263 @@
+//! A compressed set of pages, searched in the form in which it is sent.
+//!
+//! The gaps between the ascending pages are Rice-coded in blocks of [`BLOCK_LENGTH`]. A block is one
+//! byte for its parameter `k`, the low `k` bits of each gap, and the rest of each gap in unary, as
+//! zeros ended by a one. Both parts are padded to a byte. See `journal/page-sets.md`.
+
+use bytes::Bytes;
+
+use crate::{Error, PageId, Result};
+
+const BLOCK_LENGTH: usize = 128;
+/// The widest field that one 8-byte load holds at any bit offset.
+const MAX_LOW_BITS: u32 = 56;
+
+/// An immutable set of pages. Uniformly drawn pages take within 0.2 bits each of their entropy.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct PageSet {
+    bytes: Bytes,
+    page_count: usize,
+    /// The last page of each block.
+    last_pages: Vec<u64>,
+    /// Where each block starts in `bytes`.
+    block_offsets: Vec<usize>,
+}
+
+impl PageSet {
+    /// Verifies and indexes the result of [`Self::as_bytes`], without copying it.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Corrupt`] unless `bytes` encodes exactly `page_count` ascending pages.
+    pub fn decode(bytes: Bytes, page_count: usize) -> Result<Self> {
+        let corrupt = || Error::Corrupt(format!("malformed page set with page_count={page_count}"));
+        let mut set = Self { bytes, page_count, ..Self::default() };
+        let mut offset = 0;
+        for block in 0..page_count.div_ceil(BLOCK_LENGTH) {
+            set.block_offsets.push(offset);
+            let mut pages = set.read_block(block).ok_or_else(corrupt)?;
+            let mut last_page = pages.next().ok_or_else(corrupt)?;
+            let mut is_ascending = set.last_pages.last().is_none_or(|&page| page < last_page);
+            for page in &mut pages {
+                is_ascending &= std::mem::replace(&mut last_page, page) < page;
+            }
+            if !is_ascending || pages.remaining_count > 0 {
+                return Err(corrupt());
+            }
+            offset += pages.unary_bit.div_ceil(8);
+            set.last_pages.push(last_page);
+        }
+        if offset == set.bytes.len() { Ok(set) } else { Err(corrupt()) }
+    }
+
+    /// Returns the encoded pages.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the number of pages.
+    pub fn len(&self) -> usize {
+        self.page_count
+    }
+
+    /// Returns whether there is no page.
+    pub fn is_empty(&self) -> bool {
+        self.page_count == 0
+    }
+
+    /// Returns whether `page` is in the set. It decodes part of one block.
+    pub fn contains(&self, PageId(page): PageId) -> bool {
+        let block = self.last_pages.partition_point(|&last_page| last_page < page);
+        self.read_block(block).and_then(|mut pages| pages.find(|&member| member >= page))
+            == Some(page)
+    }
+
+    /// Returns the pages, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = PageId> + Send {
+        (0..self.last_pages.len()).filter_map(|block| self.read_block(block)).flatten().map(PageId)
+    }
+
+    /// Returns the memory of the encoded pages and their index.
+    pub fn count_memory_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.last_pages) + size_of_val(&*self.block_offsets)
+    }
+
+    /// Returns `None` if there is no such block, or its parameter is missing or out of range.
+    fn read_block(&self, block: usize) -> Option<BlockReader<'_>> {
+        let bytes = self.bytes.get(*self.block_offsets.get(block)?..)?;
+        let low_bits =
+            bytes.first().map(|&bits| bits.into()).filter(|&bits| bits <= MAX_LOW_BITS)?;
+        let remaining_count = BLOCK_LENGTH.min(self.page_count - block * BLOCK_LENGTH);
+        let unary_offset = 1 + (remaining_count * low_bits as usize).div_ceil(8);
+        Some(BlockReader {
+            bytes,
+            remaining_count,
+            previous_page: block.checked_sub(1).map_or(u64::MAX, |block| self.last_pages[block]),
+            low_bits,
+            low_bit: 8,
+            unary_bit: unary_offset * 8,
+            word: load_word(bytes, unary_offset),
+            word_offset: unary_offset,
+        })
+    }
+}
+
+impl FromIterator<PageId> for PageSet {
+    /// Collects pages in any order, with or without duplicates.
+    fn from_iter<Pages: IntoIterator<Item = PageId>>(pages: Pages) -> Self {
+        let mut pages = Vec::from_iter(pages);
+        pages.sort_unstable();
+        pages.dedup();
+        let mut builder = PageSetBuilder::default();
+        pages.into_iter().for_each(|page| builder.push_page(page));
+        builder.finish()
+    }
+}
+
+impl std::fmt::Debug for PageSet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_set().entries(self.iter()).finish()
+    }
+}
+
+/// Returns the 8 bytes at `offset`, with zeros beyond the end of `bytes`.
+#[inline]
+fn load_word(bytes: &[u8], offset: usize) -> u64 {
+    match bytes.get(offset..offset + 8) {
+        Some(word) => u64::from_le_bytes(word.try_into().expect("the range has 8 bytes")),
+        None => bytes.iter().skip(offset).rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
+/// The pages of one block. Sums wrap, which [`PageSet::decode`] sees as pages that do not ascend.
+struct BlockReader<'a> {
+    /// From the start of the block. The offsets below are relative to it.
+    bytes: &'a [u8],
+    remaining_count: usize,
+    previous_page: u64,
+    low_bits: u32,
+    /// The bit offsets of the next gap's two parts.
+    low_bit: usize,
+    unary_bit: usize,
+    /// The unary bits at `word_offset`, without the ones that were read.
+    word: u64,
+    word_offset: usize,
+}
+
+impl Iterator for BlockReader<'_> {
+    type Item = u64;
+
+    #[inline]
+    fn next(&mut self) -> Option<u64> {
+        let remaining_count = self.remaining_count.checked_sub(1)?;
+        while self.word == 0 {
+            self.word_offset += 8;
+            if self.word_offset >= self.bytes.len() {
+                return None;
+            }
+            self.word = load_word(self.bytes, self.word_offset);
+        }
+        let end_bit = self.word_offset * 8 + self.word.trailing_zeros() as usize;
+        let high = (end_bit - self.unary_bit) as u64;
+        let low = load_word(self.bytes, self.low_bit / 8) >> (self.low_bit % 8);
+        let gap = high << self.low_bits | low & ((1 << self.low_bits) - 1);
+        self.word &= self.word - 1;
+        self.low_bit += self.low_bits as usize;
+        (self.unary_bit, self.remaining_count) = (end_bit + 1, remaining_count);
+        self.previous_page = self.previous_page.wrapping_add(gap.wrapping_add(1));
+        Some(self.previous_page)
+    }
+}
+
+/// Builds a [`PageSet`] from ascending pages, without holding them uncompressed.
+#[derive(Debug, Default)]
+pub struct PageSetBuilder {
+    /// Its `bytes` stays empty until the end.
+    set: PageSet,
+    bytes: Vec<u8>,
+    /// The gaps of the block that is not yet encoded.
+    gaps: Vec<u64>,
+    last_page: Option<u64>,
+}
+
+impl PageSetBuilder {
+    /// Adds `page`.
+    ///
+    /// # Panics
+    ///
+    /// Unless `page` is above every earlier one.
+    #[inline]
+    pub fn push_page(&mut self, PageId(page): PageId) {
+        assert!(self.last_page < Some(page), "page={page} does not ascend");
+        self.gaps.push(page - self.last_page.replace(page).map_or(0, |last_page| last_page + 1));
+        if self.gaps.len() == BLOCK_LENGTH {
+            self.encode_block();
+        }
+    }
+
+    /// Returns the set of the added pages.
+    pub fn finish(mut self) -> PageSet {
+        if !self.gaps.is_empty() {
+            self.encode_block();
+        }
+        PageSet { bytes: self.bytes.into_boxed_slice().into(), ..self.set }
+    }
+
+    fn encode_block(&mut self) {
+        let mean_gap = self.gaps.iter().sum::<u64>() / self.gaps.len() as u64;
+        let low_bits = mean_gap.max(1).ilog2().min(MAX_LOW_BITS);
+        self.set.block_offsets.push(self.bytes.len());
+        self.set.last_pages.extend(self.last_page);
+        self.set.page_count += self.gaps.len();
+        self.bytes.push(low_bits as u8);
+
+        let mut low = BitWriter::new(&mut self.bytes);
+        self.gaps.iter().for_each(|gap| low.write_bits(gap & ((1 << low_bits) - 1), low_bits));
+        low.finish();
+
+        let mut unary = BitWriter::new(&mut self.bytes);
+        for gap in self.gaps.drain(..) {
+            let mut zero_count = (gap >> low_bits) as u32;
+            while zero_count >= MAX_LOW_BITS {
+                unary.write_bits(0, MAX_LOW_BITS);
+                zero_count -= MAX_LOW_BITS;
+            }
+            unary.write_bits(1 << zero_count, zero_count + 1);
+        }
+        unary.finish();
+    }
+}
+
+/// Appends fields to `bytes`, lowest bit first.
+struct BitWriter<'a> {
+    bytes: &'a mut Vec<u8>,
+    word: u64,
+    bit_count: u32,
+}
+
+impl<'a> BitWriter<'a> {
+    fn new(bytes: &'a mut Vec<u8>) -> Self {
+        Self { bytes, word: 0, bit_count: 0 }
+    }
+
+    /// Appends `value`, which fits in `width` bits, at most [`MAX_LOW_BITS`].
+    #[inline]
+    fn write_bits(&mut self, value: u64, width: u32) {
+        self.word |= value << self.bit_count;
+        self.bit_count += width;
+        if self.bit_count >= u64::BITS {
+            self.bytes.extend_from_slice(&self.word.to_le_bytes());
+            self.bit_count -= u64::BITS;
+            self.word = value >> (width - self.bit_count);
+        }
+    }
+
+    fn finish(self) {
+        let byte_count = self.bit_count.div_ceil(8) as usize;
+        self.bytes.extend_from_slice(&self.word.to_le_bytes()[..byte_count]);
+    }
+}
+
+#[cfg(test)]
+#[path = "page_set_tests.rs"]
+mod tests;

@@ -1,0 +1,131 @@
+//! Page sets, merged from many runs once for all the computes that ask for about the same interval.
+//!
+//! The first compute gets its whole interval as one set. A later one, whose interval ends a little
+//! higher, gets a small set for the difference and then that same set. See `journal/page-sets.md`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use porthold_core::{CompactChangedPages, Lsn, Result};
+use porthold_protocol::log_codec::{Packet, encode_page_set};
+use porthold_protocol::wire::LogPageSet;
+
+use super::page_union::merge_pages;
+use super::run::Run;
+
+/// The most that the runs of one set may hold, unless it has one run. With 390 million pages, such
+/// a set covers 2.8 GiB of uniformly drawn changes in 21 MB.
+const MAX_MERGED_PAGES: usize = 1 << 25;
+const MAX_MERGED_DISCARDS: usize = 1 << 18;
+/// A cached set serves an interval if it covers at least half of it, which keeps the number of sets
+/// for one compute logarithmic, and at most this fraction of its length outside it.
+const MAX_EXCESS_DIVISOR: u64 = 8;
+/// The cache's bounds, by the pages of the runs that were merged and by sets.
+const MAX_CACHED_PAGES: usize = 4 * MAX_MERGED_PAGES;
+const MAX_CACHED_SETS: usize = 64;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A set that is being merged or has been. Its header's `through_lsn` may be above the request's.
+pub(crate) type PendingPageSet = Shared<BoxFuture<'static, Result<Packet<LogPageSet>>>>;
+
+struct CachedSet {
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+    page_count: usize,
+    last_use: Instant,
+    packet: PendingPageSet,
+}
+
+#[derive(Default)]
+pub(super) struct PageSetCache {
+    sets: Vec<CachedSet>,
+    /// The pages of all the runs that were merged since the node started.
+    pub merged_page_count: u64,
+}
+
+impl PageSetCache {
+    /// Returns a set that covers the newest part of `runs` through `through_lsn`, which is in the
+    /// last of them.
+    pub fn get_page_set(&mut self, runs: &[Arc<Run>], through_lsn: Lsn) -> PendingPageSet {
+        let runs = limit_runs(runs);
+        let mut after_lsn = runs[0].after_lsn;
+        let end_lsn = runs[runs.len() - 1].through_lsn;
+        while let Some(set) = self.find_set(after_lsn, through_lsn, end_lsn) {
+            set.last_use = Instant::now();
+            if set.through_lsn >= through_lsn {
+                return set.packet.clone();
+            }
+            after_lsn = set.through_lsn;
+        }
+        let runs = runs[runs.partition_point(|run| run.through_lsn <= after_lsn)..].to_vec();
+        let page_count = runs.iter().map(|run| run.pages.page_count).sum();
+        let merge = move || Ok(merge_runs(&runs, after_lsn, end_lsn));
+        let packet = porthold_net::run_blocking(merge).boxed().shared();
+        self.merged_page_count += page_count as u64;
+        self.sets.push(CachedSet {
+            after_lsn,
+            through_lsn: end_lsn,
+            page_count,
+            last_use: Instant::now(),
+            packet: packet.clone(),
+        });
+        self.evict_sets();
+        packet
+    }
+
+    /// Returns the set that covers the most of `(after_lsn, through_lsn]`, if one serves it. Pages
+    /// through `end_lsn` are no excess, since a new set would have them too.
+    fn find_set(
+        &mut self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        end_lsn: Lsn,
+    ) -> Option<&mut CachedSet> {
+        let length = through_lsn.0 - after_lsn.0;
+        let count_overlap = |set: &CachedSet| {
+            set.through_lsn.min(through_lsn).0.saturating_sub(set.after_lsn.max(after_lsn).0)
+        };
+        let count_excess = |set: &CachedSet| {
+            after_lsn.0.saturating_sub(set.after_lsn.0)
+                + set.through_lsn.0.saturating_sub(end_lsn.0)
+        };
+        (self.sets.iter_mut())
+            .filter(|set| count_overlap(set) >= length.div_ceil(2))
+            .filter(|set| count_excess(set) <= length / MAX_EXCESS_DIVISOR)
+            .max_by_key(|set| count_overlap(set))
+    }
+
+    /// Drops the sets that are idle or have failed, and the least recently used beyond the bounds.
+    pub fn evict_sets(&mut self) {
+        self.sets.sort_by_key(|set| std::cmp::Reverse(set.last_use));
+        self.sets.truncate(MAX_CACHED_SETS);
+        let mut page_count = 0;
+        self.sets.retain(|set| {
+            page_count += set.page_count;
+            page_count <= MAX_CACHED_PAGES
+                && set.last_use.elapsed() < IDLE_TIMEOUT
+                && set.packet.peek().is_none_or(Result::is_ok)
+        });
+    }
+}
+
+/// Returns the newest of `runs` that fit in one set, and at least one.
+fn limit_runs(runs: &[Arc<Run>]) -> &[Arc<Run>] {
+    let (mut page_count, mut discard_count) = (0, 0);
+    let last_excluded = runs.iter().rposition(|run| {
+        page_count += run.pages.page_count;
+        discard_count += run.discards.len();
+        page_count > MAX_MERGED_PAGES || discard_count > MAX_MERGED_DISCARDS
+    });
+    &runs[last_excluded.map_or(0, |index| index + 1).min(runs.len() - 1)..]
+}
+
+fn merge_runs(runs: &[Arc<Run>], after_lsn: Lsn, through_lsn: Lsn) -> Packet<LogPageSet> {
+    let pages = merge_pages(runs.iter().map(|run| run.pages.list_pages()).collect());
+    let mut discards = Vec::from_iter(runs.iter().flat_map(|run| run.discards.list_ranges()));
+    discards.sort_unstable_by_key(|range| (range.first, range.count));
+    discards.dedup();
+    encode_page_set(&CompactChangedPages { after_lsn, through_lsn, pages, discards })
+}

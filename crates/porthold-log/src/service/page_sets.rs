@@ -1,0 +1,42 @@
+//! Serves page sets.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use porthold_core::{Error, Lsn, Result};
+use porthold_protocol::wire::LogPageSet;
+use tokio::time::timeout;
+
+use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use super::subscribe::wait_for_lsn;
+use crate::shared::Shared;
+
+/// Sends heartbeats until the set is merged, and then the set. Every refusal precedes the first
+/// heartbeat, after which the client asks no other node.
+pub(super) async fn serve_page_set(
+    shared: Arc<Shared>,
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+    replies: Replies,
+) -> Result<()> {
+    if after_lsn >= through_lsn {
+        return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
+    }
+    wait_for_lsn(&shared, through_lsn).await?;
+    let pending = shared.run_blocking(move |shared, storage| {
+        storage.table.read().find_committed_index(Lsn(through_lsn.0 - 1))?;
+        shared.index.extend_for_read(shared, storage, through_lsn)?;
+        shared.index.find_page_set(after_lsn, through_lsn)
+    });
+    let mut pending = pin!(pending.await?);
+    loop {
+        replies.send(LogPageSet::default(), Bytes::new()).await?;
+        if let Ok(packet) = timeout(HEARTBEAT_INTERVAL, &mut pending).await {
+            let (header, payload) = packet?;
+            return replies
+                .send(LogPageSet { through_lsn: through_lsn.0, ..header }, payload)
+                .await;
+        }
+    }
+}
