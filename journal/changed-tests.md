@@ -100,7 +100,7 @@ ignored, and no seed or limit was changed. One edit was weaker. The edits that a
 
 | Edit | Verdict |
 |---|---|
-| The `run_file` fuzz target requires that an index decodes again, not that it keeps its length | **Weaker.** The original was wrong, since an empty or ragged list of epochs is normalized. But the edit would pass a decoder that drops discards |
+| The `run_file` fuzz target requires that an index decodes again, not that it keeps its length | **Weaker.** The original was wrong, since an empty or ragged list of epochs is normalized. But the edit would pass a decoder that drops discards. The lengths are compared again, without that list |
 | `failed_check_names_its_operation_and_changes_nothing` uses a new id for each conflict, and no longer requires an unchanged log | As strict. A conflict is a record now. The test requires that those records change nothing, and that the page's LSN is still 0 |
 | The client port's `applies_every_operation_and_reports_conflicts` uses a new id for each conflict | As strict, but for the reuse of an id after a conflict, which is now refused and has its own test |
 | `since_refuses_a_retry_older_than_the_remembered_ids` expects `Expired`, not `Unknown` | As strict, on the same LSNs |

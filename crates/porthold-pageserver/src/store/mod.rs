@@ -336,6 +336,11 @@ pub fn fuzz_run_parsers(bytes: &[u8]) {
     if let Ok(index) = RunIndex::decode(bytes, run::RUN_FORMAT.version) {
         index.filter.may_contain(page.0);
         builder.finish_layer(applied.unwrap_or(None), &index.discards.collect(index.horizon));
+        // The list of epochs, which comes first, is normalized.
+        let measure_rest = |bytes: &[u8]| {
+            bytes.first_chunk().map(|length| bytes.len() - u32::from_le_bytes(*length) as usize)
+        };
+        assert_eq!(measure_rest(&index.encode()), measure_rest(bytes));
         assert!(RunIndex::decode(&index.encode(), run::RUN_FORMAT.version).is_ok());
     }
 }
