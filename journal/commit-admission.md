@@ -27,3 +27,8 @@ success or `OVERLOADED`, and all to succeed once the capacity is back.
 A wrong guess: that a stall shorter than the budget would refuse nothing. A 400 ms stall refused 2% of a 3 s run, and a 200 ms one
 under 1%. The first acknowledgements after a stall are small, and look exactly like a collapse of the capacity. One of 150 ms, the
 length of an election after a crash, refuses none.
+
+A second wrong guess: a fixed cap of 500 ms. On a busy machine, commits with a 60 s timeout at 100 a second were refused in 34 of
+48 runs, whenever one fsync took half a second, to protect commits with short timeouts that did not exist. The cap is now half of
+the shortest timeout of the last minute, between 0.5 and 5 s. The price: the first payment after a minute of nothing but an
+import can find a queue of 5 s, and is refused until that drains.

@@ -115,7 +115,8 @@ impl AppendQueue {
 
     /// Returns whether a record that is due at `deadline` may join the queue. Its own size does
     /// not count, so that a large commit cannot starve.
-    pub fn can_admit(&self, now: Instant, deadline: Deadline) -> bool {
+    pub fn can_admit(&mut self, now: Instant, deadline: Deadline) -> bool {
+        self.drain_rate.record_timeout(deadline - now, now);
         let queued_bytes = self.get_bytes_in_flight();
         self.batches.front().is_none_or(|oldest| {
             !self.is_full()

@@ -109,7 +109,7 @@ impl CommitChain {
 
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
-            let queue = &sequencer.queue;
+            let queue = &mut sequencer.queue;
             Ok((!queue.can_admit(Deadline::now(), deadline))
                 .then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {

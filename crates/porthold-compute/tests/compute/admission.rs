@@ -100,3 +100,16 @@ async fn short_stall_of_the_log_refuses_nothing() {
     let timeout = Duration::from_secs(1);
     assert_eq!(tokio::join!(offer_commits(&primary, 3 * timeout, timeout), stall).0, (100, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stall_of_seconds_refuses_nothing_if_every_timeout_is_long() {
+    let primary = Cluster::new().start_primary().await;
+    let rate = Arc::new(AtomicU64::new(0));
+    limit_log_rate(&primary, rate.clone());
+    let stall = async {
+        sleep(Duration::from_secs(2)).await;
+        rate.store(10 * COMMITS_PER_SECOND, Ordering::Relaxed);
+    };
+    let commits = offer_commits(&primary, Duration::from_secs(4), Duration::from_secs(60));
+    assert_eq!(tokio::join!(commits, stall).0, (100, 0));
+}
