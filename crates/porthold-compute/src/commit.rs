@@ -41,7 +41,8 @@ impl Compute {
     }
 
     /// The first half of [`Self::commit`]: resolves once the transaction's position in the serial
-    /// order is fixed, without waiting for the log. With only writes and discards, it never waits.
+    /// order is fixed, without waiting for the log. With only writes and discards it never waits,
+    /// unless its id is undated and must be searched in the log.
     ///
     /// It evaluates on the caller's thread, under a lock. Many threads get more throughput from
     /// [`Self::commit`].

@@ -7,7 +7,8 @@ use tokio::time::Instant;
 
 /// A commit queues for at most half of the shortest recent timeout, within these bounds. One with a
 /// long timeout would otherwise build a queue in which every commit with a short one fails.
-const QUEUE_DELAY_BOUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
+const QUEUE_DELAY_BOUNDS: (Duration, Duration) =
+    (Duration::from_millis(500), Duration::from_secs(5));
 /// How long a timeout counts as recent.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(60);
 /// The time constant of the estimate of the log's rate.
