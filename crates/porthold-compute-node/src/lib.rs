@@ -12,8 +12,8 @@
 //! | `session`, `confirmation` | Orders pipelined commands and their replies |
 //! | `read`, `commit`, `control`, `handshake` | The commands |
 //!
-//! `node` assembles the compute node, `health` decides what load balancers are told, and `prewarm`
-//! keeps its cache warm.
+//! `node` assembles the compute node, `health` decides what load balancers are told, `prewarm`
+//! keeps its cache warm, and `relay_network` connects it to its parent and children.
 
 mod arguments;
 mod balance;
@@ -32,6 +32,7 @@ mod parser;
 mod port;
 mod prewarm;
 mod read;
+mod relay_network;
 mod reply;
 mod session;
 mod socket;
@@ -40,3 +41,4 @@ pub use fuzz::fuzz_request_parser;
 pub use limits::Limits;
 pub use node::start_node;
 pub use port::ClientPort;
+pub use relay_network::connect_relays;

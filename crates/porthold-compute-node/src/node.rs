@@ -9,17 +9,18 @@ use porthold_client::{LogClient, PageClient};
 use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemoryConfig};
 use porthold_config::Role;
 use porthold_core::{Deadline, Error, Lsn, Result};
-use porthold_net::IsolationCause;
+use porthold_net::{FramedService, IsolationCause};
 use porthold_protocol::{
     AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
 };
+use porthold_relay::RelayedLog;
 use porthold_server::{Node, NodeContext};
 use tokio::task::AbortHandle;
 
 use crate::control::ControlCommand;
 use crate::health::HealthMonitor;
 use crate::prewarm::Prewarmer;
-use crate::{ClientPort, Limits};
+use crate::{ClientPort, Limits, connect_relays};
 
 /// A promotion loads the remembered commit ids, which takes seconds on a busy machine.
 const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,6 +31,8 @@ const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct ComputeNode {
     log: Arc<LogClient>,
+    relay: RelayedLog,
+    relay_service: FramedService,
     pages: Arc<PageClient>,
     compute: Compute,
     port: ClientPort,
@@ -63,7 +66,8 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
         .clone()
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
     config.cache.preallocate = transport.workers().are_pinned();
-    let compute = Compute::start(config, log.clone(), pages.clone())?;
+    let (relay, relay_service) = connect_relays(cluster, transport, &node.name, log.clone());
+    let compute = Compute::start(config, Arc::new(relay.clone()), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
     let port = ClientPort::start_with_monitor(
@@ -79,7 +83,17 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let prewarm = (prewarmer.map(Arc::new))
         .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
     let health_task = tokio::spawn(health.clone().watch_pages()).abort_handle();
-    Ok(Arc::new(ComputeNode { log, pages, compute, port, health, health_task, prewarm }))
+    Ok(Arc::new(ComputeNode {
+        log,
+        relay,
+        relay_service,
+        pages,
+        compute,
+        port,
+        health,
+        health_task,
+        prewarm,
+    }))
 }
 
 impl Node for ComputeNode {
@@ -90,6 +104,7 @@ impl Node for ComputeNode {
         self.compute.collect_metrics(&mut metrics);
         health.collect_metrics(&mut metrics);
         self.log.collect_metrics(&mut metrics);
+        self.relay.collect_metrics(&mut metrics);
         self.pages.collect_metrics(&mut metrics);
         self.port.collect_metrics(&mut metrics);
         if let Some((prewarmer, _)) = &self.prewarm {
@@ -105,6 +120,10 @@ impl Node for ComputeNode {
 
     fn find_isolation(&self) -> Option<IsolationCause> {
         self.health.check_health(&self.compute).isolation
+    }
+
+    fn get_peer_service(&self) -> Option<FramedService> {
+        Some(self.relay_service.clone())
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

@@ -7,8 +7,8 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{BoxStream, StreamExt};
 
 use crate::{
-    CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch, Lsn,
-    PageId, PageRange, PageSet, Priority, Result, Retention, Shard, ShardBatch,
+    CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch,
+    LogPosition, Lsn, PageId, PageRange, PageSet, Priority, Result, Retention, Shard, ShardBatch,
 };
 
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
@@ -220,6 +220,14 @@ pub trait LogService: LogIndex {
     /// Without it, no cache outlives its process.
     fn get_lineage(&self) -> Lineage {
         Lineage::default()
+    }
+
+    /// Returns whether `position`, which another handle has returned as durable, is in this handle's
+    /// lineage. If so, it counts as returned by this handle too. It never blocks.
+    ///
+    /// The caller must know that the log has served the other handle since it first served this one.
+    fn adopt_position(&self, position: LogPosition) -> bool {
+        self.get_lineage().contains(position)
     }
 
     /// Returns the LSN of a commit that is at least `retention` old, or 0. It never blocks.

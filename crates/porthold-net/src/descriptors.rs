@@ -17,6 +17,8 @@ const FIXED_COUNT: usize = 32;
 const COUNT_PER_WORKER: usize = 4;
 /// The status, subscription, write, bulk and Raft streams to one log node, and their replacements.
 const COUNT_PER_LOG_NODE: usize = 8;
+/// A compute's connections to its parent relay, and to the replacements that it tries.
+const RELAY_PARENT_COUNT: usize = 6;
 /// A socket and a timer.
 const COUNT_PER_READ_CONNECTION: usize = 2;
 /// With fewer descriptors left for ports and data files, a node does not start.
@@ -75,6 +77,7 @@ impl DescriptorBudget {
         };
         let reserved_count = FIXED_COUNT
             + COUNT_PER_LOG_NODE * log_count
+            + if role.is_compute() { RELAY_PARENT_COUNT } else { 0 }
             + COUNT_PER_WORKER * worker_count
             + COUNT_PER_READ_CONNECTION * read_connection_count;
         let required_count = reserved_count + MIN_SHARED_COUNT;

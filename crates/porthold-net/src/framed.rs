@@ -13,10 +13,11 @@ use porthold_protocol::frame::FrameCodec;
 use porthold_protocol::log_codec::check_database;
 use porthold_protocol::wire;
 use prost::Message;
+use tokio::io::AsyncReadExt;
 use tokio_util::codec::Framed;
 
 use crate::isolation::PeerStream;
-use crate::{Access, Transport};
+use crate::{Access, ConnectionPermit, Stream, Transport};
 
 /// The first byte of a framed connection. HTTP/2 starts with `P`.
 pub(crate) const FRAMED_MARKER: u8 = 0;
@@ -66,15 +67,37 @@ impl Transport {
         if refusal.is_empty() { Ok(connection) } else { Err(wire::decode_error(&refusal)) }
     }
 
+    /// Reads the first byte of an accepted `stream`, on a port that serves HTTP beside `service`.
+    /// Serves a framed connection, which requires the read-write token, to its end. Returns any
+    /// other, which isolation does not stall, so that a command can end it.
+    pub async fn divert_framed(
+        &self,
+        mut stream: Stream,
+        permit: &Arc<ConnectionPermit>,
+        service: Option<FramedService>,
+    ) -> Option<PeerStream> {
+        let first_byte = stream.read_u8().await.ok()?;
+        if let (FRAMED_MARKER, Some(service)) = (first_byte, service) {
+            let stream = PeerStream::new(stream, self.isolation.clone(), Some(permit.clone()));
+            let _ = self.clone().serve_framed(stream, service, Access::ReadWrite).await;
+            return None;
+        }
+        let mut stream = PeerStream::new(stream, Arc::default(), None);
+        stream.first_byte = Some(first_byte);
+        Some(stream)
+    }
+
     /// Authenticates a connection whose marker was read, and serves it. The listener bounds the wait.
     pub(crate) async fn serve_framed(
         self,
         stream: PeerStream,
         service: FramedService,
+        required_access: Access,
     ) -> Result<()> {
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         let hello = read_frame(&mut connection).await?;
-        let outcome = self.admit_client(&hello, connection.get_ref(), service.database);
+        let outcome =
+            self.admit_client(&hello, connection.get_ref(), service.database, required_access);
         let refusal = outcome.clone().err().map(|error| wire::Error::from(error).encode_to_vec());
         connection
             .send(&refusal.unwrap_or_default()[..])
@@ -85,13 +108,22 @@ impl Transport {
         Ok(())
     }
 
-    fn admit_client(&self, hello: &[u8], stream: &PeerStream, database: DatabaseId) -> Result<()> {
+    fn admit_client(
+        &self,
+        hello: &[u8],
+        stream: &PeerStream,
+        database: DatabaseId,
+        required_access: Access,
+    ) -> Result<()> {
         let Some((named_database, [is_node, token @ ..])) = hello.split_first_chunk::<16>() else {
             return Err(Error::Invalid(format!("the first frame has {} bytes", hello.len())));
         };
         let access = self.credentials().authenticate(Some(token));
         let access =
             access.ok_or_else(|| Error::Unauthorized("the token is missing or wrong".into()))?;
+        if access < required_access {
+            return Err(Error::Unauthorized("the connection requires the read-write token".into()));
+        }
         check_database(named_database, database)?;
         stream.establish(access == Access::ReadWrite && *is_node == 1)
     }

@@ -64,9 +64,9 @@ impl PeerStream {
     pub(crate) fn new(
         stream: Stream,
         isolation: Arc<Isolation>,
-        permit: Option<ConnectionPermit>,
+        permit: Option<Arc<ConnectionPermit>>,
     ) -> Self {
-        Self { stream, first_byte: None, isolation, healed: None, permit: permit.map(Arc::new) }
+        Self { stream, first_byte: None, isolation, healed: None, permit }
     }
 
     /// Marks an accepted connection as authenticated, or fails if its port is full.

@@ -126,7 +126,11 @@ impl Transport {
             std::future::ready(match (stream, &framed) {
                 (Ok(mut stream), Some(service)) if stream.first_byte == Some(FRAMED_MARKER) => {
                     stream.first_byte = None;
-                    framed_tasks.spawn(transport.clone().serve_framed(stream, service.clone()));
+                    framed_tasks.spawn(transport.clone().serve_framed(
+                        stream,
+                        service.clone(),
+                        Access::ReadOnly,
+                    ));
                     None
                 }
                 (stream, _) => Some(stream),
@@ -154,7 +158,7 @@ impl Transport {
     ) -> io::Result<PeerStream> {
         let handshake = self.credentials().accept(TcpStream::from_std(socket)?);
         let stream = permit.run_until_evicted(handshake).await.ok_or(io::ErrorKind::TimedOut)??;
-        let mut stream = PeerStream::new(stream, self.isolation, Some(permit));
+        let mut stream = PeerStream::new(stream, self.isolation, Some(permit.into()));
         stream.first_byte = Some(stream.read_u8().await?);
         Ok(stream)
     }

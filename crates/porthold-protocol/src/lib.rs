@@ -4,6 +4,7 @@ mod admin;
 pub mod frame;
 pub mod log_codec;
 pub mod page_reads;
+pub mod relay;
 pub mod wire;
 
 pub use admin::{

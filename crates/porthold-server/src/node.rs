@@ -10,7 +10,7 @@ use porthold_protocol::{
     AdminCommand, ExplainRequest, HotListRequest, NodeStatus, ReadExplanation,
 };
 
-use porthold_net::{IsolationCause, Transport};
+use porthold_net::{FramedService, IsolationCause, Transport};
 
 /// The file in which a compute saves its hot list, in [`NodeContext::data_directory`].
 pub const HOT_LIST_FILE_NAME: &str = "hot-pages";
@@ -43,6 +43,11 @@ pub trait Node: Send + Sync + 'static {
     /// Returns what the node is cut off from, without blocking. It has meaning only while the node
     /// is [`NodeState::Running`].
     fn find_isolation(&self) -> Option<IsolationCause>;
+
+    /// Returns what the admin port does with framed connections from other nodes.
+    fn get_peer_service(&self) -> Option<FramedService> {
+        None
+    }
 
     /// Executes `command`, or fails with `Error::Invalid` if it does not apply to this role.
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>>;

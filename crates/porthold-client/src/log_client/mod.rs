@@ -22,8 +22,8 @@ use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
-    Error, Lineage, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges,
-    PageChangesRequest, PageRecord, Result, Shard, ShardBatch, WriterIdentity,
+    Error, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter, Lsn,
+    PageChanges, PageChangesRequest, PageRecord, Result, Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -270,6 +270,10 @@ impl LogService for LogClient {
 
     fn get_lineage(&self) -> Lineage {
         self.nodes.observation.get_lineage()
+    }
+
+    fn adopt_position(&self, position: LogPosition) -> bool {
+        self.nodes.observation.adopt_position(position)
     }
 
     fn find_expired_lsn(&self, retention: Duration) -> Lsn {

@@ -82,6 +82,16 @@ impl Observation {
         Ok(())
     }
 
+    /// Records a committed `position` that a relay has sent, unless the lineage lacks it.
+    pub fn adopt_position(&self, position: LogPosition) -> bool {
+        let history = &mut *self.history.write();
+        let is_known = history.lineage.contains(position);
+        if is_known && position.lsn > history.position.lsn {
+            history.position = position;
+        }
+        is_known
+    }
+
     /// Restores the position from `path`. A missing or damaged file is only less evidence.
     pub fn load_position(&self, path: &Path, database: DatabaseId) {
         if let Ok(bytes) = std::fs::read(path)

@@ -1,4 +1,4 @@
-//! The HTTP admin port: health checks, metrics, status and commands.
+//! The HTTP admin port: health checks, metrics, status and commands. A compute relays the log on it too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,7 +29,7 @@ use super::metrics::{collect_process_metrics, format_prometheus};
 
 /// The time for the TLS handshake and a health check, or the header of an authenticated request.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each connection carries one request, so this bounds a slow client.
+/// Each HTTP connection carries one request, so this bounds a slow client.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Refusal = (StatusCode, String);
@@ -92,9 +92,9 @@ impl AdminServer {
         loop {
             let (socket, permit) = listener.accept_connection().await;
             let (server, router, permit) = (self.clone(), router.clone(), Arc::new(permit));
-            tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, async move {
+            tokio::spawn(async move {
                 permit.run_until_evicted(server.serve_connection(socket, &permit, router)).await;
-            }));
+            });
         }
     }
 
@@ -105,6 +105,10 @@ impl AdminServer {
         router: Router,
     ) {
         let Ok(stream) = self.transport.credentials().accept(socket).await else { return };
+        let service = self.role.get_peer_service();
+        let Some(stream) = self.transport.divert_framed(stream, permit, service).await else {
+            return;
+        };
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(permit.clone());
@@ -116,7 +120,7 @@ impl AdminServer {
             .keep_alive(false)
             .half_close(true)
             .serve_connection(TokioIo::new(stream), service);
-        if let Err(error) = connection.await {
+        if let Ok(Err(error)) = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await {
             tracing::debug!(%error, "an admin connection failed");
         }
     }

@@ -182,8 +182,12 @@ fn reload_addresses(
         initial.database
     );
     let redirects = (initial.nodes.iter())
-        .filter_map(|node| {
-            Some((node.address.clone(), current.find_node(&node.name)?.address.clone()))
+        .filter_map(|node| Some((node, current.find_node(&node.name)?)))
+        .flat_map(|(old, new)| {
+            [(&old.address, &new.address), (&old.admin_address, &new.admin_address)]
+        })
+        .map(|(initial_address, current_address)| {
+            (initial_address.clone(), current_address.clone())
         })
         .filter(|(initial_address, current_address)| initial_address != current_address)
         .collect();

@@ -12,6 +12,7 @@ mod late_attempts;
 mod lifecycle;
 mod prewarm;
 mod readiness;
+mod relays;
 mod restored_history;
 mod unavailable_pages;
 mod units;

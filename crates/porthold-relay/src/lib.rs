@@ -1,0 +1,152 @@
+//! Relays the log from replica to replica, so that the log's egress does not grow with the fleet.
+//!
+//! [`RelayedLog`] wraps a compute's [`LogService`]. It uses only that trait, a [`RelayNetwork`] and
+//! Tokio's clock, so the simulation runs it unchanged. `docs/relays.md` describes the behavior.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `topology` | Computes each compute's parents from the membership |
+//! | `subscription` | Chooses among the parents and the log |
+//! | `source` | Verifies what a relay sends |
+//! | `buffer`, `server` | Keep the newest records, and send them to the children |
+
+mod buffer;
+mod link;
+mod server;
+mod shared;
+mod source;
+mod subscription;
+mod topology;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use porthold_core::{
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
+    Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter, Lsn, PageChanges,
+    PageChangesRequest, Result, WriterIdentity,
+};
+
+pub use crate::link::{Connection, Link, RelayNetwork};
+use crate::shared::Shared;
+pub use crate::topology::TreePosition;
+
+/// The most children of a relay: its own, and those of two lost relays.
+const MAX_CHILD_COUNT: usize = 3 * topology::FAN_OUT;
+
+/// A [`LogService`] whose subscription comes from a parent, and is passed on to children.
+///
+/// It has one subscription at a time, which advances only while it is polled.
+#[derive(Clone)]
+pub struct RelayedLog(Arc<Shared>);
+
+impl RelayedLog {
+    /// Wraps `log` for the compute at `tree`, whose children may use `connection_limit` connections.
+    pub fn new(
+        log: Arc<dyn LogService>,
+        network: Arc<dyn RelayNetwork>,
+        tree: TreePosition,
+        connection_limit: usize,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            log,
+            network,
+            is_relay: tree.is_relay.into(),
+            tree,
+            max_child_count: MAX_CHILD_COUNT.min(connection_limit),
+            buffer: Default::default(),
+            parent_index: Default::default(),
+            counters: Default::default(),
+        }))
+    }
+
+    /// Serves a connection from another compute, until either side ends it.
+    pub async fn serve_child(&self, link: Link) {
+        server::serve_child(&self.0, link).await;
+    }
+
+    /// Adds the `relay_` metrics.
+    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+        self.0.collect_metrics(metrics);
+    }
+}
+
+impl LogIndex for RelayedLog {
+    fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
+        self.0.log.read_page_changes(request)
+    }
+
+    fn read_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<ChangedPages>> {
+        self.0.log.read_changed_pages(after_lsn, through_lsn, deadline)
+    }
+
+    fn read_compact_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CompactChangedPages>> {
+        self.0.log.read_compact_changed_pages(after_lsn, through_lsn, deadline)
+    }
+}
+
+impl LogService for RelayedLog {
+    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
+        self.0.log.read_status(deadline)
+    }
+
+    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
+        subscription::subscribe(self.0.clone(), start_lsn)
+    }
+
+    fn open_writer(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
+        self.0.log.open_writer(previous_epoch, identity, deadline)
+    }
+
+    fn read_commit_ids(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxStream<'static, Result<CommitIdBatch>> {
+        self.0.log.read_commit_ids(after_lsn, through_lsn, deadline)
+    }
+
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        self.0.log.find_commit_id(id, through_lsn, deadline)
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        self.0.log.get_lineage()
+    }
+
+    fn adopt_position(&self, position: LogPosition) -> bool {
+        self.0.log.adopt_position(position)
+    }
+
+    fn find_expired_lsn(&self, retention: Duration) -> Lsn {
+        self.0.log.find_expired_lsn(retention)
+    }
+
+    fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
+        self.0.log.report_durable_lsn(node, lsn);
+    }
+}

@@ -1,0 +1,52 @@
+//! What relays require of a network. A node supplies TCP, and the simulation its own.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use porthold_core::{Error, Result};
+use porthold_protocol::relay::RelayMessage;
+
+/// An ordered, authenticated connection that carries whole messages.
+pub trait Connection: Send + 'static {
+    /// Sends `body`, and waits while the connection is congested.
+    fn send_frame(&mut self, body: Bytes) -> BoxFuture<'_, Result<()>>;
+
+    /// Returns the next message, or an error once the connection has closed.
+    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>>;
+}
+
+/// Opens connections to other computes, each of which passes its end to
+/// [`RelayedLog::serve_child`](crate::RelayedLog::serve_child).
+pub trait RelayNetwork: Send + Sync + 'static {
+    /// Connects to the compute `name`. The caller bounds the wait.
+    fn connect_relay<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Link>>;
+}
+
+/// One end of a connection between a child and a relay.
+pub struct Link(Box<dyn Connection>);
+
+impl Link {
+    /// Wraps `connection`.
+    pub fn new(connection: impl Connection) -> Self {
+        Self(Box::new(connection))
+    }
+
+    pub(crate) async fn send_message(&mut self, message: &RelayMessage) -> Result<()> {
+        self.0.send_frame(message.encode()).await
+    }
+
+    /// Returns a refusal as [`Error::Unavailable`]: a relay's error says nothing about the log.
+    /// Cancel safe.
+    pub(crate) async fn read_message(&mut self) -> Result<RelayMessage> {
+        match RelayMessage::decode(poll_fn(|context| self.0.poll_frame(context)).await?)? {
+            RelayMessage::Refused(error) => Err(Error::Unavailable(format!("refused: {error}"))),
+            message => Ok(message),
+        }
+    }
+}
+
+pub(crate) fn describe_unexpected(expected: &str) -> Error {
+    Error::Corrupt(format!("unexpected relay message, expected {expected}"))
+}

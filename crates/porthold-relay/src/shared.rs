@@ -1,0 +1,74 @@
+//! The state that a compute's subscription and its children share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use porthold_core::{Deadline, Error, LogPosition, LogService, Result};
+use tokio::sync::watch;
+
+use crate::buffer::RecordBuffer;
+use crate::{RelayNetwork, TreePosition};
+
+pub(crate) struct Shared {
+    /// The compute's own handle, from which alone it learns the log's lineage.
+    pub log: Arc<dyn LogService>,
+    pub network: Arc<dyn RelayNetwork>,
+    pub tree: TreePosition,
+    /// Whether records are buffered. A request sets it, since replicas can be added at any time.
+    pub is_relay: AtomicBool,
+    pub max_child_count: usize,
+    /// The buffer of the newest subscription. It is closed once that has ended, as on a primary.
+    pub buffer: Mutex<Option<watch::Receiver<RecordBuffer>>>,
+    /// The index in `tree.parents` of the relay that supplies the records, if one does.
+    pub parent_index: watch::Sender<Option<usize>>,
+    pub counters: Counters,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub children: AtomicU64,
+    pub switches: AtomicU64,
+    pub received_bytes: AtomicU64,
+    pub sent_bytes: AtomicU64,
+    pub sent_messages: AtomicU64,
+    pub rejected_messages: AtomicU64,
+}
+
+impl Shared {
+    /// Fails unless a relayed `position` belongs to this compute's history (invariant 12).
+    pub async fn verify_position(&self, position: LogPosition, deadline: Deadline) -> Result<()> {
+        if !self.log.adopt_position(position) {
+            // The epoch may be newer than this handle's lineage, which a status updates.
+            self.log.read_status(deadline).await?;
+            if !self.log.adopt_position(position) {
+                let lsn = position.lsn;
+                return Err(Error::Corrupt(format!("relayed lsn={lsn} is of another history")));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+        let counters = &self.counters;
+        for (name, counter) in [
+            ("relay_children", &counters.children),
+            ("relay_switches_total", &counters.switches),
+            ("relay_received_bytes_total", &counters.received_bytes),
+            ("relay_sent_bytes_total", &counters.sent_bytes),
+            ("relay_sent_messages_total", &counters.sent_messages),
+            ("relay_rejected_messages_total", &counters.rejected_messages),
+        ] {
+            metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
+        }
+        let parent_index = *self.parent_index.borrow();
+        let parent_number = parent_index
+            .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
+        let is_subscribed = self.buffer.lock().as_ref().is_some_and(|it| it.has_changed().is_ok());
+        let is_on_fallback = is_subscribed && self.tree.level > 0 && parent_index != Some(0);
+        metrics.insert("relay_level".into(), self.tree.level.into());
+        metrics.insert("relay_parent".into(), parent_number.map_or(-1.0, f64::from));
+        metrics.insert("relay_is_on_fallback".into(), is_on_fallback.into());
+    }
+}
