@@ -15,7 +15,7 @@ use crate::frames::{FramePool, FrameTable};
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::miss::{Admission, FlightTable, FragmentPolicy, Prefetcher, ScanDetector};
+use crate::miss::{Admission, FlightTable, FragmentPolicy, PageSetGate, Prefetcher, ScanDetector};
 use crate::sampling::{ReadSample, spawn_tuner};
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, CacheWriter, Snapshot};
@@ -46,6 +46,7 @@ pub(crate) struct Shared {
     pub(crate) publication: CachePadded<Notify>,
     pub(crate) state: CachePadded<Mutex<State>>,
     pub(crate) admission: CachePadded<Admission>,
+    pub(crate) page_set_gate: Arc<PageSetGate>,
     pub(crate) prefetcher: Prefetcher,
     pub(crate) scans: CachePadded<Mutex<ScanDetector>>,
     pub(crate) config: CacheConfig,
@@ -116,6 +117,7 @@ impl Cache {
                 skip_count: 0,
             })),
             admission: CachePadded::new(Admission::new(config.seed)),
+            page_set_gate: PageSetGate::new(),
             prefetcher: Prefetcher::default(),
             scans: CachePadded::new(Mutex::new(ScanDetector::new())),
             has_page_reads: AtomicBool::new(services.log.is_some()),

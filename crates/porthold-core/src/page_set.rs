@@ -17,10 +17,17 @@ const MAX_LOW_BITS: u32 = 56;
 pub struct PageSet {
     bytes: Bytes,
     page_count: usize,
-    /// The last page of each block.
-    last_pages: Vec<u64>,
-    /// Where each block starts in `bytes`.
-    block_offsets: Vec<usize>,
+    blocks: Vec<Block>,
+    /// Entry `page >> directory_shift` is the first block that can hold `page`.
+    directory: Vec<usize>,
+    directory_shift: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Block {
+    last_page: u64,
+    /// Where the block starts in `bytes`.
+    offset: usize,
 }
 
 impl PageSet {
@@ -33,21 +40,36 @@ impl PageSet {
         let corrupt = || Error::Corrupt(format!("malformed page set with page_count={page_count}"));
         let mut set = Self { bytes, page_count, ..Self::default() };
         let mut offset = 0;
-        for block in 0..page_count.div_ceil(BLOCK_LENGTH) {
-            set.block_offsets.push(offset);
-            let mut pages = set.read_block(block).ok_or_else(corrupt)?;
+        for index in 0..page_count.div_ceil(BLOCK_LENGTH) {
+            let mut pages = set.read_block(index, offset).ok_or_else(corrupt)?;
             let mut last_page = pages.next().ok_or_else(corrupt)?;
-            let mut is_ascending = set.last_pages.last().is_none_or(|&page| page < last_page);
+            let mut is_ascending =
+                set.blocks.last().is_none_or(|block| block.last_page < last_page);
             for page in &mut pages {
                 is_ascending &= std::mem::replace(&mut last_page, page) < page;
             }
             if !is_ascending || pages.remaining_count > 0 {
                 return Err(corrupt());
             }
-            offset += pages.unary_bit.div_ceil(8);
-            set.last_pages.push(last_page);
+            let block_bytes = pages.unary_bit.div_ceil(8);
+            set.blocks.push(Block { last_page, offset });
+            offset += block_bytes;
         }
-        if offset == set.bytes.len() { Ok(set) } else { Err(corrupt()) }
+        if offset == set.bytes.len() { Ok(set.build_directory()) } else { Err(corrupt()) }
+    }
+
+    /// Gives the directory an entry for every 2 to 4 blocks, whose `Block`s share a cache line.
+    fn build_directory(mut self) -> Self {
+        let Some(&Block { last_page, .. }) = self.blocks.last() else { return self };
+        let entry_limit = (self.blocks.len() as u64 / 2).max(2);
+        self.directory_shift = (last_page / entry_limit).max(1).ilog2() + 1;
+        for (index, block) in self.blocks.iter().enumerate() {
+            self.directory.resize((block.last_page >> self.directory_shift) as usize + 1, index);
+        }
+        self.directory.push(self.blocks.len() - 1);
+        self.directory.shrink_to_fit();
+        self.blocks.shrink_to_fit();
+        self
     }
 
     /// Returns the encoded pages.
@@ -67,32 +89,38 @@ impl PageSet {
 
     /// Returns whether `page` is in the set. It decodes part of one block.
     pub fn contains(&self, PageId(page): PageId) -> bool {
-        let block = self.last_pages.partition_point(|&last_page| last_page < page);
-        self.read_block(block).and_then(|mut pages| pages.find(|&member| member >= page))
-            == Some(page)
+        let entry = (page >> self.directory_shift) as usize;
+        let Some(&[first, last, ..]) = self.directory.get(entry..) else { return false };
+        let index =
+            first + self.blocks[first..last].partition_point(|block| block.last_page < page);
+        self.list_block(index).find(|&member| member >= page) == Some(page)
     }
 
     /// Returns the pages, ascending.
     pub fn iter(&self) -> impl Iterator<Item = PageId> + Send {
-        (0..self.last_pages.len()).filter_map(|block| self.read_block(block)).flatten().map(PageId)
+        (0..self.blocks.len()).flat_map(|index| self.list_block(index)).map(PageId)
     }
 
     /// Returns the memory of the encoded pages and their index.
     pub fn count_memory_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.last_pages) + size_of_val(&*self.block_offsets)
+        self.bytes.len() + size_of_val(&*self.blocks) + size_of_val(&*self.directory)
     }
 
-    /// Returns `None` if there is no such block, or its parameter is missing or out of range.
-    fn read_block(&self, block: usize) -> Option<BlockReader<'_>> {
-        let bytes = self.bytes.get(*self.block_offsets.get(block)?..)?;
+    fn list_block(&self, index: usize) -> BlockReader<'_> {
+        self.read_block(index, self.blocks[index].offset).expect("the block was verified")
+    }
+
+    /// Returns `None` if the parameter of block `index`, at `offset`, is missing or out of range.
+    fn read_block(&self, index: usize, offset: usize) -> Option<BlockReader<'_>> {
+        let bytes = &self.bytes[offset..];
         let low_bits =
             bytes.first().map(|&bits| bits.into()).filter(|&bits| bits <= MAX_LOW_BITS)?;
-        let remaining_count = BLOCK_LENGTH.min(self.page_count - block * BLOCK_LENGTH);
+        let remaining_count = BLOCK_LENGTH.min(self.page_count - index * BLOCK_LENGTH);
         let unary_offset = 1 + (remaining_count * low_bits as usize).div_ceil(8);
         Some(BlockReader {
             bytes,
             remaining_count,
-            previous_page: block.checked_sub(1).map_or(u64::MAX, |block| self.last_pages[block]),
+            previous_page: self.blocks[..index].last().map_or(u64::MAX, |block| block.last_page),
             low_bits,
             low_bit: 8,
             unary_bit: unary_offset * 8,
@@ -200,14 +228,14 @@ impl PageSetBuilder {
         if !self.gaps.is_empty() {
             self.encode_block();
         }
-        PageSet { bytes: self.bytes.into_boxed_slice().into(), ..self.set }
+        PageSet { bytes: self.bytes.into_boxed_slice().into(), ..self.set }.build_directory()
     }
 
     fn encode_block(&mut self) {
         let mean_gap = self.gaps.iter().sum::<u64>() / self.gaps.len() as u64;
         let low_bits = mean_gap.max(1).ilog2().min(MAX_LOW_BITS);
-        self.set.block_offsets.push(self.bytes.len());
-        self.set.last_pages.extend(self.last_page);
+        let offset = self.bytes.len();
+        self.set.blocks.extend(self.last_page.map(|last_page| Block { last_page, offset }));
         self.set.page_count += self.gaps.len();
         self.bytes.push(low_bits as u8);
 

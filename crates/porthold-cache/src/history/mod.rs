@@ -128,6 +128,13 @@ impl History {
         self.start_lsn = interval.start;
     }
 
+    /// Returns whether the tail provably holds every change to `page` above `after_lsn`.
+    pub(crate) fn is_tail_complete(&self, page: PageId, after_lsn: Lsn) -> bool {
+        // The first test avoids a lookup in the index.
+        self.evicted_lsn.max(self.get_untracked_bound(page)) <= after_lsn
+            || self.get_tail_floor(page) <= after_lsn
+    }
+
     /// Returns an LSN above which the tail holds every change to `page`.
     pub(crate) fn get_tail_floor(&self, page: PageId) -> Lsn {
         self.get_index_bound(page).min(self.evicted_lsn).max(self.get_untracked_bound(page))
@@ -175,9 +182,7 @@ impl History {
         page: PageId,
         after_lsn: Lsn,
     ) -> Option<TailRecords<'_>> {
-        // The first test avoids a lookup in the index.
-        let is_complete = self.evicted_lsn.max(self.get_untracked_bound(page)) <= after_lsn
-            || self.get_tail_floor(page) <= after_lsn;
+        let is_complete = self.is_tail_complete(page, after_lsn);
         let (bound, records) =
             is_complete.then(|| self.walk_tail(page, after_lsn, after_lsn, Lsn(u64::MAX)))?;
         (bound == after_lsn).then_some(records)

@@ -147,7 +147,7 @@ impl Snapshot<'_> {
         page: PageId,
         options: ReadOptions,
     ) -> Option<LoadPlan> {
-        if state.history.get_tail_floor(page) <= self.lsn {
+        if state.history.is_tail_complete(page, self.lsn) {
             return None;
         }
         let plan = LoadPlan::new(&self.cache.0, state, page, self.cache.visible_lsn(), options);

@@ -10,6 +10,7 @@ use futures::future::{Either, select};
 use porthold_core::{
     Error, Lsn, PageChangesRequest, PageId, PageImage, PageRecord, Priority, Result,
 };
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::budget::Reservation;
@@ -130,9 +131,39 @@ impl LoadPlan {
         reservation.map(Some).inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))
     }
 
+    /// Returns whether the load asks the log for records, if nothing fails.
+    fn needs_log(&self) -> bool {
+        self.may_read_log
+            && match &self.surviving_image {
+                Some(image) => image.through_lsn < self.required_lsn,
+                None => !self.is_service_ready(),
+            }
+    }
+
+    /// Waits at the gate, and then lowers `required_lsn` as far as the page sets now allow.
+    async fn wait_for_page_sets<'a>(
+        &mut self,
+        shared: &'a Shared,
+    ) -> Result<Option<SemaphorePermit<'a>>> {
+        let slot = shared.page_set_gate.admit_load(self.options).await;
+        let slot = slot.inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
+        self.applied_lsn = shared.services.pages.get_applied_lsn(self.page);
+        // With `base_lsn` at the end no record is listed, so the page is unchanged above the bound.
+        let lsn = self.required_lsn;
+        self.required_lsn = shared.state.lock().history.split_changes(self.page, lsn, lsn).0;
+        Ok(slot)
+    }
+
     /// Returns an image whose `through_lsn` is the plan's LSN.
     pub(super) async fn load(mut self, shared: &Shared) -> Result<PageImage> {
         let _reservation = self.reserve_records(shared)?;
+        let gate = &shared.page_set_gate;
+        if let Some(applied_lsn) = self.applied_lsn.filter(|_| !self.is_service_ready()) {
+            gate.record_applied_lsn(applied_lsn);
+        }
+        let is_gated =
+            self.needs_log() && self.options.priority != Priority::Commit && gate.is_closed();
+        let _slot = if is_gated { Box::pin(self.wait_for_page_sets(shared)).await? } else { None };
         let surviving_image = self.surviving_image.take();
         let is_surviving = surviving_image.is_some();
         // Boxing the rare paths keeps the future of an ordinary miss small.

@@ -8,6 +8,7 @@
 //! | `fragment` | Chooses between the whole page and the bytes that a commit reads |
 //! | `fetch` | Sends one request to the page service |
 //! | `admission` | Limits fetches in flight and waiting misses, and refuses excess reads early |
+//! | `page_set_gate` | Limits per-page log reads while page sets are loading |
 //! | `budget` | Counts what waiting work holds |
 //! | `prefetch` | Loads pages that nothing waits for |
 //! | `readahead` | Detects sequential scans |
@@ -18,6 +19,7 @@ mod fetch;
 mod flight;
 mod fragment;
 mod load;
+mod page_set_gate;
 mod prefetch;
 mod readahead;
 mod sharing;
@@ -26,5 +28,6 @@ pub(crate) use admission::{Admission, MAX_CONCURRENT_MISSES, MAX_SMALL_READ_MISS
 pub(crate) use flight::FlightTable;
 pub(crate) use fragment::FragmentPolicy;
 pub(crate) use load::LoadPlan;
+pub(crate) use page_set_gate::{ClosedGate, PageSetGate};
 pub(crate) use prefetch::Prefetcher;
 pub(crate) use readahead::ScanDetector;

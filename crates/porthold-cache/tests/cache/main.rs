@@ -11,4 +11,5 @@ mod overload;
 mod prefetch;
 mod restart;
 mod roll_forward;
+mod start_up;
 mod versions;
