@@ -99,7 +99,7 @@ impl Fault {
         Ok(nodes)
     }
 
-    fn select_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
+    pub(crate) fn select_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
         use FaultAction::{Heal, Lag, Restart, Resume, Start, WipeCache, WipeDisk};
         let action = self.action;
         if self.is_cold && !matches!(action, Start | Restart) {

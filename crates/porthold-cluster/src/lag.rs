@@ -2,19 +2,38 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use porthold_config::NodeConfig;
 use porthold_core::Lsn;
 use porthold_protocol::AdminCommand;
 use tokio::time::{Instant, sleep};
 
 use crate::retry::POLL_INTERVAL;
-use crate::{Cluster, Error, Filler, FillerProgress, ProcessState, Result};
+use crate::{Cluster, Error, Fault, FaultAction, Filler, FillerProgress, ProcessState, Result};
 
 /// A replica that makes no progress for this long has a fault of its own, such as stopped replay.
 const REPLAY_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Cluster {
+    /// Stops ingest on the page nodes that match `patterns`, or on all, until other clients' commits
+    /// have put them `bytes` behind, and then holds them there. It returns at once.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::apply_fault`] for `lag` with `bytes`.
+    pub async fn hold_lag(&self, patterns: &[String], bytes: u64) -> Result<()> {
+        let fault = Fault {
+            action: FaultAction::Lag,
+            nodes: patterns.to_vec(),
+            is_cold: false,
+            is_forced: false,
+            bytes: Some(ByteSize(bytes)),
+        };
+        let nodes = fault.select_nodes(&self.config)?;
+        self.broadcast_command(&nodes, AdminCommand::HoldLag { bytes }).await
+    }
+
     /// Stops ingest on `nodes`, writes filler until each is `bytes` behind, and holds them there.
     pub(crate) async fn build_lag(
         &self,

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,20 @@ pub struct Interval {
     pub offset_us: u64,
     /// The scenario time at which the clock stops. Requests scheduled for it are not sent yet.
     pub limit_us: u64,
+}
+
+/// A time at which the scenario's clock started to run.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockStart {
+    pub scenario_us: u64,
+    pub unix_us: u64,
+}
+
+impl std::fmt::Display for ClockStart {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [scenario_s, unix_s] = [self.scenario_us, self.unix_us].map(|time| time as f64 / 1e6);
+        write!(formatter, "{scenario_s:.2} s: the clock runs from Unix time {unix_s:.3}")
+    }
 }
 
 /// The scenario's clock is stopped at 0 until the first interval is set.
@@ -49,9 +63,17 @@ impl Clock {
         Interval { offset_us: self.offset_us.load(Relaxed), limit_us }
     }
 
-    pub fn set_interval(&self, interval: Interval) {
+    /// Returns when the clock starts to run, if `interval` restarts it.
+    pub fn set_interval(&self, interval: Interval) -> Option<ClockStart> {
+        let previous = self.get_interval();
         self.offset_us.store(interval.offset_us, Relaxed);
         self.limit_us.store(interval.limit_us, Release);
+        (interval.offset_us != previous.offset_us).then(|| {
+            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let real_us = previous.limit_us + interval.offset_us;
+            let unix_us = (now.as_micros() as u64 + real_us).saturating_sub(self.get_real_us());
+            ClockStart { scenario_us: previous.limit_us, unix_us }
+        })
     }
 
     /// Sleeps until `scenario_us`, which must not be past the current interval's limit.

@@ -7,19 +7,21 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use porthold_cluster::{Cluster, StartOptions};
 use porthold_config::{ClusterConfig, ClusterSpec};
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cores::reserve_cores;
 use crate::history_directory::HistoryDirectory;
 use crate::load::{LoadPlan, Share, list_computes};
-use crate::peers::{Message, Peer};
 use crate::progress::ProgressLine;
 use crate::report::Report;
 use crate::run::{Bench, RunKind, read_end_lsn};
 use crate::scenario::{Scenario, list_built_in_names};
 use crate::search::{search_rate, validate_search};
+use crate::shares::{Follower, follow_coordinator};
 use crate::trace::Trace;
 
 const EXIT_BROKEN_PROMISE: u8 = 1;
@@ -63,7 +65,7 @@ pub struct BenchArguments {
     /// Use this running cluster, created with --disposable, instead of starting one
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
-    /// Drive one share of the load; share 0 coordinates and checks all of them
+    /// Drive one share of the load; share 0 coordinates and writes the report
     #[arg(long, value_name = "INDEX/COUNT", requires_all = ["cluster", "coordinator"])]
     share: Option<Share>,
     /// The address on which share 0 listens for the other shares
@@ -220,26 +222,27 @@ async fn run_on_cluster(
         progress.print_event(format_args!("error: {error:#}"));
         return Ok(EXIT_BAD_INPUT);
     }
-    let peers = match &arguments.coordinator {
-        None => Vec::new(),
-        Some(address) if share.index == 0 => {
-            progress.show_stage("waiting for the other shares");
-            Peer::accept_peers(address, share.count, scenario, database).await?
-        }
-        Some(address) => vec![Peer::join_coordinator(address, share, scenario, database).await?],
-    };
+    let (mut listener, mut followers) = (None, Vec::new());
+    if let Some(address) = arguments.coordinator.as_ref().filter(|_| share.index == 0) {
+        progress.show_stage("waiting for the other shares");
+        let result = TcpListener::bind(address).await;
+        let listener =
+            listener.insert(result.with_context(|| format!("cannot listen on {address}"))?);
+        followers = Follower::accept_all(listener, share.count, scenario, database).await?;
+    }
     let mut bench = Bench {
         cluster,
         trace: inputs.trace.clone(),
         history,
         share,
-        peers,
+        listener,
+        followers,
         progress: progress.clone(),
         notes: inputs.notes.clone(),
         load_cpus: inputs.load_cpus.clone(),
     };
-    let (text, exit_code) = if share.index > 0 {
-        bench.follow_coordinator(scenario).await?
+    let (text, exit_code) = if let (1.., Some(address)) = (share.index, &arguments.coordinator) {
+        follow_coordinator(&bench, address, scenario).await?
     } else {
         let mut report = match arguments.search {
             true => search_rate(&mut bench, scenario).await?,
@@ -254,9 +257,7 @@ async fn run_on_cluster(
     progress.clear_line();
     // A closed pipe must not hide the exit code.
     let _ = std::io::stdout().write_all(text.as_bytes());
-    for peer in &mut bench.peers {
-        peer.send_message(&Message::Finished { text: text.clone(), exit_code }).await?;
-    }
+    join_all(bench.followers.into_iter().map(|other| other.send_report(&text, exit_code))).await;
     Ok(exit_code)
 }
 

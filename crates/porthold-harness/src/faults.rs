@@ -8,7 +8,7 @@ use porthold_cluster::{Cluster, FaultAction, Filler, FillerProgress};
 use serde::Serialize;
 use tokio::sync::{Mutex, broadcast};
 
-use crate::clock::Interval;
+use crate::clock::{ClockStart, Interval};
 use crate::corruption::corrupt_cache;
 use crate::filler_history::FillerHistory;
 use crate::history::{CommitRecord, Recorder};
@@ -49,6 +49,7 @@ pub struct FaultInjector<'a> {
     pub intervals: &'a broadcast::Sender<Interval>,
     pub filler: Mutex<(Filler, Recorder<CommitRecord>)>,
     pub events: parking_lot::Mutex<Vec<FaultEvent>>,
+    pub clock_starts: parking_lot::Mutex<Vec<ClockStart>>,
     pub end_us: u64,
     pub seed: u64,
 }
@@ -62,7 +63,10 @@ impl FaultInjector<'_> {
     }
 
     pub fn set_interval(&self, interval: Interval) {
-        self.load.clock.set_interval(interval);
+        if let Some(start) = self.load.clock.set_interval(interval) {
+            self.progress.print_event(start);
+            self.clock_starts.lock().push(start);
+        }
         // Without other load machines there is no receiver.
         let _ = self.intervals.send(interval);
     }
@@ -123,6 +127,9 @@ impl FaultInjector<'_> {
             return corrupt_cache(self.cluster, &self.cluster.find_compute(&fault.nodes[0])?, seed)
                 .await;
         }
+        if let (Action::HoldLag, Some(bytes)) = (fault.action, fault.bytes) {
+            return Ok(self.cluster.hold_lag(&fault.nodes, bytes.0).await?);
+        }
         let Some(cluster_fault) = fault.to_fault() else {
             return Ok(self.cluster.promote(&fault.nodes[0]).await?);
         };
@@ -150,8 +157,7 @@ impl FaultInjector<'_> {
         use FaultAction::{Heal, Isolate, Kill, Lag, Pause, Resume, Start};
         let mut errors = Vec::new();
         for (cause, action) in [(Pause, Resume), (Isolate, Heal), (Kill, Start), (Lag, Lag)] {
-            let is_needed =
-                self.events.lock().iter().any(|event| event.action == Action::Fault(cause));
+            let is_needed = self.events.lock().iter().any(|event| event.action.causes(cause));
             if is_needed && !(keeps_lag && cause == Lag) {
                 let bytes = (action == Lag).then_some(ByteSize(0));
                 let fault = ScheduledFault {

@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tempfile::NamedTempFile;
 
 use crate::layout::CommitNumber;
 use crate::request::QueryClass;
@@ -100,7 +101,7 @@ pub struct LowerBounds {
 pub struct QueryRecord {
     pub timing: Timing,
     pub class: QueryClass,
-    /// The compute that was sent the first step.
+    /// The compute that was sent the first step, or else the query's target.
     pub compute_index: u16,
     /// When the first step was sent.
     pub sent_us: u64,
@@ -136,7 +137,28 @@ pub struct CommitRecord {
     pub pages: SmallVec<[u64; 4]>,
 }
 
-/// A history file being written by a background thread, so that no load thread waits for the disk.
+/// A history file that is open for appending.
+pub struct HistoryFile {
+    file: File,
+    error_context: String,
+}
+
+impl HistoryFile {
+    pub fn create(path: &Path, database: DatabaseId) -> Result<Self> {
+        let error_context = format!("cannot write the history file {}", path.display());
+        let mut file = File::create_new(path).context(error_context.clone())?;
+        file.write_all(&FORMAT.encode_header(database)).context(error_context.clone())?;
+        Ok(Self { file, error_context })
+    }
+
+    pub fn append_block(&mut self, block: &[u8]) -> Result<()> {
+        let header = [u32::try_from(block.len())?, compute_checksum(block)].map(u32::to_le_bytes);
+        (self.file.write_all(header.as_flattened()).and_then(|()| self.file.write_all(block)))
+            .with_context(|| self.error_context.clone())
+    }
+}
+
+/// A history being written by a background thread, so that no load thread waits for the disk.
 pub struct HistoryWriter<T> {
     sender: SyncSender<Vec<u8>>,
     thread: JoinHandle<Result<()>>,
@@ -145,19 +167,15 @@ pub struct HistoryWriter<T> {
 
 impl<T> HistoryWriter<T> {
     pub fn create(path: &Path, database: DatabaseId) -> Result<Self> {
-        let context = format!("cannot write the history file {}", path.display());
-        let mut file = File::create_new(path).context(context.clone())?;
-        file.write_all(&FORMAT.encode_header(database)).context(context.clone())?;
+        let mut file = HistoryFile::create(path, database)?;
+        Ok(Self::forward_blocks(move |block| file.append_block(&block)))
+    }
+
+    /// Creates a writer that passes each block to `store_block`.
+    pub fn forward_blocks(store_block: impl FnMut(Vec<u8>) -> Result<()> + Send + 'static) -> Self {
         let (sender, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_BLOCKS);
-        let thread = std::thread::spawn(move || {
-            let result = receiver.into_iter().try_for_each(|block| {
-                file.write_all(&u32::try_from(block.len())?.to_le_bytes())?;
-                file.write_all(&compute_checksum(&block).to_le_bytes())?;
-                anyhow::Ok(file.write_all(&block)?)
-            });
-            result.context(context)
-        });
-        Ok(Self { sender, thread, record_type: PhantomData })
+        let thread = std::thread::spawn(move || receiver.into_iter().try_for_each(store_block));
+        Self { sender, thread, record_type: PhantomData }
     }
 
     pub fn create_recorder(&self) -> Recorder<T> {
@@ -188,7 +206,10 @@ impl<T: Serialize> Recorder<T> {
 }
 
 impl<T> Recorder<T> {
-    fn flush_block(&mut self) {
+    pub fn flush_block(&mut self) {
+        if self.block.is_empty() {
+            return;
+        }
         // Sending fails only after a write error, which `HistoryWriter::finish` reports.
         let _ = self.sender.send(std::mem::take(&mut self.block));
     }
@@ -198,6 +219,29 @@ impl<T> Drop for Recorder<T> {
     fn drop(&mut self) {
         self.flush_block();
     }
+}
+
+/// Returns a temporary file with the blocks of every history in `paths`.
+pub fn concatenate_histories(paths: &[PathBuf], database: DatabaseId) -> Result<NamedTempFile> {
+    let mut output = NamedTempFile::with_prefix("porthold-bench-")?;
+    output.write_all(&FORMAT.encode_header(database))?;
+    for path in paths {
+        let result = open_file(path, database)
+            .and_then(|mut reader| Ok(std::io::copy(&mut reader, output.as_file_mut())?));
+        result.with_context(|| {
+            format!("cannot copy {} to {}", path.display(), output.path().display())
+        })?;
+    }
+    Ok(output)
+}
+
+/// Returns a reader at the first block.
+fn open_file(path: &Path, database: DatabaseId) -> Result<BufReader<File>> {
+    let mut reader = BufReader::new(File::open(path)?);
+    let mut header = [0; FileFormat::HEADER_BYTES];
+    reader.read_exact(&mut header)?;
+    FORMAT.check_header(&header, database)?;
+    Ok(reader)
 }
 
 /// Calls `process_block` with the records of every block in `paths`, in parallel and in any order.
@@ -217,10 +261,7 @@ fn read_file<T: DeserializeOwned>(
     database: DatabaseId,
     process_block: &(impl Fn(Vec<T>) + Sync),
 ) -> Result<()> {
-    let mut reader = BufReader::new(File::open(path)?);
-    let mut header = [0; FileFormat::HEADER_BYTES];
-    reader.read_exact(&mut header)?;
-    FORMAT.check_header(&header, database)?;
+    let mut reader = open_file(path, database)?;
     std::iter::from_fn(|| read_block(&mut reader).transpose()).par_bridge().try_for_each(|block| {
         let block = block?;
         let (mut records, mut rest) = (Vec::new(), &block[..]);

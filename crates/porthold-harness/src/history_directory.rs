@@ -25,6 +25,11 @@ impl HistoryDirectory {
         self.0.join(format!("{run_number}-{share_index}.commits"))
     }
 
+    /// Returns the history of the commits that the coordinator sent for a failed share.
+    pub fn locate_taken_over_commits(&self, run_number: u32, share_index: usize) -> PathBuf {
+        self.0.join(format!("{run_number}-{share_index}-takeover.commits"))
+    }
+
     pub fn locate_queries(&self, run_number: u32, share_index: usize) -> PathBuf {
         self.0.join(format!("{run_number}-{share_index}.queries"))
     }

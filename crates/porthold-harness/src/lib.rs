@@ -19,7 +19,6 @@ mod layout;
 mod load;
 mod metrics;
 mod payments;
-mod peers;
 mod progress;
 mod protocol;
 mod read_back;
@@ -29,6 +28,7 @@ mod request;
 mod run;
 mod scenario;
 mod search;
+mod shares;
 mod trace;
 
 pub use command::{BenchArguments, run_bench};

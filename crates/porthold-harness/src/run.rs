@@ -1,31 +1,32 @@
 //! One run of a scenario on a serving cluster: load, faults, read-back and checking.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::future::try_join_all;
 use porthold_cluster::{Cluster, FaultAction};
 use porthold_config::Role;
+use tokio::net::TcpListener;
 use tokio::sync::{Mutex, broadcast};
 use tokio::task::spawn_blocking;
 
 use crate::chaos::run_chaos;
-use crate::check::{Checker, Statistics};
-use crate::clock::{Clock, Interval};
+use crate::check::{Checker, Findings, Statistics};
+use crate::clock::{Clock, ClockStart, Interval};
 use crate::faults::{FaultEvent, FaultInjector};
 use crate::history::{CommitRecord, HistoryWriter, QueryRecord};
 use crate::history_directory::HistoryDirectory;
 use crate::layout::create_filler;
 use crate::load::{Load, LoadContext, LoadPlan, LoadState, Share, list_computes};
 use crate::metrics::Metrics;
-use crate::peers::{Message, Peer};
 use crate::progress::ProgressLine;
-use crate::read_back::{read_back_pages, select_pages};
+use crate::protocol::classify_error;
+use crate::read_back::{ReadBack, read_back_pages, select_pages};
 use crate::recovery::choose_sample_period_us;
 use crate::report::{Report, RunResults};
 use crate::scenario::{Action, Scenario};
+use crate::shares::{Follower, check_shares};
 use crate::trace::Trace;
 
 /// A serving cluster and what every run on it needs.
@@ -34,8 +35,9 @@ pub struct Bench {
     pub trace: Option<Arc<Trace>>,
     pub history: HistoryDirectory,
     pub share: Share,
-    /// On the coordinator, the other load machines. On those, the coordinator.
-    pub peers: Vec<Peer>,
+    /// On the coordinator, its port and the other shares.
+    pub listener: Option<TcpListener>,
+    pub followers: Vec<Follower>,
     pub progress: Arc<ProgressLine>,
     /// Conditions that every report mentions.
     pub notes: Vec<String>,
@@ -51,18 +53,21 @@ pub enum RunKind {
     Final,
 }
 
-struct ActiveLoad {
-    load: Load,
-    thread_count: usize,
+pub struct ActiveLoad {
+    pub load: Load,
+    pub thread_count: usize,
     queries: HistoryWriter<QueryRecord>,
     commits: HistoryWriter<CommitRecord>,
 }
 
 impl ActiveLoad {
-    async fn finish(self) -> Result<()> {
+    /// Waits until every request has ended, and returns the first error reply of each kind.
+    pub async fn finish(self) -> Result<Vec<String>> {
+        let state = self.load.state.clone();
         self.load.finish().await?;
         self.queries.finish()?;
-        self.commits.finish()
+        self.commits.finish()?;
+        Ok(state.error_examples.list_messages())
     }
 }
 
@@ -71,6 +76,7 @@ pub struct Observations {
     pub end_us: u64,
     pub metrics: Metrics,
     pub events: Vec<FaultEvent>,
+    pub clock_starts: Vec<ClockStart>,
     /// Why `chaos` ended early.
     pub resume_error: Option<String>,
     pub error_examples: Vec<String>,
@@ -83,88 +89,88 @@ impl Bench {
     pub async fn run_scenario(&mut self, scenario: &Scenario, kind: RunKind) -> Result<Report> {
         let run_number = self.history.count_runs();
         let observations = self.drive_load(scenario, run_number, kind).await?;
-        let locate_files = |locate: fn(&HistoryDirectory, u32, usize) -> PathBuf| {
-            Vec::from_iter(
-                (0..self.share.count).map(|index| locate(&self.history, run_number, index)),
-            )
-        };
-        let commit_paths = locate_files(HistoryDirectory::locate_commits);
-        let query_paths = locate_files(HistoryDirectory::locate_queries);
         let check_start = Instant::now();
-
-        self.progress.show_stage("building the model");
-        let (config, all_commit_paths) = (self.cluster.config(), self.history.list_commit_files()?);
-        let (checker, pages) = spawn_blocking(move || {
-            let pages = (kind == RunKind::Final).then(|| select_pages(&all_commit_paths, &config));
-            anyhow::Ok((Checker::load(&all_commit_paths, &config)?, pages.transpose()?))
-        })
-        .await??;
-        let mut read_back = None;
-        if let Some(pages) = pages.filter(|_| observations.resume_error.is_none()) {
-            self.progress.show_stage(format_args!("reading back {} pages", pages.len()));
-            read_back = Some(read_back_pages(&self.cluster, &checker, &pages).await);
-        }
-
-        self.progress.show_stage("checking every answer");
-        let statistics = parking_lot::Mutex::new(self.create_statistics(scenario, &observations)?);
-        let (findings, statistics) = spawn_blocking(move || {
-            checker.check_commits(&commit_paths, &statistics)?;
-            checker.check_queries(&query_paths, &statistics)?;
-            query_paths.iter().try_for_each(std::fs::remove_file)?;
-            anyhow::Ok((checker.into_findings(), statistics.into_inner()))
-        })
-        .await??;
+        let statistics = self.create_statistics(scenario, &observations)?;
+        let statistics = Arc::new(parking_lot::Mutex::new(statistics));
+        let has_read_back = kind == RunKind::Final && observations.resume_error.is_none();
+        let mut followers = std::mem::take(&mut self.followers);
+        let ((mut findings, read_back), other_findings) = tokio::try_join!(
+            self.check_histories(run_number, has_read_back, statistics.clone()),
+            check_shares(self, &mut followers, &statistics, observations.end_us),
+        )?;
+        other_findings.into_iter().for_each(|other| findings.merge(other));
         self.progress.clear_line();
-        let check_seconds = check_start.elapsed().as_secs_f64();
-        let results = RunResults { observations, findings, statistics, read_back, check_seconds };
+        let results = RunResults {
+            observations,
+            findings,
+            statistics: Arc::into_inner(statistics).expect("the checks have ended").into_inner(),
+            read_back,
+            missing_shares: followers.iter().filter_map(Follower::get_missing_share).collect(),
+            check_seconds: check_start.elapsed().as_secs_f64(),
+        };
+        self.followers = followers;
         Ok(Report::new(scenario, &self.cluster.config(), results))
     }
 
-    /// Drives this machine's share of the coordinator's run. Returns its report and exit code.
-    pub async fn follow_coordinator(&mut self, scenario: &Scenario) -> Result<(String, u8)> {
-        let mut coordinator = self.peers.remove(0);
-        let Message::Welcome { run_number, start_lsn } = coordinator.receive_message().await?
-        else {
-            bail!("the coordinator did not start a run");
-        };
-        let clock = Arc::new(coordinator.synchronize_clock().await?);
-        let active = self.start_load(scenario, clock.clone(), run_number, start_lsn).await?;
-        coordinator.send_message(&Message::Ready).await?;
-        self.progress.show_stage("running");
-        while clock.get_interval().limit_us != u64::MAX {
-            let Message::Run { interval, acknowledged_lsn } = coordinator.receive_message().await?
-            else {
-                bail!("the coordinator ended the run early");
-            };
-            active.load.state.record_acknowledged_lsn(acknowledged_lsn);
-            clock.set_interval(interval);
+    /// Checks every share's commits and this share's queries, and meanwhile reads pages back.
+    async fn check_histories(
+        &self,
+        run_number: u32,
+        has_read_back: bool,
+        statistics: Arc<parking_lot::Mutex<Statistics>>,
+    ) -> Result<(Findings, Option<ReadBack>)> {
+        self.progress.show_stage("building the model");
+        let (config, all_commit_paths) = (self.cluster.config(), self.history.list_commit_files()?);
+        let (checker, pages) = spawn_blocking(move || {
+            let (checker, pages) = rayon::join(
+                || Checker::load(&all_commit_paths, &config),
+                || has_read_back.then(|| select_pages(&all_commit_paths, &config)),
+            );
+            anyhow::Ok((Arc::new(checker?), pages.transpose()?))
+        })
+        .await??;
+
+        self.progress.show_stage("checking every answer");
+        let (history, share_indexes) = (self.history.clone(), 0..self.share.count);
+        let own_checker = checker.clone();
+        let check = spawn_blocking(move || {
+            let (commit_paths, mut taken_over_paths): (Vec<_>, Vec<_>) = share_indexes
+                .map(|index| {
+                    let path = history.locate_commits(run_number, index);
+                    (path, history.locate_taken_over_commits(run_number, index))
+                })
+                .unzip();
+            taken_over_paths.retain(|path| path.exists());
+            own_checker.check_commits(&commit_paths, &statistics)?;
+            own_checker.check_taken_over_commits(&taken_over_paths, &statistics)?;
+            let query_paths = [history.locate_queries(run_number, 0)];
+            own_checker.check_queries(&query_paths, &statistics)?;
+            anyhow::Ok(std::fs::remove_file(&query_paths[0])?)
+        });
+        let mut read_back = None;
+        if let Some(pages) = pages {
+            self.progress.show_stage(format_args!("reading back {} pages", pages.len()));
+            read_back = Some(read_back_pages(&self.cluster, &checker, &pages).await);
         }
-        active.finish().await?;
-        coordinator.send_file(&self.history.locate_commits(run_number, self.share.index)).await?;
-        coordinator.send_file(&self.history.locate_queries(run_number, self.share.index)).await?;
-        self.progress.show_stage("waiting for the coordinator's check");
-        match coordinator.receive_message().await? {
-            Message::Finished { text, exit_code } => Ok((text, exit_code)),
-            message => bail!("expected the coordinator's report, got {message:?}"),
-        }
+        check.await??;
+        Ok((Arc::into_inner(checker).expect("the check has ended").into_findings(), read_back))
     }
 
-    async fn start_load(
+    /// Opens this share's connections. Its commits are recorded in `commits`.
+    pub async fn start_load(
         &self,
         scenario: &Scenario,
         clock: Arc<Clock>,
         run_number: u32,
         start_lsn: u64,
+        commits: HistoryWriter<CommitRecord>,
     ) -> Result<ActiveLoad> {
         self.progress.show_stage("connecting");
         let config = &self.cluster.config();
         let (trace, share) = (self.trace.as_ref(), self.share);
         let plan = LoadPlan::new(scenario, trace, config, share, run_number, &self.load_cpus)?;
-        let (history, index) = (&self.history, self.share.index);
-        let queries =
-            HistoryWriter::create(&history.locate_queries(run_number, index), config.database)?;
-        let commits =
-            HistoryWriter::create(&history.locate_commits(run_number, index), config.database)?;
+        let path = self.history.locate_queries(run_number, share.index);
+        let queries = HistoryWriter::create(&path, config.database)?;
         let context = LoadContext {
             config,
             credentials: self.cluster.credentials(),
@@ -179,7 +185,6 @@ impl Bench {
         Ok(ActiveLoad { load: Load::start(plan, context).await?, thread_count, queries, commits })
     }
 
-    /// Runs the load and the faults, and leaves every machine's history in the history directory.
     /// Waits while the computes make progress in committing their caches' memory, which is part
     /// of starting them.
     async fn wait_until_memory_committed(&self) {
@@ -197,6 +202,7 @@ impl Bench {
         }
     }
 
+    /// Runs the load and the faults, and leaves every share's commits in the history directory.
     async fn drive_load(
         &mut self,
         scenario: &Scenario,
@@ -206,43 +212,35 @@ impl Bench {
         self.wait_until_memory_committed().await;
         let clock = Arc::new(Clock::new(Instant::now(), 0));
         let start_lsn = read_end_lsn(&self.cluster).await?;
-        let mut peers = std::mem::take(&mut self.peers);
-        let prepare_peers = try_join_all(peers.iter_mut().map(|peer| async {
-            peer.send_message(&Message::Welcome { run_number, start_lsn }).await?;
-            peer.wait_until_ready(&clock).await
-        }));
+        let mut followers = std::mem::take(&mut self.followers);
+        let path = self.history.locate_commits(run_number, 0);
+        let commits = HistoryWriter::create(&path, self.cluster.config().database)?;
+        let starts =
+            followers.iter_mut().map(|other| other.start_run(&clock, run_number, start_lsn));
         let (active, _) = tokio::try_join!(
-            self.start_load(scenario, clock.clone(), run_number, start_lsn),
-            prepare_peers
+            self.start_load(scenario, clock.clone(), run_number, start_lsn, commits),
+            try_join_all(starts)
         )?;
 
-        let intervals = broadcast::Sender::<Interval>::new(16);
-        let serve_peers = try_join_all(Vec::from_iter(peers.iter_mut().map(|peer| {
-            let (mut receiver, history) = (intervals.subscribe(), &self.history);
-            let state = active.load.state.clone();
-            async move {
-                let mut limit_us = 0;
-                while limit_us != u64::MAX {
-                    let interval = receiver.recv().await?;
-                    let acknowledged_lsn = state.get_acknowledged_lsn();
-                    peer.send_message(&Message::Run { interval, acknowledged_lsn }).await?;
-                    limit_us = interval.limit_us;
-                }
-                peer.receive_file(&history.locate_commits(run_number, peer.share_index)).await?;
-                peer.receive_file(&history.locate_queries(run_number, peer.share_index)).await
-            }
-        })));
+        let (intervals, state) =
+            (broadcast::Sender::<Interval>::new(16), active.load.state.clone());
+        let serve_followers = try_join_all(Vec::from_iter(
+            (followers.iter_mut())
+                .map(|other| other.serve_run(self, scenario, &state, intervals.subscribe())),
+        ));
         let run_load = async {
             let mut observations =
                 self.run_clock(scenario, &active, &intervals, run_number, kind).await;
-            let state = active.load.state.clone();
             self.progress.show_stage("settling open commits");
-            active.finish().await?;
-            observations.error_examples = state.error_examples.list_messages();
+            observations.error_examples = active.finish().await?;
             Ok(observations)
         };
-        let (observations, _) = tokio::try_join!(run_load, serve_peers)?;
-        self.peers = peers;
+        let (mut observations, _) = tokio::try_join!(run_load, serve_followers)?;
+        let examples = &mut observations.error_examples;
+        examples.extend(followers.iter_mut().flat_map(|other| other.error_examples.drain(..)));
+        examples.sort_by_key(|message| classify_error(message));
+        examples.dedup_by_key(|message| classify_error(message));
+        self.followers = followers;
         Ok(observations)
     }
 
@@ -270,6 +268,7 @@ impl Bench {
             intervals,
             filler: Mutex::new((filler, active.commits.create_recorder())),
             events: parking_lot::Mutex::default(),
+            clock_starts: parking_lot::Mutex::default(),
             end_us,
             seed: scenario.seed,
         };
@@ -299,12 +298,14 @@ impl Bench {
             notes.extend(injector.restore_cluster(kind == RunKind::Trial).await);
             injector.set_interval(Interval { limit_us: u64::MAX, ..load.clock.get_interval() });
         }
+        let clock_starts = injector.clock_starts.into_inner();
         let mut events = injector.events.into_inner();
         events.sort_by_key(|event| event.real_us);
         Observations {
             end_us,
             metrics: metrics.into_inner(),
             events,
+            clock_starts,
             resume_error,
             error_examples: Vec::new(),
             load_thread_count: active.thread_count,

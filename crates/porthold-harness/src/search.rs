@@ -133,7 +133,7 @@ async fn verify_stored_commits(
     (workload.warmup, workload.duration) = (Duration::ZERO, Some(Duration::from_millis(1)));
     // The trials left any lag in place.
     let release = ScheduledFault::new(Duration::ZERO, Action::Fault(FaultAction::Lag), Vec::new());
-    let has_lag = scenario.faults.iter().any(|fault| fault.action == release.action);
+    let has_lag = scenario.faults.iter().any(|fault| fault.action.causes(FaultAction::Lag));
     scenario.faults =
         Vec::from_iter(has_lag.then_some(ScheduledFault { bytes: Some(ByteSize(0)), ..release }));
     let last_report = bench.run_scenario(&scenario, RunKind::Final).await?;

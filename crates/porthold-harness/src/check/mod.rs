@@ -1,5 +1,6 @@
 //! Checks a recorded history against the model, after the load has ended.
 
+mod merge;
 mod model;
 mod statistics;
 #[cfg(test)]
@@ -11,12 +12,12 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{PAGE_SIZE, compute_checksum};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use model::Model;
 use statistics::Verdict;
 pub use statistics::{
-    COMMIT_LIMIT_US, Distribution, FRESH_AGE_US, Group, Outage, Statistics, Tally,
+    COMMIT_LIMIT_US, ComputeTally, Distribution, FRESH_AGE_US, Group, Outage, Statistics, Tally,
 };
 
 use crate::history::{CommitOutcome, CommitRecord, QueryRecord, SliceRecord, read_history};
@@ -27,7 +28,7 @@ use crate::protocol::compute_slice_length;
 const MAX_EXAMPLES_PER_KIND: u64 = 5;
 
 /// Broken promises.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violations {
     /// Reads with wrong bytes, a wrong `page_lsn`, an inexact `AT` or a stale `LATEST`.
     pub wrong_reads: u64,
@@ -40,10 +41,29 @@ pub struct Violations {
 }
 
 /// The violations found so far, with a description of the first few of each kind.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub violations: Violations,
     pub examples: Vec<String>,
+}
+
+impl Findings {
+    /// Adds another share's findings.
+    pub fn merge(&mut self, other: Self) {
+        let Violations { wrong_reads, lost_commits, session_regressions, duplicate_commits } =
+            other.violations;
+        self.violations.wrong_reads += wrong_reads;
+        self.violations.lost_commits += lost_commits;
+        self.violations.session_regressions += session_regressions;
+        self.violations.duplicate_commits += duplicate_commits;
+        for example in other.examples {
+            let kind = example.split_inclusive(':').next().unwrap_or_default();
+            let count = self.examples.iter().filter(|known| known.starts_with(kind)).count();
+            if (count as u64) < MAX_EXAMPLES_PER_KIND {
+                self.examples.push(example);
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -71,20 +91,12 @@ pub struct Checker {
 impl Checker {
     /// Builds the model from `commit_paths`: the histories of every run on the database.
     pub fn load(commit_paths: &[PathBuf], config: &ClusterConfig) -> Result<Self> {
-        let checker = Self {
+        Ok(Self {
             model: Model::load(commit_paths, config)?,
             config: config.clone(),
             computes: list_computes(config),
             findings: Mutex::default(),
-        };
-        for [first, second] in checker.model.get_commits().array_windows() {
-            if first.lsn == second.lsn {
-                let (first_id, second_id, lsn) = (first.number.0, second.number.0, first.lsn);
-                let text = format!("commits {first_id} and {second_id} both got lsn={lsn}");
-                checker.report_violation(Violation::LostCommit, 1, &text);
-            }
-        }
-        Ok(checker)
+        })
     }
 
     pub fn into_findings(self) -> Findings {
@@ -107,8 +119,16 @@ impl Checker {
         *count += added_count;
     }
 
-    /// Checks the LSNs that the commits in `paths` were told, and adds them to `statistics`.
+    /// Checks the LSNs that the commits in `paths` were told, and adds them to `statistics`. Call it
+    /// once, since it also checks that the model has no LSN twice.
     pub fn check_commits(&self, paths: &[PathBuf], statistics: &Mutex<Statistics>) -> Result<()> {
+        for [first, second] in self.model.get_commits().array_windows() {
+            if first.lsn == second.lsn {
+                let (first_id, second_id, lsn) = (first.number.0, second.number.0, first.lsn);
+                let text = format!("commits {first_id} and {second_id} both got lsn={lsn}");
+                self.report_violation(Violation::LostCommit, 1, &text);
+            }
+        }
         read_history(paths, self.config.database, |records: Vec<CommitRecord>| {
             records.iter().for_each(|record| self.check_commit(record));
             let mut statistics = statistics.lock();
@@ -120,6 +140,22 @@ impl Checker {
                     _ => statistics.add_commit(&record.timing),
                 }
             }
+        })
+    }
+
+    /// As [`Self::check_commits`] for commits that were sent for a failed share, and not on time.
+    pub fn check_taken_over_commits(
+        &self,
+        paths: &[PathBuf],
+        statistics: &Mutex<Statistics>,
+    ) -> Result<()> {
+        read_history(paths, self.config.database, |records: Vec<CommitRecord>| {
+            records.iter().for_each(|record| self.check_commit(record));
+            let unsettled =
+                records.iter().filter(|record| record.outcome == CommitOutcome::Unsettled);
+            let mut statistics = statistics.lock();
+            statistics.unsettled_commits += unsettled.count() as u64;
+            statistics.taken_over_commits += records.len() as u64;
         })
     }
 

@@ -29,9 +29,15 @@ pub enum Verdict {
     Unchecked,
 }
 
+impl Verdict {
+    fn is_verified(self, timing: &Timing) -> bool {
+        matches!(self, Self::Correct { .. }) && timing.failure.is_none()
+    }
+}
+
 /// Durations, kept to `DIGITS` significant digits and serialized as percentiles.
 #[derive(Clone, Debug)]
-pub struct Distribution<const DIGITS: u8 = 3>(Histogram<u64>);
+pub struct Distribution<const DIGITS: u8 = 3>(pub(super) Histogram<u64>);
 
 impl<const DIGITS: u8> Default for Distribution<DIGITS> {
     fn default() -> Self {
@@ -120,9 +126,8 @@ pub struct Group<const DIGITS: u8 = 3> {
 impl<const DIGITS: u8> Group<DIGITS> {
     fn add_query(&mut self, record: &QueryRecord, verdict: Verdict, settings: Settings) {
         let timing = &record.timing;
-        let mut is_verified = false;
+        let is_verified = verdict.is_verified(timing);
         if let Verdict::Correct { snapshot_age_us } = verdict {
-            is_verified = timing.failure.is_none();
             self.snapshot_age.record_duration(snapshot_age_us);
         }
         self.queries.add_request(timing, is_verified, settings.query_limits);
@@ -146,6 +151,15 @@ struct Settings {
     has_classes: bool,
 }
 
+/// The measured queries whose first step was sent to one compute.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ComputeTally {
+    #[serde(flatten)]
+    pub queries: Tally,
+    /// The number of failed queries in each scheduled second that has any.
+    pub failed_by_second: BTreeMap<u64, u64>,
+}
+
 /// A time in which commits were scheduled and none was acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Outage {
@@ -159,6 +173,7 @@ pub struct Statistics {
     warmup_us: u64,
     /// The requests scheduled after the warm-up.
     pub measured: Group,
+    pub computes: BTreeMap<u16, ComputeTally>,
     pub seconds: Vec<Group<2>>,
     /// Each interval's start time and requests, in time order.
     pub intervals: Vec<(u64, Group)>,
@@ -168,6 +183,7 @@ pub struct Statistics {
     pub unchecked_queries: u64,
     pub unsettled_commits: u64,
     pub filler_commits: u64,
+    pub taken_over_commits: u64,
     /// For each millisecond, whether a commit was scheduled and whether one was acknowledged.
     commit_flags: Vec<u8>,
 }
@@ -186,12 +202,14 @@ impl Statistics {
             },
             warmup_us: workload.warmup.as_micros() as u64,
             measured: Group::default(),
+            computes: BTreeMap::new(),
             seconds: vec![Group::default(); end_us.div_ceil(1_000_000) as usize],
             intervals: interval_starts_us.iter().map(|&start| (start, Group::default())).collect(),
             first_fresh_us: BTreeMap::new(),
             unchecked_queries: 0,
             unsettled_commits: 0,
             filler_commits: 0,
+            taken_over_commits: 0,
             commit_flags: Vec::new(),
         }
     }
@@ -212,6 +230,16 @@ impl Statistics {
         let (second, groups) = self.find_groups(timing.scheduled_us);
         second.add_query(record, verdict, settings);
         groups.for_each(|group| group.add_query(record, verdict, settings));
+        if timing.scheduled_us >= self.warmup_us {
+            let (tally, is_verified) = (
+                self.computes.entry(record.compute_index).or_default(),
+                verdict.is_verified(timing),
+            );
+            tally.queries.add_request(timing, is_verified, settings.query_limits);
+            if !is_verified {
+                *tally.failed_by_second.entry(timing.scheduled_us / 1_000_000).or_default() += 1;
+            }
+        }
         if timing.failure.is_some() {
             return;
         }

@@ -325,3 +325,47 @@ fn an_outage_lasts_from_an_unanswered_commit_to_the_next_acknowledgement() {
         [Outage { at_s: 0.2, duration_ms: 105 }]
     );
 }
+
+#[test]
+fn merged_shares_give_the_findings_and_statistics_of_one_checker() {
+    let (mut fixture, mut rng) = (Fixture::with_three_commits(), SmallRng::seed_from_u64(2));
+    fixture.commits[2].outcome = CommitOutcome::Unsettled;
+    for _ in 0..3000 {
+        let lsn = rng.random_range(1..=3) * 100;
+        let slice = fixture.read_slice(7, lsn - u64::from(rng.random_ratio(1, 50)), false);
+        let record = fixture.add_query(lsn, slice);
+        record.compute_index = rng.random_range(0..2);
+        record.sent_us = rng.random_range(0..900_000);
+        record.bounds.session_lsn = if rng.random_ratio(1, 50) { 999 } else { 0 };
+        record.timing = Timing {
+            scheduled_us: rng.random_range(0..1_300_000),
+            latency_us: rng.random_range(0..1 << 22) >> rng.random_range(0..22),
+            failure: rng.random_ratio(1, 9).then_some(Failure::Timeout),
+            ..Timing::default()
+        };
+    }
+    let (expected_findings, expected) = fixture.check_history(&[]);
+    let queries = std::mem::take(&mut fixture.queries);
+    let (mut findings, mut merged) = fixture.check_history(&[]);
+    for share in queries.chunks(1000) {
+        fixture.queries = share.to_vec();
+        let (share_findings, statistics) = fixture.check_history(&[]);
+        findings.merge(share_findings);
+        merged.merge_queries(&statistics.encode_queries()).unwrap();
+    }
+    let Violations { wrong_reads, session_regressions, .. } = findings.violations;
+    assert!(wrong_reads > 5 && session_regressions > 5 && merged.unchecked_queries > 0);
+    assert_eq!((findings.violations, findings.examples.len()), (expected_findings.violations, 10));
+    let describe = |statistics: &Statistics| {
+        let Statistics { measured, computes, seconds, unchecked_queries, .. } = statistics;
+        let seconds = Vec::from_iter(seconds.iter().map(|group| &group.queries));
+        serde_json::json!([
+            measured.queries,
+            measured.snapshot_age,
+            computes,
+            seconds,
+            unchecked_queries
+        ])
+    };
+    assert_eq!(describe(&merged), describe(&expected));
+}

@@ -98,8 +98,7 @@ impl Worker {
         now_us: u64,
     ) {
         let state = &self.state;
-        let sequence = state.started_commit_count.fetch_add(1, Relaxed) * state.share.count as u64
-            + state.share.index as u64;
+        let sequence = self.commit_sequence.take_next();
         let is_payment = request.kind == RequestKind::Payment;
         let kind = if is_payment { CommitKind::Payment } else { CommitKind::Plain };
         let number = CommitNumber::new(kind, state.run_number, sequence);
@@ -112,7 +111,7 @@ impl Worker {
         pages.extend(is_payment.then(|| number.locate_ledger_page(state.page_count)));
         pages.sort_unstable();
         pages.dedup();
-        let record = CommitRecord {
+        let mut record = CommitRecord {
             timing,
             number,
             outcome: CommitOutcome::Rejected,
@@ -120,6 +119,12 @@ impl Worker {
             discarded_lsn: None,
             pages,
         };
+        if let Some(takeover) = &mut self.takeover {
+            let Some(since_lsn) = takeover.choose_since_lsn(&record) else { return };
+            // As a failed commit with an open outcome, it is resent until it gets an LSN.
+            (record.since_lsn, record.outcome) = (since_lsn, CommitOutcome::Unsettled);
+            record.timing.failure = Some(Failure::Disconnected);
+        }
         let session_index = request.session_index as usize;
         let key = self.commits.insert(Commit {
             record,
@@ -130,7 +135,9 @@ impl Worker {
             is_settling: false,
             is_reply_lost: self.rng.random_bool(state.workload.lost_reply_share),
         });
-        self.sessions[session_index].backlog.push_back(OperationKey::Commit(key));
+        if self.takeover.is_none() {
+            self.sessions[session_index].backlog.push_back(OperationKey::Commit(key));
+        }
         self.send_commit(key, now_us);
     }
 

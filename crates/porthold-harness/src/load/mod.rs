@@ -9,6 +9,7 @@ mod file_table;
 mod plan;
 mod queries;
 mod settling;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -24,6 +25,7 @@ use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::Credentials;
 
 pub use plan::{LoadPlan, Share};
+pub use takeover::Takeover;
 
 use crate::clock::Clock;
 use crate::history::{CommitRecord, Failure, HistoryWriter, QueryRecord};
@@ -49,13 +51,15 @@ pub struct LoadState {
     credentials: Credentials,
     page_count: u64,
     workload: Workload,
-    run_number: u32,
-    share: Share,
+    pub run_number: u32,
+    /// An LSN that the log had reached before this run.
+    pub start_lsn: u64,
+    /// The indexes of the replicas to which this share sends queries.
+    own_replicas: Vec<usize>,
     /// For each compute, the highest LSN at which it has answered a first step.
     compute_lsns: Vec<AtomicU64>,
     /// The highest LSN of an acknowledged commit.
     acknowledged_lsn: AtomicU64,
-    started_commit_count: AtomicU64,
     /// Makes the threads record what is still open and exit.
     is_aborted: AtomicBool,
 }
@@ -152,8 +156,8 @@ pub struct LoadContext<'a> {
 }
 
 impl Load {
-    /// Starts the threads and waits for their connections. They send nothing until the clock runs.
-    pub async fn start(plan: LoadPlan, context: LoadContext<'_>) -> Result<Self> {
+    /// Starts the threads. They send nothing until the clock runs.
+    pub fn spawn(plan: LoadPlan, context: LoadContext<'_>) -> Result<Self> {
         let computes = list_computes(context.config);
         let state = Arc::new(LoadState {
             clock: context.clock,
@@ -165,9 +169,9 @@ impl Load {
             page_count: context.config.page_count,
             workload: context.workload.clone(),
             run_number: context.run_number,
-            share: plan.share,
+            start_lsn: context.start_lsn,
+            own_replicas: plan.own_replicas,
             acknowledged_lsn: AtomicU64::new(context.start_lsn),
-            started_commit_count: AtomicU64::new(0),
             is_aborted: AtomicBool::new(false),
         });
         let mut load = Self { state, threads: Vec::new() };
@@ -183,6 +187,12 @@ impl Load {
                 });
             load.threads.push(thread?);
         }
+        Ok(load)
+    }
+
+    /// As [`Self::spawn`], and waits for the threads' connections.
+    pub async fn start(plan: LoadPlan, context: LoadContext<'_>) -> Result<Self> {
+        let mut load = Self::spawn(plan, context)?;
         let deadline = tokio::time::Instant::now() + CONNECT_TIMEOUT;
         while load.state.progress.connected_threads.load(Relaxed) < load.threads.len() as u64 {
             if let Some(index) = load.threads.iter().position(JoinHandle::is_finished) {
@@ -191,7 +201,7 @@ impl Load {
             ensure!(
                 tokio::time::Instant::now() < deadline,
                 "cannot open {} connections to each compute within {CONNECT_TIMEOUT:?}",
-                context.workload.connections
+                load.state.workload.connections
             );
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

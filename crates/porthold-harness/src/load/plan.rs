@@ -2,15 +2,18 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
-use porthold_config::{ClusterConfig, Role};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
 use rustix::process::{Resource, getrlimit};
 
 use super::list_computes;
+use super::takeover::{Takeover, TakeoverCursor};
 use crate::payments::{Accounts, Partition, PaymentsGenerator};
-use crate::request::{RequestSource, Target};
-use crate::scenario::Scenario;
+use crate::request::{RequestKind, RequestSource, Target};
+use crate::scenario::{Action, Scenario};
 use crate::trace::Trace;
 
 /// Commands a second for each thread, which keep it about two thirds busy on loopback. See
@@ -49,8 +52,23 @@ impl FromStr for Share {
     }
 }
 
+/// The sequence numbers of one thread's commits, which no other thread or share uses.
+pub struct CommitSequence {
+    counter: Arc<AtomicU64>,
+    stride: u64,
+    offset: u64,
+}
+
+impl CommitSequence {
+    pub fn take_next(&self) -> u64 {
+        self.counter.fetch_add(1, Relaxed) * self.stride + self.offset
+    }
+}
+
 pub struct ThreadPlan {
     pub source: RequestSource,
+    pub commit_sequence: CommitSequence,
+    pub takeover: Option<TakeoverCursor>,
     /// The number of connections to each compute.
     pub connection_counts: Vec<usize>,
     pub seed: u64,
@@ -60,7 +78,8 @@ pub struct ThreadPlan {
 
 pub struct LoadPlan {
     pub threads: Vec<ThreadPlan>,
-    pub share: Share,
+    /// The indexes of the replicas to which this share sends queries.
+    pub own_replicas: Vec<usize>,
     /// Whether the connections exceed the open-file limit of one descriptor table.
     pub needs_file_tables: bool,
 }
@@ -87,11 +106,15 @@ impl LoadPlan {
         let own_replicas: Vec<_> =
             replicas.iter().copied().enumerate().filter(is_own).map(|(_, index)| index).collect();
         let connection_count = workload.connections as usize;
+        let primary_count = workload.primary_connections.map(usize::from);
+        let shared_count = share.divide(connection_count).max(1);
+        let own_primary_count = primary_count.map_or(shared_count, |count| share.divide(count));
         let connection_counts: Vec<_> = (0..computes.len())
-            .map(|index| match is_split_by_replica && replicas.contains(&index) {
-                true if own_replicas.contains(&index) => connection_count,
-                true => 0,
-                false => share.divide(connection_count),
+            .map(|index| match own_replicas.contains(&index) {
+                true if is_split_by_replica => connection_count,
+                true => shared_count,
+                false if can_become_writer(&computes[index], scenario, config) => own_primary_count,
+                false => 0,
             })
             .collect();
 
@@ -110,7 +133,7 @@ impl LoadPlan {
             });
         let max_threads = (std::thread::available_parallelism()?.get() / 2)
             .min(session_count / share.count)
-            .min(connection_count / share.count);
+            .min(connection_count / if is_split_by_replica { 1 } else { share.count });
         let thread_count = workload.load_threads.map_or(
             (peak_rate.div_ceil(COMMANDS_PER_THREAD) as usize).min(max_threads).max(1),
             usize::from,
@@ -118,6 +141,10 @@ impl LoadPlan {
         let thread_count = if cpus.is_empty() { thread_count } else { cpus.len() };
         let table_count = count_file_tables(&connection_counts)?;
         let thread_count = thread_count.max(table_count);
+        // With `primary_connections`, only the shares and threads that get one send commits.
+        let commit_share_count = primary_count.map_or(share.count, |count| count.min(share.count));
+        let commit_thread_count =
+            primary_count.map_or(thread_count, |_| own_primary_count.min(thread_count));
 
         let sources = if let Some(trace) = trace {
             trace.split_sessions(share, thread_count)
@@ -138,24 +165,63 @@ impl LoadPlan {
                     stream_number: u64::from(run_number) << 32 | (share.index << 16 | index) as u64,
                     targets: targets.clone(),
                     query_fraction: 1.0 / (query_share_count * thread_count) as f64,
-                    commit_fraction: 1.0 / (share.count * thread_count) as f64,
+                    commit_fraction: match index < commit_thread_count {
+                        true => 1.0 / (commit_share_count * commit_thread_count) as f64,
+                        false => 0.0,
+                    },
                     session_count: session_count as u32,
                 };
                 Box::new(PaymentsGenerator::new(workload, accounts.clone(), partition)) as _
             };
             (0..thread_count).map(create_source).collect()
         };
+        let common_counter = Arc::<AtomicU64>::default();
         let threads = sources.into_iter().enumerate().map(|(index, source)| {
-            let divide = |&count: &usize| match count {
-                0 => 0,
-                _ => Share { index, count: thread_count }.divide(count).max(1),
+            let divide = |(compute_index, &count): (usize, &usize)| {
+                let is_used = index < commit_thread_count || own_replicas.contains(&compute_index);
+                let thread_part = Share { index, count: thread_count }.divide(count);
+                thread_part.max(usize::from(is_used && count > 0))
             };
-            let connection_counts = connection_counts.iter().map(divide).collect();
+            let connection_counts = connection_counts.iter().enumerate().map(divide).collect();
+            let commit_sequence = match share.count {
+                // Consecutive numbers keep the ledger's tail on one page.
+                1 => CommitSequence { counter: common_counter.clone(), stride: 1, offset: 0 },
+                // A takeover needs numbers that do not depend on the threads' timing.
+                _ => CommitSequence {
+                    counter: Arc::default(),
+                    stride: (commit_thread_count * commit_share_count) as u64,
+                    offset: (index * commit_share_count + share.index) as u64,
+                },
+            };
             let (seed, cpu) = (scenario.seed ^ index as u64, cpus.get(index).copied());
-            ThreadPlan { source, connection_counts, seed, cpu }
+            ThreadPlan { source, commit_sequence, takeover: None, connection_counts, seed, cpu }
         });
-        Ok(Self { threads: threads.collect(), share, needs_file_tables: table_count > 1 })
+        Ok(Self { threads: threads.collect(), own_replicas, needs_file_tables: table_count > 1 })
     }
+
+    /// Reduces the plan of a failed share to its commits.
+    pub fn into_takeover(self, takeover: Arc<Takeover>) -> Self {
+        let reduce_thread = |thread: ThreadPlan| ThreadPlan {
+            source: Box::new(
+                thread.source.filter(|request| !matches!(request.kind, RequestKind::Query { .. })),
+            ),
+            takeover: Some(TakeoverCursor::new(takeover.clone())),
+            connection_counts: thread.connection_counts.iter().map(|&count| count.min(1)).collect(),
+            ..thread
+        };
+        let threads = self.threads.into_iter().map(reduce_thread).collect();
+        Self { threads, needs_file_tables: false, ..self }
+    }
+}
+
+/// Returns whether commits may have to go to `compute` during the run.
+fn can_become_writer(compute: &NodeConfig, scenario: &Scenario, config: &ClusterConfig) -> bool {
+    let mut promotions = scenario.faults.iter().filter(|fault| fault.action == Action::Promote);
+    compute.role == Role::Primary
+        || compute.candidate
+        || promotions.any(|fault| {
+            config.match_nodes(&fault.nodes).is_ok_and(|nodes| nodes.contains(compute))
+        })
 }
 
 /// Returns how many descriptor tables `connection_counts` needs under the open-file limit.
@@ -165,4 +231,43 @@ fn count_file_tables(connection_counts: &[usize]) -> Result<usize> {
     let reserved = RESERVED_DESCRIPTORS.min(limit / 2) + 2 * connection_counts.len() as u64;
     ensure!(limit > reserved, "the open-file limit is {limit}; raise `ulimit -n` above {reserved}");
     Ok((connection_counts.iter().sum::<usize>() as u64).div_ceil(limit - reserved) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Returns the threads of every share of 1,000 commits, with one replica for each share.
+    fn plan_threads(share_count: usize, primary_connections: usize) -> Vec<ThreadPlan> {
+        let text = format!(
+            "[cluster]\nreplicas = {share_count}\ncandidates = 1\n[workload]\n\
+             generator = 'payments'\nduration = '1s'\nqueries_per_second = 0\nconnections = 8\n\
+             load_threads = 2\nprimary_connections = {primary_connections}"
+        );
+        let scenario = Scenario::parse(&text, "test".as_ref(), &[]).unwrap();
+        let config = scenario.preview_config().unwrap();
+        let shares = (0..share_count).map(|index| Share { index, count: share_count });
+        Vec::from_iter(shares.flat_map(|share| {
+            LoadPlan::new(&scenario, None, &config, share, 0, &[]).unwrap().threads
+        }))
+    }
+
+    #[test]
+    fn primary_connections_is_exact_and_keeps_the_commit_rate_and_distinct_ids() {
+        for (share_count, expected_count) in [(1, 1), (40, 40), (40, 512), (200, 40), (3, 4)] {
+            let (mut connection_count, mut sequences) = (0, BTreeSet::new());
+            for thread in plan_threads(share_count, expected_count) {
+                connection_count += thread.connection_counts[0];
+                for _ in thread.source {
+                    // The primary, and the candidate that may replace it.
+                    assert!(thread.connection_counts[..2].iter().all(|&count| count > 0));
+                    assert!(sequences.insert(thread.commit_sequence.take_next()));
+                }
+            }
+            assert_eq!(connection_count, expected_count);
+            assert!((880..1120).contains(&sequences.len()), "{} commits", sequences.len());
+        }
+    }
 }

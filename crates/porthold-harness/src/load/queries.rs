@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_cluster::resp::Reply;
-use porthold_config::Role;
 use rand::Rng;
 use smallvec::SmallVec;
 
@@ -45,7 +44,10 @@ impl Query {
         let record = QueryRecord {
             timing,
             class,
-            compute_index: 0,
+            compute_index: match target {
+                Target::Writer => 0,
+                Target::Compute(index) => index,
+            },
             sent_us: 0,
             bounds: LowerBounds::default(),
             lsn: None,
@@ -159,10 +161,8 @@ impl Worker {
         if is_usable(target_index) {
             return Some(target_index);
         }
-        let computes = &self.state.computes;
-        let candidates: SmallVec<[usize; 64]> = (0..computes.len())
-            .filter(|&index| computes[index].role == Role::Replica && is_usable(index))
-            .collect();
+        let candidates: SmallVec<[usize; 64]> =
+            self.state.own_replicas.iter().copied().filter(|&index| is_usable(index)).collect();
         if candidates.is_empty() {
             return self.pool.is_connected(target_index).then_some(target_index);
         }

@@ -24,8 +24,9 @@ use tokio::task::{LocalSet, spawn_local, unconstrained};
 use super::LoadState;
 use super::commits::{Commit, WriterRouter};
 use super::connections::{ConnectionPool, OperationKey, Pending, REPLY_GRACE_US};
-use super::plan::ThreadPlan;
+use super::plan::{CommitSequence, ThreadPlan};
 use super::queries::Query;
+use super::takeover::TakeoverCursor;
 use crate::history::{CommitRecord, Failure, QueryRecord, Recorder, Timing};
 use crate::request::{RequestKind, RequestSource};
 
@@ -36,6 +37,8 @@ const MAX_SLEEP_US: u64 = 2_000;
 /// Bounds how long starting requests can delay reading replies.
 const MAX_STARTS_PER_TURN: usize = 32;
 const SWEEP_INTERVAL_US: u64 = 50_000;
+/// Bounds how much of a failed share's commit history the coordinator lacks.
+const FLUSH_INTERVAL_US: u64 = 1_000_000;
 /// After the last request, how long open commits are resent without any being settled.
 const SETTLE_TIMEOUT_US: u64 = 60_000_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +61,9 @@ pub(super) struct Worker {
     pub queries: Slab<Query>,
     pub commits: Slab<Commit>,
     pub router: WriterRouter,
+    pub commit_sequence: CommitSequence,
+    /// Set if this thread sends the commits of a failed share.
+    pub takeover: Option<TakeoverCursor>,
     /// Operations to send again at a real time.
     pub timers: BinaryHeap<Reverse<(u64, OperationKey)>>,
     pub query_recorder: Recorder<QueryRecord>,
@@ -68,6 +74,7 @@ pub(super) struct Worker {
     pub settle_progress_us: u64,
     source: Peekable<RequestSource>,
     next_sweep_us: u64,
+    next_flush_us: u64,
     has_connected: bool,
 }
 
@@ -85,6 +92,8 @@ pub(super) fn run_worker(
         queries: Slab::new(),
         commits: Slab::new(),
         router: WriterRouter::default(),
+        commit_sequence: plan.commit_sequence,
+        takeover: plan.takeover,
         timers: BinaryHeap::new(),
         query_recorder,
         commit_recorder,
@@ -93,6 +102,7 @@ pub(super) fn run_worker(
         settle_progress_us: 0,
         source: plan.source.peekable(),
         next_sweep_us: 0,
+        next_flush_us: 0,
         has_connected: false,
     }));
     LocalSet::new().block_on(&runtime, async {
@@ -201,6 +211,10 @@ impl Worker {
             for index in self.pool.list_unresponsive(now_us) {
                 self.close_connection(index, Failure::ClientTimeout);
             }
+        }
+        if now_us >= self.next_flush_us {
+            self.next_flush_us = now_us + FLUSH_INTERVAL_US;
+            self.commit_recorder.flush_block();
         }
         // The clock's limit is lifted once the faults are undone, and only then can commits settle.
         if interval.limit_us != u64::MAX || self.source.peek().is_some() {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::check::{Distribution, Findings, Outage, Statistics, Tally, Violations};
+use crate::check::{ComputeTally, Distribution, Findings, Outage, Statistics, Tally, Violations};
 use crate::faults::FaultEvent;
 use crate::metrics::{Counters, NodeMetrics, SecondMetrics};
 use crate::read_back::ReadBack;
@@ -18,12 +18,14 @@ use crate::request::QueryClass;
 use crate::run::Observations;
 use crate::scenario::Scenario;
 use crate::search::Search;
+use crate::shares::MissingShare;
 
 pub struct RunResults {
     pub observations: Observations,
     pub findings: Findings,
     pub statistics: Statistics,
     pub read_back: Option<ReadBack>,
+    pub missing_shares: Vec<MissingShare>,
     pub check_seconds: f64,
 }
 
@@ -39,6 +41,7 @@ pub struct Report {
     pub violation_examples: Vec<String>,
     /// Set if the cluster did not resume after a round of `chaos`.
     pub resume_error: Option<String>,
+    pub missing_shares: Vec<MissingShare>,
     pub queries: Queries,
     pub commits: Commits,
     pub cache: Cache,
@@ -77,15 +80,19 @@ pub struct Queries {
     pub snapshot_age: Distribution,
     pub measured: Tally,
     pub classes: BTreeMap<QueryClass, Tally>,
+    /// By the name of the compute that was sent the first step.
+    pub by_node: BTreeMap<String, ComputeTally>,
 }
 
-/// `scheduled`, `acknowledged`, `unsettled` and `filler` cover the whole run.
+/// `scheduled`, `acknowledged`, `unsettled`, `filler` and `taken_over` cover the whole run.
 #[derive(Debug, Serialize)]
 pub struct Commits {
     pub scheduled: u64,
     pub acknowledged: u64,
     pub unsettled: u64,
     pub filler: u64,
+    /// Sent by the coordinator for a missing share. They are checked, but in no other figure.
+    pub taken_over: u64,
     pub per_second: f64,
     pub p99_ms: f64,
     pub longest_outage_ms: u64,
@@ -139,6 +146,8 @@ pub struct Interval {
 #[derive(Debug, Serialize)]
 pub struct Second {
     pub second: u64,
+    /// When the second began, on the coordinator's wall clock.
+    pub unix_time_s: f64,
     #[serde(flatten)]
     pub queries: Tally<2>,
     pub classes: BTreeMap<QueryClass, Tally<2>>,

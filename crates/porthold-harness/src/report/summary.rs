@@ -10,7 +10,7 @@ use super::{
 };
 use crate::check::{COMMIT_LIMIT_US, FRESH_AGE_US, Group, Statistics, Violations};
 use crate::load::list_computes;
-use crate::metrics::{Counters, Metrics};
+use crate::metrics::Counters;
 use crate::read_back::ReadBack;
 use crate::recovery::measure_recovery;
 use crate::run::Observations;
@@ -25,11 +25,19 @@ pub(super) fn get_counter(roles: &BTreeMap<String, Counters>, role: Role, name: 
 
 impl Report {
     pub fn new(scenario: &Scenario, config: &ClusterConfig, results: RunResults) -> Self {
-        let RunResults { observations, findings, statistics, read_back, check_seconds } = results;
+        let RunResults {
+            observations,
+            findings,
+            statistics,
+            read_back,
+            missing_shares,
+            check_seconds,
+        } = results;
         let warmup_s = scenario.workload.warmup.as_secs_f64();
         let measured_s = (observations.end_us as f64 / 1e6 - warmup_s).max(0.0);
         let replica_count = config.list_nodes(Role::Replica).count();
-        let queries = summarize_queries(&statistics, measured_s * replica_count.max(1) as f64);
+        let queries =
+            summarize_queries(config, &statistics, measured_s * replica_count.max(1) as f64);
         let get_cache_counter =
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
         let mut report = Self {
@@ -54,6 +62,7 @@ impl Report {
             queries,
             commits: summarize_commits(&statistics, measured_s),
             read_back,
+            missing_shares,
             search: None,
             restarts: list_restarts(config, &statistics, &observations),
             intervals: list_intervals(statistics.intervals, &observations),
@@ -63,7 +72,7 @@ impl Report {
                 lateness: statistics.measured.lateness,
                 check_seconds,
             },
-            timeline: list_seconds(statistics.seconds, &observations.metrics),
+            timeline: list_seconds(statistics.seconds, &observations),
             resume_error: observations.resume_error,
             notes: observations.notes,
             error_examples: observations.error_examples,
@@ -85,7 +94,7 @@ impl Report {
 
     /// Returns the ways in which the run did not measure or check what its scenario describes.
     pub(super) fn list_check_gaps(&self) -> Vec<String> {
-        let mut gaps = Vec::new();
+        let mut gaps = Vec::from_iter(self.missing_shares.iter().map(ToString::to_string));
         if self.queries.measured.scheduled + self.commits.measured.scheduled == 0 {
             gaps.push("no request was scheduled after the warm-up".into());
         }
@@ -134,7 +143,12 @@ impl Report {
     }
 }
 
-fn summarize_queries(statistics: &Statistics, replica_seconds: f64) -> Queries {
+fn summarize_queries(
+    config: &ClusterConfig,
+    statistics: &Statistics,
+    replica_seconds: f64,
+) -> Queries {
+    let computes = list_computes(config);
     let Group { queries, classes, snapshot_age, .. } = statistics.measured.clone();
     let tallies = || statistics.seconds.iter().map(|second| &second.queries);
     Queries {
@@ -151,6 +165,9 @@ fn summarize_queries(statistics: &Statistics, replica_seconds: f64) -> Queries {
         snapshot_age,
         measured: queries,
         classes,
+        by_node: (statistics.computes.iter())
+            .map(|(&index, tally)| (computes[usize::from(index)].name.clone(), tally.clone()))
+            .collect(),
     }
 }
 
@@ -162,6 +179,7 @@ fn summarize_commits(statistics: &Statistics, measured_s: f64) -> Commits {
         acknowledged: statistics.seconds.iter().map(|second| second.commits.verified).sum(),
         unsettled: statistics.unsettled_commits,
         filler: statistics.filler_commits,
+        taken_over: statistics.taken_over_commits,
         per_second: compute_ratio(measured.verified as f64, measured_s),
         p99_ms: measured.latency.compute_quantile_ms(0.99),
         longest_outage_ms: outages.first().map_or(0, |outage| outage.duration_ms),
@@ -221,9 +239,15 @@ fn list_intervals(groups: Vec<(u64, Group)>, observations: &Observations) -> Vec
     groups.into_iter().zip(ends_us).map(describe_interval).collect()
 }
 
-fn list_seconds(groups: Vec<Group<2>>, metrics: &Metrics) -> Vec<Second> {
+fn list_seconds(groups: Vec<Group<2>>, observations: &Observations) -> Vec<Second> {
+    let Observations { metrics, clock_starts, .. } = observations;
+    let to_unix_us = |time_us: u64| {
+        let start = clock_starts.iter().rfind(|start| start.scenario_us <= time_us);
+        start.map_or(0, |start| start.unix_us + time_us - start.scenario_us)
+    };
     let describe_second = |(second, group): (u64, Group<2>)| Second {
         second,
+        unix_time_s: (to_unix_us(second * 1_000_000) / 1000) as f64 / 1e3,
         snapshot_age_p99_ms: group.snapshot_age.compute_quantile_ms(0.99),
         lateness_p99_ms: group.lateness.compute_quantile_ms(0.99),
         queries: group.queries,

@@ -1,5 +1,6 @@
 //! The report as text.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
@@ -7,11 +8,12 @@ use bytesize::ByteSize;
 use porthold_config::Role;
 
 use super::summary::get_counter;
-use super::{Report, compute_ratio};
+use super::{Report, Second, compute_ratio};
 use crate::check::{Tally, Violations};
 
 /// Above this p99 lateness, the generator's own delay is a noticeable part of the latency.
 const SATURATED_LATENESS_MS: f64 = 2.0;
+const MAX_LIST_ROWS: usize = 8;
 /// What served a miss, and the counter of those that it served.
 const MISS_SOURCES: [(&str, &str); 5] = [
     ("one fetch", "cache_fetch_loads_total"),
@@ -23,6 +25,15 @@ const MISS_SOURCES: [(&str, &str); 5] = [
 
 fn write_row(formatter: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
     writeln!(formatter, "{label:<11} {text}")
+}
+
+/// Writes up to [`MAX_LIST_ROWS`] of `rows`, and the number of the rest.
+fn write_first_rows(formatter: &mut Formatter<'_>, label: &str, rows: Vec<String>) -> fmt::Result {
+    rows.iter().take(MAX_LIST_ROWS).try_for_each(|row| write_row(formatter, label, row))?;
+    match rows.len().saturating_sub(MAX_LIST_ROWS) {
+        0 => Ok(()),
+        count => write_row(formatter, label, format!("and {count} more; see --json")),
+    }
 }
 
 /// Returns the serialized name of an enum's variant.
@@ -131,7 +142,33 @@ impl Report {
                 write_row(formatter, "", format!("fetches {rate:.0}/s"))?;
             }
         }
-        Ok(())
+        self.write_failures(formatter)
+    }
+
+    /// Writes when requests failed after the warm-up, and on which computes queries did.
+    fn write_failures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let has_failure = |second: &Second| second.queries.failed + second.commits.failed > 0;
+        let measured = self.timeline.get(self.warmup_s as usize..).unwrap_or_default();
+        let periods = (measured.chunk_by(|first, next| has_failure(first) == has_failure(next)))
+            .filter(|seconds| has_failure(&seconds[0]))
+            .map(|seconds| {
+                let query_count: u64 = seconds.iter().map(|second| second.queries.failed).sum();
+                let commit_count: u64 = seconds.iter().map(|second| second.commits.failed).sum();
+                let Second { second, unix_time_s, .. } = seconds[0];
+                format!(
+                    "{second}-{} s (Unix time {unix_time_s:.1}): {query_count} queries, \
+                     {commit_count} commits",
+                    second + seconds.len() as u64
+                )
+            });
+        write_first_rows(formatter, "failures", periods.collect())?;
+        let mut nodes = Vec::from_iter(&self.queries.by_node);
+        nodes.retain(|(_, tally)| tally.queries.failed > 0);
+        nodes.sort_by_key(|(_, tally)| Reverse(tally.queries.failed));
+        let rows = nodes.iter().map(|(name, tally)| {
+            format!("{name} {}", describe_tally(&tally.queries, self.measured_s))
+        });
+        write_first_rows(formatter, "failed on", rows.collect())
     }
 
     fn write_miss_sources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {

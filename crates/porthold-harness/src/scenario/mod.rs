@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use porthold_cluster::{Fault, FaultAction};
 use porthold_config::{
-    ClusterConfig, ClusterSpec, DelayRange, Injection, LastWritten, Settings, parse_toml,
+    ClusterConfig, ClusterSpec, DelayRange, Injection, LastWritten, Role, Settings, parse_toml,
     serde_duration, serde_size,
 };
 use serde::{Deserialize, Serialize};
@@ -92,14 +92,23 @@ pub struct ScheduledFault {
     pub bytes: Option<ByteSize>,
 }
 
-/// An action of `porthold fault`, `promote` or `corrupt-cache`.
+/// An action of `porthold fault`, `promote`, `corrupt-cache` or `hold-lag`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Action {
     Promote,
     /// Damages the shared memory and the saved hot list of a stopped compute.
     CorruptCache,
+    /// Keeps page nodes `bytes` behind the log's end, once the workload has written that much.
+    HoldLag,
     Fault(FaultAction),
+}
+
+impl Action {
+    /// Returns whether this action leaves nodes in the state that `fault` does.
+    pub fn causes(self, fault: FaultAction) -> bool {
+        self == Self::Fault(fault) || (self, fault) == (Self::HoldLag, FaultAction::Lag)
+    }
 }
 
 impl TryFrom<String> for Action {
@@ -109,10 +118,11 @@ impl TryFrom<String> for Action {
         match text.as_str() {
             "promote" => Ok(Self::Promote),
             "corrupt-cache" => Ok(Self::CorruptCache),
+            "hold-lag" => Ok(Self::HoldLag),
             _ => text
                 .parse()
                 .map(Self::Fault)
-                .map_err(|error| format!("{error}, or promote, or corrupt-cache")),
+                .map_err(|error| format!("{error}, or promote, or corrupt-cache, or hold-lag")),
         }
     }
 }
@@ -122,6 +132,7 @@ impl From<Action> for String {
         match action {
             Action::Promote => "promote".into(),
             Action::CorruptCache => "corrupt-cache".into(),
+            Action::HoldLag => "hold-lag".into(),
             Action::Fault(action) => action.to_string(),
         }
     }
@@ -135,6 +146,11 @@ impl ScheduledFault {
     pub fn validate(&self, config: &ClusterConfig) -> Result<()> {
         if let Some(fault) = self.to_fault() {
             return Ok(fault.validate(config)?);
+        }
+        if self.action == Action::HoldLag {
+            ensure!(self.bytes.is_some_and(|bytes| bytes.0 > 0), "hold-lag needs bytes above 0");
+            return Self { action: Action::Fault(FaultAction::Lag), ..self.clone() }
+                .validate(config);
         }
         let nodes = config.match_nodes(&self.nodes)?;
         let action = String::from(self.action);
@@ -242,6 +258,11 @@ impl Scenario {
             trace.is_some() || page_count >= MIN_PAGE_COUNT,
             "page_count = {page_count} is below the {MIN_PAGE_COUNT} that payments needs"
         );
+        ensure!(
+            self.workload.primary_connections.is_none()
+                || config.list_nodes(Role::Replica).next().is_some(),
+            "primary_connections needs a replica for the queries; set connections instead"
+        );
         for (number, fault) in (1..).zip(&self.faults) {
             fault.validate(config).with_context(|| format!("fault {number}, at {:?}", fault.at))?;
         }
@@ -256,7 +277,9 @@ impl Scenario {
             ensure!(
                 matches!(
                     fault.action,
-                    Action::Promote | Action::Fault(Heal | Isolate | Lag | WipeCache)
+                    Action::Promote
+                        | Action::HoldLag
+                        | Action::Fault(Heal | Isolate | Lag | WipeCache)
                 ),
                 "the {} fault at {:?} needs a local cluster, not --cluster",
                 String::from(fault.action),

@@ -17,6 +17,8 @@ pub struct Workload {
     pub generator: Option<Generator>,
     /// Connections to each compute.
     pub connections: u32,
+    /// Replaces `connections` for commits: the exact number over all shares and load threads.
+    pub primary_connections: Option<u16>,
     #[serde(with = "serde_duration")]
     pub warmup: Duration,
     /// The generator's running time after the warm-up.
@@ -51,6 +53,7 @@ impl Default for Workload {
             trace: None,
             generator: None,
             connections: 512,
+            primary_connections: None,
             warmup: Duration::ZERO,
             duration: None,
             timeout: Duration::from_secs(1),
@@ -126,6 +129,7 @@ impl Workload {
         let generator_keys = [
             ("duration", self.duration.is_some()),
             ("sessions", self.sessions.is_some()),
+            ("primary_connections", self.primary_connections.is_some()),
             ("commits_per_second", self.commits_per_second.is_some()),
             ("queries_per_second", self.queries_per_second.is_some()),
             ("hot_queries_per_second", self.hot_queries_per_second.is_some()),
@@ -138,6 +142,7 @@ impl Workload {
         }
         let positive_values = [
             ("connections", u128::from(self.connections)),
+            ("primary_connections", self.primary_connections.map_or(1, u128::from)),
             ("timeout", self.timeout.as_millis()),
             ("duration", self.duration.map_or(1, |duration| duration.as_millis())),
             ("sessions", self.sessions.map_or(1, u128::from)),

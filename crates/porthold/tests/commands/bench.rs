@@ -18,11 +18,14 @@ fn create_workspace(scenario: &str) -> Workspace {
     workspace
 }
 
+pub fn read_report(workspace: &Workspace) -> Value {
+    serde_json::from_slice(&fs::read(workspace.locate("report.json")).unwrap()).unwrap()
+}
+
 /// Returns `report.json`, after asserting that every request succeeded and was correct.
 #[track_caller]
-fn read_clean_report(workspace: &Workspace) -> Value {
-    let report: Value =
-        serde_json::from_slice(&fs::read(workspace.locate("report.json")).unwrap()).unwrap();
+pub fn read_clean_report(workspace: &Workspace) -> Value {
+    let report = read_report(workspace);
     assert_eq!(report["violation_examples"], json!([]));
     assert_eq!(report["queries"]["verified"], report["queries"]["scheduled"]);
     assert_eq!(report["commits"]["acknowledged"], report["commits"]["scheduled"]);

@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod bench_shares;
 mod data_protection;
 mod deployment;
 mod descriptors;
