@@ -2,7 +2,10 @@
 //! Integers are little-endian.
 
 use bytes::{Buf, BufMut, Bytes};
-use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
+use porthold_core::{
+    Epoch, EpochId, Error, LogPosition, LogStatus, Lsn, Record, Result, WriterIdentity,
+    encode_retention,
+};
 use prost::Message;
 
 use crate::wire;
@@ -16,6 +19,8 @@ const SUBSCRIBE: u8 = 1;
 const ACCEPTED: u8 = 2;
 const REFUSED: u8 = 3;
 const RECORDS: u8 = 4;
+const STATUS_REQUEST: u8 = 5;
+const STATUS: u8 = 6;
 
 /// One message, in either direction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +50,11 @@ pub enum RelayMessage {
         /// At most [`MAX_CHUNK_BYTES`].
         chunk: Bytes,
     },
+    /// From a child, at any time after `Accepted`.
+    StatusRequest,
+    /// The answer to the oldest unanswered request: a status and the id of the epoch of its end, or
+    /// `None` if the log did not answer.
+    Status(Option<(LogStatus, EpochId)>),
 }
 
 impl RelayMessage {
@@ -71,6 +81,14 @@ impl RelayMessage {
                 output.put_u64_le(end.lsn.0);
                 output.put_u64_le(end.epoch_id.0);
                 output.put_slice(chunk);
+            }
+            Self::StatusRequest => output.put_u8(STATUS_REQUEST),
+            Self::Status(answer) => {
+                output.put_u8(STATUS);
+                if let Some((status, epoch_id)) = answer {
+                    output.put_u64_le(epoch_id.0);
+                    encode_log_status(&mut output, status);
+                }
             }
         }
         output.into()
@@ -106,7 +124,73 @@ impl RelayMessage {
                 },
                 chunk: body,
             },
+            STATUS_REQUEST => Self::StatusRequest,
+            STATUS if body.is_empty() => Self::Status(None),
+            STATUS => {
+                let epoch_id = EpochId(body.try_get_u64_le().ok()?);
+                Self::Status(Some((parse_log_status(&body)?, epoch_id)))
+            }
             _ => return None,
         })
+    }
+}
+
+/// Appends the end LSN, a byte for each flag, a retention record and a `LogWriterClaim`.
+fn encode_log_status(output: &mut Vec<u8>, status: &LogStatus) {
+    let LogStatus { end_lsn, epoch, writer, is_writer_active, is_writer_silent, retention } =
+        status;
+    output.put_u64_le(end_lsn.0);
+    output.extend([*is_writer_active, *is_writer_silent, writer.is_some()].map(u8::from));
+    encode_retention(output, retention);
+    let WriterIdentity { name, address } = writer.clone().unwrap_or_default();
+    let claim = wire::LogWriterClaim { epoch: epoch.0, name, address, ..Default::default() };
+    output.extend(claim.encode_to_vec());
+}
+
+fn parse_log_status(mut body: &[u8]) -> Option<LogStatus> {
+    let end_lsn = Lsn(body.try_get_u64_le().ok()?);
+    let (flags, body) = body.split_first_chunk::<3>()?;
+    let [is_writer_active, is_writer_silent, has_writer] = flags.map(|flag| flag != 0);
+    let (Record::Retention(retention), length) = Record::decode(body).ok()? else { return None };
+    let wire::LogWriterClaim { epoch, name, address, .. } =
+        Message::decode(&body[length..]).ok()?;
+    let (epoch, writer) = (Epoch(epoch), has_writer.then_some(WriterIdentity { name, address }));
+    Some(LogStatus { end_lsn, epoch, writer, is_writer_active, is_writer_silent, retention })
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_core::{Pin, Retention};
+
+    use super::*;
+
+    #[test]
+    fn decodes_every_message_and_never_panics_on_a_truncated_one() {
+        let pins = vec![Pin { id: 1, lsn: Lsn(70), expires_unix_ms: 5 }];
+        let status = LogStatus {
+            end_lsn: Lsn(900),
+            epoch: Epoch(3),
+            writer: Some(WriterIdentity { name: "primary".into(), address: Some("a:1".into()) }),
+            is_writer_active: false,
+            is_writer_silent: true,
+            retention: Retention { horizon: Lsn(60), pins },
+        };
+        let end = LogPosition { epoch_id: EpochId(7), lsn: Lsn(12) };
+        for message in [
+            RelayMessage::Subscribe { start_lsn: Lsn(9), level: 2, is_fallback: true },
+            RelayMessage::Accepted { end_lsn: Lsn(11) },
+            RelayMessage::Refused(Error::TooOld { lsn: Lsn(1), horizon: Lsn(2) }),
+            RelayMessage::Records { start_lsn: Lsn(9), end, chunk: Bytes::from_static(b"abc") },
+            RelayMessage::StatusRequest,
+            RelayMessage::Status(None),
+            RelayMessage::Status(Some((LogStatus::default(), EpochId(0)))),
+            RelayMessage::Status(Some((status, EpochId(7)))),
+        ] {
+            let body = message.encode();
+            assert_eq!(RelayMessage::decode(body.clone()).as_ref(), Ok(&message));
+            for length in 0..body.len() {
+                assert_ne!(RelayMessage::decode(body.slice(..length)).as_ref(), Ok(&message));
+            }
+        }
     }
 }

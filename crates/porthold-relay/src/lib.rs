@@ -8,13 +8,16 @@
 //! | `topology` | Computes each compute's parents from the membership |
 //! | `subscription` | Chooses among the parents and the log |
 //! | `source` | Verifies what a relay sends |
+//! | `status` | Asks for the log's end through the tree |
 //! | `buffer`, `server` | Keep the newest records, and send them to the children |
 
 mod buffer;
 mod link;
+mod pacer;
 mod server;
 mod shared;
 mod source;
+mod status;
 mod subscription;
 mod topology;
 
@@ -58,7 +61,8 @@ impl RelayedLog {
             tree,
             max_child_count: MAX_CHILD_COUNT.min(connection_limit),
             buffer: Default::default(),
-            parent_index: Default::default(),
+            parent: Default::default(),
+            known_lsn: Default::default(),
             counters: Default::default(),
         }))
     }
@@ -100,7 +104,7 @@ impl LogIndex for RelayedLog {
 
 impl LogService for RelayedLog {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        self.0.log.read_status(deadline)
+        Box::pin(self.0.read_status(deadline))
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {

@@ -1,24 +1,27 @@
-//! Serves one child from the relay's buffer.
+//! Serves one child: records from the relay's buffer, and the log's status.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
-use porthold_core::{Error, LogPosition, Lsn, Result};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use porthold_core::{Error, LogBatch, LogPosition, Lsn, Result};
 use porthold_protocol::relay::{MAX_CHUNK_BYTES, RelayMessage};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::Link;
 use crate::buffer::RecordBuffer;
 use crate::link::describe_unexpected;
+use crate::pacer::Pacer;
 use crate::shared::Shared;
+use crate::status::MAX_ROUND_COUNT;
 use crate::topology::FAN_OUT;
 
 /// The limit for a child to send its request or accept a message, and for the log to answer.
 const CHILD_TIMEOUT: Duration = Duration::from_secs(5);
-/// The least average time between two messages to a child. The first two after a pause do not wait.
-const SEND_INTERVAL: Duration = Duration::from_millis(1);
+/// Answers are in order, so this bounds how long a request that the log lost delays later ones.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Counts one child until it is dropped.
 struct ChildSlot<'a>(&'a AtomicU64);
@@ -75,7 +78,7 @@ async fn serve_request(shared: &Shared, link: &mut Link) -> Result<()> {
     let _slot = ChildSlot::acquire(shared, is_fallback)?;
     // Invariant 12. After a restore, this relay may hold records that the log has lost, of an epoch
     // that is the newest in the child's lineage too. The log then refuses this request.
-    shared.log.read_status(Instant::now() + CHILD_TIMEOUT).await?;
+    shared.read_direct_status(Instant::now() + CHILD_TIMEOUT).await?;
     let buffer = shared.buffer.lock().clone().filter(|buffer| buffer.has_changed().is_ok());
     let buffer = buffer.ok_or_else(describe_unsubscribed)?;
     buffer.borrow().check_start(start_lsn)?;
@@ -90,36 +93,51 @@ async fn stream_records(
     mut buffer: watch::Receiver<RecordBuffer>,
     mut position: Lsn,
 ) -> Result<()> {
-    let mut send_at = Instant::now();
+    let (mut pacer, mut answers) = (Pacer::new(), FuturesOrdered::new());
     loop {
+        let wait_for_records = async {
+            let is_open = buffer.wait_for(|buffer| buffer.end_lsn > position).await.is_ok();
+            pacer.wait_until_ready().await;
+            is_open.then_some(()).ok_or_else(describe_unsubscribed)
+        };
         tokio::select! {
             biased;
-            is_open = async { buffer.wait_for(|it| it.end_lsn > position).await.is_ok() } => {
-                is_open.then_some(()).ok_or_else(describe_unsubscribed)?;
+            message = link.read_message() => match message? {
+                RelayMessage::StatusRequest if answers.len() < MAX_ROUND_COUNT => {
+                    answers.push_back(shared.answer_status(Instant::now() + STATUS_TIMEOUT));
+                }
+                _ => return Err(describe_unexpected("a status request")),
+            },
+            Some(answer) = answers.next() => {
+                run_with_timeout(link.send_message(&RelayMessage::Status(answer))).await?;
             }
-            message = link.read_message() => return message.and(Err(describe_unexpected("none"))),
-        }
-        let now = Instant::now();
-        if send_at > now + SEND_INTERVAL {
-            sleep_until(send_at - SEND_INTERVAL).await;
-        }
-        let parts = buffer.borrow().read_records(position)?;
-        let mut bytes: Bytes =
-            if let [part] = &*parts { part.clone() } else { parts.concat().into() };
-        // A backlog is sent without pauses.
-        if bytes.len() < MAX_CHUNK_BYTES / 4 {
-            send_at = send_at.max(now) + SEND_INTERVAL;
-        }
-        let lsn = Lsn(position.0 + bytes.len() as u64);
-        let end = LogPosition { epoch_id: shared.log.get_lineage().find_epoch_id(lsn)?, lsn };
-        while !bytes.is_empty() {
-            let chunk = bytes.split_to(bytes.len().min(MAX_CHUNK_BYTES));
-            let chunk_bytes = chunk.len() as u64;
-            let message = RelayMessage::Records { start_lsn: position, end, chunk };
-            run_with_timeout(link.send_message(&message)).await?;
-            position.0 += chunk_bytes;
-            shared.counters.sent_bytes.fetch_add(chunk_bytes, Ordering::Relaxed);
-            shared.counters.sent_messages.fetch_add(1, Ordering::Relaxed);
+            outcome = wait_for_records => {
+                outcome?;
+                let parts = buffer.borrow().read_records(position)?;
+                let bytes = if let [part] = &*parts { part.clone() } else { parts.concat().into() };
+                // A backlog is sent without pauses.
+                if bytes.len() < MAX_CHUNK_BYTES / 4 {
+                    pacer.record_message();
+                }
+                position = send_batch(shared, link, LogBatch { start_lsn: position, bytes }).await?;
+            }
         }
     }
+}
+
+/// Returns the end of `batch`.
+async fn send_batch(shared: &Shared, link: &mut Link, batch: LogBatch) -> Result<Lsn> {
+    let lsn = batch.end_lsn();
+    let end = LogPosition { epoch_id: shared.log.get_lineage().find_epoch_id(lsn)?, lsn };
+    let LogBatch { mut start_lsn, mut bytes } = batch;
+    while !bytes.is_empty() {
+        let chunk = bytes.split_to(bytes.len().min(MAX_CHUNK_BYTES));
+        let chunk_bytes = chunk.len() as u64;
+        run_with_timeout(link.send_message(&RelayMessage::Records { start_lsn, end, chunk }))
+            .await?;
+        start_lsn.0 += chunk_bytes;
+        shared.counters.sent_bytes.fetch_add(chunk_bytes, Ordering::Relaxed);
+        shared.counters.sent_messages.fetch_add(1, Ordering::Relaxed);
+    }
+    Ok(lsn)
 }

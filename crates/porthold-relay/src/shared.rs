@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, LogPosition, LogService, Result};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::buffer::RecordBuffer;
+use crate::status::Waiter;
 use crate::{RelayNetwork, TreePosition};
 
 pub(crate) struct Shared {
@@ -21,9 +22,18 @@ pub(crate) struct Shared {
     pub max_child_count: usize,
     /// The buffer of the newest subscription. It is closed once that has ended, as on a primary.
     pub buffer: Mutex<Option<watch::Receiver<RecordBuffer>>>,
-    /// The index in `tree.parents` of the relay that supplies the records, if one does.
-    pub parent_index: watch::Sender<Option<usize>>,
+    /// The relay that supplies the records, if one does.
+    pub parent: Mutex<Option<Parent>>,
+    /// The highest LSN that this compute has been given, in a record or a status.
+    pub known_lsn: AtomicU64,
     pub counters: Counters,
+}
+
+#[derive(Clone)]
+pub(crate) struct Parent {
+    /// The index in the tree's parents.
+    pub index: usize,
+    pub status_waiters: mpsc::Sender<Waiter>,
 }
 
 #[derive(Default)]
@@ -33,6 +43,7 @@ pub(crate) struct Counters {
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
     pub sent_messages: AtomicU64,
+    pub direct_status_reads: AtomicU64,
     pub rejected_messages: AtomicU64,
 }
 
@@ -41,7 +52,7 @@ impl Shared {
     pub async fn verify_position(&self, position: LogPosition, deadline: Deadline) -> Result<()> {
         if !self.log.adopt_position(position) {
             // The epoch may be newer than this handle's lineage, which a status updates.
-            self.log.read_status(deadline).await?;
+            self.read_direct_status(deadline).await?;
             if !self.log.adopt_position(position) {
                 let lsn = position.lsn;
                 return Err(Error::Corrupt(format!("relayed lsn={lsn} is of another history")));
@@ -58,11 +69,12 @@ impl Shared {
             ("relay_received_bytes_total", &counters.received_bytes),
             ("relay_sent_bytes_total", &counters.sent_bytes),
             ("relay_sent_messages_total", &counters.sent_messages),
+            ("relay_direct_status_reads_total", &counters.direct_status_reads),
             ("relay_rejected_messages_total", &counters.rejected_messages),
         ] {
             metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
         }
-        let parent_index = *self.parent_index.borrow();
+        let parent_index = self.parent.lock().as_ref().map(|parent| parent.index);
         let parent_number = parent_index
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
         let is_subscribed = self.buffer.lock().as_ref().is_some_and(|it| it.has_changed().is_ok());

@@ -12,21 +12,22 @@ use tokio::time::Instant;
 
 use crate::Link;
 use crate::link::describe_unexpected;
-use crate::shared::Shared;
+use crate::shared::{Parent, Shared};
+use crate::status::StatusRounds;
 
 /// The limit for the log to name a new epoch, which includes an election.
 const LINEAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A stream of adjacent batches of committed records.
 pub(crate) struct Source {
-    /// The index in the tree's parents, or `None` for the log.
-    pub parent_index: Option<usize>,
+    /// `None` for the log.
+    pub parent: Option<Parent>,
     pub batches: BoxStream<'static, Result<LogBatch>>,
 }
 
 impl Source {
     pub fn open_log(shared: &Shared, start_lsn: Lsn) -> Self {
-        Self { parent_index: None, batches: shared.log.subscribe(start_lsn) }
+        Self { parent: None, batches: shared.log.subscribe(start_lsn) }
     }
 
     /// Subscribes on a parent. Also returns the end of the records that it has received.
@@ -41,7 +42,9 @@ impl Source {
         let RelayMessage::Accepted { end_lsn } = link.read_message().await? else {
             return Err(describe_unexpected("an acceptance"));
         };
-        let reader = RelayReader { shared, link, position: start_lsn };
+        let (status_waiters, rounds) = StatusRounds::create();
+        let parent = Some(Parent { index: parent_index, status_waiters });
+        let reader = RelayReader { shared, link, rounds, position: start_lsn };
         let batches = stream::unfold(reader, |mut reader| async move {
             let batch = reader.read_batch().await;
             if let Err(Error::Corrupt(_)) = batch {
@@ -49,13 +52,14 @@ impl Source {
             }
             Some((batch, reader))
         });
-        Ok((Self { parent_index: Some(parent_index), batches: batches.boxed() }, end_lsn))
+        Ok((Self { parent, batches: batches.boxed() }, end_lsn))
     }
 }
 
 struct RelayReader {
     shared: Arc<Shared>,
     link: Link,
+    rounds: StatusRounds,
     /// The end of the last chunk.
     position: Lsn,
 }
@@ -82,10 +86,20 @@ impl RelayReader {
         Ok(batch)
     }
 
+    /// Returns the next part of a batch, and exchanges status messages meanwhile.
     async fn read_chunk(&mut self) -> Result<(LogPosition, Bytes)> {
-        let RelayMessage::Records { start_lsn, end, chunk } = self.link.read_message().await?
-        else {
-            return Err(describe_unexpected("records"));
+        let (start_lsn, end, chunk) = loop {
+            tokio::select! {
+                biased;
+                () = self.rounds.start_round() => {
+                    self.link.send_message(&RelayMessage::StatusRequest).await?;
+                }
+                message = self.link.read_message() => match message? {
+                    RelayMessage::Records { start_lsn, end, chunk } => break (start_lsn, end, chunk),
+                    RelayMessage::Status(answer) => self.rounds.finish_round(answer)?,
+                    _ => return Err(describe_unexpected("records or a status")),
+                },
+            }
         };
         let remaining_bytes = end.lsn.0.saturating_sub(start_lsn.0);
         if start_lsn != self.position || remaining_bytes > 2 * MAX_RECORD_BYTES as u64 {

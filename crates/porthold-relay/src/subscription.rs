@@ -24,8 +24,8 @@ use crate::buffer::RecordBuffer;
 use crate::shared::Shared;
 use crate::source::Source;
 
-/// A failure is detected after one to two of these.
-const CHECK_INTERVAL: Duration = Duration::from_millis(90);
+/// A failure is detected after one to two of these, and the hedge delay of one status request.
+const CHECK_INTERVAL: Duration = Duration::from_millis(75);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that one relay has to answer before the next is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
@@ -58,6 +58,8 @@ struct Subscription {
     due_lsn: Lsn,
     /// Since when `position` has been below `due_lsn` at every check.
     overdue_since: Option<Instant>,
+    /// The time overdue after which the log replaces a relay. It grows if the log was no faster.
+    log_delay: Duration,
     /// The earliest start of the next search for a faster relay. The delay grows with the time
     /// overdue, so a record that takes seconds to transfer is not restarted forever.
     replace_at: Instant,
@@ -82,6 +84,7 @@ pub(crate) fn subscribe(
         due_lsns: stream_due_lsns(shared.clone()),
         due_lsn: Lsn(0),
         overdue_since: None,
+        log_delay: Duration::ZERO,
         replace_at: now,
         return_at: now,
         return_delay: CHECK_INTERVAL,
@@ -101,7 +104,7 @@ fn stream_due_lsns(shared: Arc<Shared>) -> BoxStream<'static, Lsn> {
         return stream::pending().boxed();
     }
     stream::unfold(shared, |shared| async move {
-        let status = shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await;
+        let status = shared.read_status(Instant::now() + STATUS_TIMEOUT).await;
         sleep(CHECK_INTERVAL).await;
         Some((status.map_or(Lsn(0), |status| status.end_lsn), shared))
     })
@@ -166,6 +169,7 @@ impl Subscription {
         let batch =
             LogBatch { start_lsn: self.position, bytes: bytes.slice(repeated_bytes as usize..) };
         self.position = batch.end_lsn();
+        self.shared.known_lsn.fetch_max(self.position.0, Ordering::SeqCst);
         if self.shared.is_relay.load(Ordering::Relaxed) {
             self.buffer.send_modify(|buffer| buffer.append_batch(batch.clone()));
         } else {
@@ -175,7 +179,7 @@ impl Subscription {
     }
 
     fn get_parent_index(&self) -> Option<usize> {
-        self.source.as_ref()?.parent_index
+        Some(self.source.as_ref()?.parent.as_ref()?.index)
     }
 
     fn is_overdue(&self) -> bool {
@@ -197,7 +201,7 @@ impl Subscription {
             self.penalize_parent();
         }
         self.source = None;
-        self.shared.parent_index.send_replace(None);
+        *self.shared.parent.lock() = None;
         self.start_search(|index| index != failed_index, Lsn(0));
         Ok(())
     }
@@ -206,13 +210,17 @@ impl Subscription {
         let now = Instant::now();
         self.due_lsn = self.due_lsn.max(due_lsn);
         self.overdue_since = self.is_overdue().then(|| self.overdue_since.unwrap_or(now));
+        if self.overdue_since.is_none_or(|since| since == now) {
+            self.log_delay = LOG_DELAY_PER_LEVEL * self.shared.tree.level.into();
+            self.replace_at = now;
+        }
         let current_index = self.get_parent_index();
         if self.search.is_some() {
             return;
         }
         if let (Some(overdue_since), Some(_)) = (self.overdue_since, current_index) {
             if now >= self.replace_at {
-                self.replace_at = now + (now - overdue_since) / 2;
+                self.replace_at = now + MAX_PENALTY.min((now - overdue_since) / 2);
                 self.start_search(|index| Some(index) != current_index, self.due_lsn);
             }
         } else if current_index != Some(0) && now >= self.return_at {
@@ -228,8 +236,8 @@ impl Subscription {
     fn finish_search(&mut self, search: Search) {
         self.search = None;
         let is_relay_slow = self.get_parent_index().is_some() && self.is_overdue();
-        let log_delay = LOG_DELAY_PER_LEVEL * self.shared.tree.level.into();
-        let is_log_due = self.overdue_since.is_some_and(|since| since.elapsed() >= log_delay);
+        let overdue_time = self.overdue_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let is_log_due = overdue_time >= self.log_delay;
         let source = match search {
             // The parent has caught up during the search.
             Search::Found(_) if self.get_parent_index() == Some(0) && !is_relay_slow => return,
@@ -240,14 +248,16 @@ impl Subscription {
         };
         if is_relay_slow {
             self.penalize_parent();
+        } else if self.source.is_some() && self.is_overdue() {
+            self.log_delay = self.log_delay.max(4 * overdue_time);
         }
         let parents = &self.shared.tree.parents;
         if !parents.is_empty() {
-            let name = source.parent_index.map_or("the log", |index| &parents[index]);
+            let name = source.parent.as_ref().map_or("the log", |parent| &parents[parent.index]);
             tracing::info!(source = name, lsn = %self.position, "subscribed");
             self.shared.counters.switches.fetch_add(1, Ordering::Relaxed);
         }
-        self.shared.parent_index.send_replace(source.parent_index);
+        self.shared.parent.lock().clone_from(&source.parent);
         self.source = Some(source);
         self.return_delay = CHECK_INTERVAL;
         self.return_at = Instant::now() + CHECK_INTERVAL;
@@ -266,6 +276,6 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.shared.parent_index.send_replace(None);
+        *self.shared.parent.lock() = None;
     }
 }

@@ -1,0 +1,171 @@
+//! What failures cost the other members and the log. Durations are virtual, and so exact.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use porthold_core::{Deadline, LogService};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{Fleet, Member};
+
+const MAX_AGE: Duration = Duration::from_millis(300);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Applies `fault` to a relay of each level, at several phases of its children's checks.
+async fn check_fault(name: &str, size: usize, fault: impl Fn(&Fleet, usize, &Member)) {
+    let mut max_age = Duration::ZERO;
+    for (index, phase_ms) in [(0, 0), (0, 30), (0, 60), (4, 10), (4, 50), (20, 20), (20, 70)] {
+        let fleet = Fleet::start(size).await;
+        fleet.write_commits(Duration::from_millis(phase_ms)).await;
+        assert!(fleet.get_member(index).get_metric("relay_children") > 0.0);
+        fleet.verify_members(&[]).await;
+        fault(&fleet, index, &fleet.get_member(index));
+        for _ in 0..40 {
+            fleet.write_commits(SECOND / 20).await;
+            assert!(fleet.count_log_subscribers() <= 4, "{name} of replica-{index}");
+        }
+        max_age = max_age.max(fleet.verify_members(&[index]).await);
+    }
+    println!("{name}: max_age={max_age:?}");
+    assert!(max_age < MAX_AGE, "{name}: max_age={max_age:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_relay_delays_no_record_by_300_ms() {
+    check_fault("kill", 100, |fleet, index, _| fleet.kill_member(index)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_off_relay_delays_no_record_by_300_ms() {
+    check_fault("cut", 100, |_, _, member| member.interface.is_cut_off.store(true, Relaxed)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_whose_replay_stalls_delays_no_record_by_300_ms() {
+    let guards = parking_lot::Mutex::new(Vec::new());
+    check_fault("stall", 100, |_, _, member| {
+        guards.lock().push(member.replay.clone().try_lock_owned().unwrap());
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_on_a_capped_link_delays_no_record_by_300_ms() {
+    // One child takes the whole link at 20,000 ns a byte.
+    for nanoseconds in [6_000, 25_000, 200_000] {
+        check_fault(&format!("{nanoseconds} ns a byte"), 100, |_, _, member| {
+            member.interface.nanoseconds_per_byte.store(nanoseconds, Relaxed);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_answers_but_receives_nothing_delays_no_record_by_300_ms() {
+    let fleet = Fleet::start(100).await;
+    fleet.get_member(0).log.gates().stream.hold_all();
+    fleet.write_commits(2 * SECOND).await;
+    let max_age = fleet.verify_members(&[0]).await;
+    assert!(max_age < MAX_AGE, "max_age={max_age:?}");
+    assert_eq!(fleet.count_log_subscribers(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn children_return_to_a_restarted_relay() {
+    let fleet = Fleet::start(40).await;
+    fleet.kill_member(0);
+    fleet.write_commits(SECOND).await;
+    fleet.start_member(0);
+    fleet.write_commits(2 * SECOND).await;
+    assert!(fleet.verify_members(&[]).await < MAX_AGE);
+    assert_eq!(fleet.sum_metric("relay_is_on_fallback"), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fleet_leaves_the_log_after_starting_from_the_leaves() {
+    let fleet = Fleet::new(100);
+    for index in (0..fleet.size).rev() {
+        fleet.start_member(index);
+        fleet.write_commits(Duration::from_millis(4)).await;
+    }
+    fleet.write_commits(SECOND).await;
+    assert_eq!(fleet.count_log_subscribers(), 3);
+    assert!(fleet.verify_members(&[]).await < MAX_AGE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_next_level_reads_the_log_when_no_root_receives_it() {
+    let fleet = Fleet::start(100).await;
+    (0..3).for_each(|index| fleet.get_member(index).log.gates().stream.hold_all());
+    fleet.write_commits(3 * SECOND).await;
+    assert!(fleet.verify_members(&[0, 1, 2]).await < SECOND);
+    assert_eq!(fleet.count_log_subscribers(), 3 + 12);
+}
+
+/// Invariant 14: more subscribers would keep a congested log congested.
+#[tokio::test(start_paused = true)]
+async fn fleet_stays_off_a_log_that_is_slow_for_everyone() {
+    let fleet = Fleet::start(100).await;
+    let delay = Duration::from_millis(400);
+    fleet.list_members().iter().for_each(|member| member.log.gates().stream.set_delay(delay));
+    let mut total_count = 0;
+    for _ in 0..100 {
+        fleet.write_commits(SECOND / 10).await;
+        total_count += fleet.count_log_subscribers();
+    }
+    println!("mean_subscriber_count={}", total_count / 100);
+    assert!(total_count / 100 <= 10, "mean_subscriber_count={}", total_count / 100);
+    sleep(SECOND).await;
+    fleet.verify_members(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_a_record_that_takes_a_second_on_every_link() {
+    let fleet = Fleet::start(15).await;
+    for member in fleet.list_members() {
+        member.interface.nanoseconds_per_byte.store(250, Relaxed);
+    }
+    let writes: Vec<_> = (0..128).map(|page| (page, 0, &[9; 8000][..])).collect();
+    fleet.log.commit_writes(&writes);
+    sleep(5 * SECOND).await;
+    fleet.verify_members(&[]).await;
+}
+
+/// Every member reads the status in a loop, as one that serves `LATEST` does.
+async fn check_status_load(size: usize) {
+    let fleet = Fleet::start(size).await;
+    let count_log_reads = || fleet.sum_metric("relay_direct_status_reads_total");
+    let (initial_count, end) = (count_log_reads(), Instant::now() + SECOND / 4);
+    let read_statuses = fleet.list_members().into_iter().map(|member| async move {
+        let mut read_count = 0;
+        while Instant::now() < end {
+            let acknowledged_lsn = member.log.end_lsn();
+            let status = member.relay.read_status(Deadline::now() + SECOND).await.unwrap();
+            assert!(status.end_lsn >= acknowledged_lsn, "invariant 9");
+            read_count += 1;
+        }
+        read_count
+    });
+    let (read_counts, ()) =
+        tokio::join!(futures::future::join_all(read_statuses), fleet.write_commits(SECOND / 4));
+    let log_read_count = count_log_reads() - initial_count;
+    println!(
+        "size={size} reads={} slowest_member_reads={:?} log_reads={log_read_count} max_age={:?}",
+        read_counts.iter().sum::<usize>(),
+        read_counts.iter().min(),
+        fleet.verify_members(&[]).await
+    );
+    // Each root has its own reads, and at most one a millisecond from each of four children.
+    assert!(log_read_count <= 3.0 * 5.0 * 260.0, "log_read_count={log_read_count}");
+    assert_eq!(fleet.count_log_subscribers(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_serves_only_the_roots_of_200_members() {
+    check_status_load(200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_serves_only_the_roots_of_1000_members() {
+    check_status_load(1000).await;
+}

@@ -1,0 +1,5 @@
+//! Fleets of light subscribers on an in-memory log and network, in virtual time.
+
+mod failures;
+mod fixture;
+mod verification;
