@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use porthold_net::{ConnectionPermit, configure_socket};
+use porthold_net::{ConnectionPermit, TrafficGuard, configure_socket};
 use rustls::{ServerConfig, ServerConnection};
 
 /// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
@@ -50,6 +50,7 @@ impl Write for TrackedStream {
 /// The transport of one connection.
 #[derive(Debug)]
 pub(crate) struct Socket {
+    _traffic: TrafficGuard,
     tcp: TrackedStream,
     tls: Option<Box<ServerConnection>>,
     /// Last, so that it is released after the descriptor.
@@ -68,7 +69,7 @@ impl Socket {
         let stream = TcpStream::from_std(stream);
         let tcp =
             TrackedStream { stream, is_readable: false, is_writable: true, has_peer_closed: false };
-        Ok(Self { tcp, tls: tls.map(Box::new), permit })
+        Ok(Self { _traffic: TrafficGuard::new(&tcp.stream), tcp, tls: tls.map(Box::new), permit })
     }
 
     /// Input that has already arrived causes an event too.

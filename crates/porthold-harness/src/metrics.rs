@@ -19,6 +19,9 @@ pub struct NodeMetrics {
     pub max_rss_bytes: u64,
     /// Increases after the warm-up. `cpu_seconds_total` is one of them.
     pub counters: Counters,
+    /// The same, by the role that the node had at the time.
+    #[serde(skip)]
+    pub role_counters: BTreeMap<String, Counters>,
     /// The last value of each metric that is not a counter.
     pub gauges: Counters,
     /// The real time and the byte counters of each process's first samples.
@@ -117,6 +120,7 @@ impl Metrics {
                     |sums: &mut Counters| *sums.entry(name.clone()).or_default() += increase;
                 if is_measured {
                     add_increase(&mut node.counters);
+                    add_increase(node.role_counters.entry(role.to_string()).or_default());
                     add_increase(self.roles.entry(role.to_string()).or_default());
                 }
                 if let Some(second) = second.as_mut().filter(|_| increase > 0.0) {

@@ -153,7 +153,7 @@ impl Credentials {
         let connect = async {
             let socket = TcpStream::connect(address).await?;
             configure_socket(&socket)?;
-            let socket = Socket(socket);
+            let socket = Socket::new(socket);
             let Some(connector) = &self.connector else {
                 return Ok(Stream::Plain(socket));
             };
@@ -171,7 +171,7 @@ impl Credentials {
     /// The handshake's error, or `TimedOut` after 5 s.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
         configure_socket(&socket)?;
-        let socket = Socket(socket);
+        let socket = Socket::new(socket);
         let Some(acceptor) = &self.acceptor else {
             return Ok(Stream::Plain(socket));
         };

@@ -85,7 +85,7 @@ impl PeerStream {
             Stream::Plain(socket) => socket,
             Stream::Tls(stream) => stream.get_ref().0,
         };
-        SockRef::from(&socket.0).set_tcp_notsent_lowat(bytes)
+        SockRef::from(&socket.stream).set_tcp_notsent_lowat(bytes)
     }
 
     fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {

@@ -11,6 +11,7 @@ mod server;
 mod socket;
 mod stream;
 mod timer;
+mod traffic;
 mod transport;
 mod workers;
 
@@ -27,5 +28,6 @@ pub use server::require_write_access;
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket};
 pub use timer::{LazyTimer, Timer};
+pub use traffic::{Traffic, TrafficGuard, measure_traffic};
 pub use transport::{Channel, KEEPALIVE_TIMEOUT, Transport};
 pub use workers::{Workers, run_blocking};

@@ -8,10 +8,21 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::TrafficGuard;
+
 /// A connected socket on which a write after the peer's close fails without `SIGPIPE`, whose
 /// default action would kill a process that embeds the library.
 #[derive(Debug)]
-pub struct Socket(pub(crate) TcpStream);
+pub struct Socket {
+    _traffic: TrafficGuard,
+    pub(crate) stream: TcpStream,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: TcpStream) -> Self {
+        Self { _traffic: TrafficGuard::new(&stream), stream }
+    }
+}
 
 impl AsyncRead for Socket {
     fn poll_read(
@@ -19,7 +30,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
 
@@ -30,7 +41,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
     /// The standard library calls `writev`, which takes no flags.
@@ -40,10 +51,11 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let slices = &slices[..slices.len().min(libc::UIO_MAXIOV as usize)];
-        let send = || SockRef::from(&self.0).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL);
+        let send =
+            || SockRef::from(&self.stream).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL);
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_io(Interest::WRITABLE, send) {
+            ready!(self.stream.poll_write_ready(context))?;
+            match self.stream.try_io(Interest::WRITABLE, send) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -55,10 +67,10 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -2,12 +2,15 @@
 
 mod chart;
 mod html;
+mod resources;
 mod summary;
 mod text;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+
+use resources::{Machine, Network};
 
 use crate::check::{ComputeTally, Distribution, Findings, Outage, Statistics, Tally, Violations};
 use crate::faults::FaultEvent;
@@ -45,6 +48,9 @@ pub struct Report {
     pub queries: Queries,
     pub commits: Commits,
     pub cache: Cache,
+    /// By role.
+    pub network: BTreeMap<String, Network>,
+    pub machine: Machine,
     pub generator: Generator,
     pub read_back: Option<ReadBack>,
     pub search: Option<Search>,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use porthold_config::{ClusterConfig, Role};
 
+use super::resources::{summarize_machine, summarize_network};
 use super::{
     Cache, Commits, Generator, Interval, Queries, Report, Restart, RunResults, Second,
     compute_ratio,
@@ -59,6 +60,8 @@ impl Report {
                 ),
                 max_rss_bytes: observations.metrics.replica_max_rss_bytes,
             },
+            network: summarize_network(&observations.metrics, measured_s),
+            machine: summarize_machine(&observations.metrics, measured_s),
             queries,
             commits: summarize_commits(&statistics, measured_s),
             read_back,

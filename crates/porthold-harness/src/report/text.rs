@@ -227,6 +227,14 @@ impl Report {
             format!("{role} {:.2}", compute_ratio(cpu_seconds, self.measured_s))
         }));
         write_row(formatter, "cores used", cores.join(", "))?;
+        let rates = Vec::from_iter(self.network.iter().map(|(role, network)| {
+            let (bytes_in, bytes_out) = (network.bytes_in_per_second, network.bytes_out_per_second);
+            format!("{role} {:.1}/{:.1}", bytes_in / 1e6, bytes_out / 1e6)
+        }));
+        write_row(formatter, "network", format!("MB/s in/out, busiest: {}", rates.join(", ")))?;
+        let model = self.machine.cpu_model.as_deref().unwrap_or("unknown processor");
+        let text = format!("{model}, {:.2} cores of steal time", self.machine.steal_cores);
+        write_row(formatter, "machine", text)?;
         let generator = &self.generator;
         let lateness_ms = generator.lateness.compute_quantile_ms(0.99);
         let text = format!(

@@ -2,13 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::OnceLock;
 
 use porthold_cluster::admin::ProcessStatus;
 use porthold_config::Role;
 use porthold_protocol::NodeState;
 use rustix::time::{ClockId, clock_gettime};
 
-/// Adds memory and CPU use to `metrics`.
+/// Returns the CPU time that the host has withheld from this machine since it booted.
+fn read_steal_seconds() -> Option<f64> {
+    let text = std::fs::read_to_string("/proc/stat").ok()?;
+    // The first line is `cpu user nice system idle iowait irq softirq steal ...`, see proc_stat(5).
+    let tick_count: f64 = text.split_whitespace().nth(8)?.parse().ok()?;
+    Some(tick_count / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// Adds memory, CPU and network use to `metrics`.
 pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     for (field, name) in [("VmRSS:", "resident_bytes"), ("VmHWM:", "peak_resident_bytes")] {
@@ -16,6 +25,19 @@ pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
         if let Some(Ok(kibibytes)) = value.map(|value| value.trim().parse::<f64>()) {
             metrics.insert(name.into(), kibibytes * 1024.0);
         }
+    }
+    let traffic = porthold_net::measure_traffic();
+    metrics.extend([
+        ("network_bytes_received_total".into(), traffic.received_bytes as f64),
+        ("network_bytes_sent_total".into(), traffic.sent_bytes as f64),
+        ("network_packets_received_total".into(), traffic.received_packets as f64),
+        ("network_packets_sent_total".into(), traffic.sent_packets as f64),
+    ]);
+    // It counts from the first sample, since a counter must restart from 0 with its process.
+    static FIRST_STEAL_SECONDS: OnceLock<f64> = OnceLock::new();
+    if let Some(seconds) = read_steal_seconds() {
+        let increase = seconds - FIRST_STEAL_SECONDS.get_or_init(|| seconds);
+        metrics.insert("machine_steal_seconds_total".into(), increase.max(0.0));
     }
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     metrics

@@ -86,6 +86,24 @@ fn answers_correctly_after_restarts_from_corrupt_caches_and_hot_lists() {
 }
 
 #[test]
+fn reports_the_network_traffic_after_the_warmup_alone() {
+    let workspace = create_workspace(&format!(
+        "{CLUSTER}{PAYMENTS}warmup = '1s'\n[[fault]]\nat = '500ms'\naction = 'lag'\nbytes = '16MiB'"
+    ));
+    workspace.run("bench scenario.toml --json report.json");
+    let report = read_clean_report(&workspace);
+    let get_rate = |role: &str, key: &str| report["network"][role][key].as_f64().unwrap();
+    for role in ["primary", "replica", "log", "page"] {
+        assert!(get_rate(role, "bytes_in_per_second") > 0.0, "{role}");
+        assert!(get_rate(role, "packets_out_per_second") > 0.0, "{role}");
+    }
+    // The payments are 100 records of 360 bytes a second. With the filler it would be 8 MB/s.
+    let rate = get_rate("primary", "bytes_out_per_second");
+    assert!((10_000.0..2_000_000.0).contains(&rate), "{rate}");
+    assert!(report["machine"]["steal_cores"].as_f64().unwrap() >= 0.0);
+}
+
+#[test]
 fn opens_more_connections_than_the_open_file_limit() {
     let workspace = create_workspace(&format!("{CLUSTER}{PAYMENTS}"));
     let script =

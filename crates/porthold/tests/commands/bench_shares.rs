@@ -105,7 +105,8 @@ fn holds_a_lag_that_the_payments_have_built() {
     let report = read_clean_report(&workspace);
     assert_eq!(report["commits"]["filler"], 0);
     assert!(report["faults"][0]["error"].is_null());
+    let seconds = report["timeline"].as_array().unwrap().iter();
     // The payments write 540 kB in all, so a lag that kept growing would be near that.
-    let lag_bytes = report["timeline"][4]["page_lag_bytes"].as_u64().unwrap();
+    let lag_bytes = seconds.rev().find_map(|second| second["page_lag_bytes"].as_u64()).unwrap();
     assert!((32_000..400_000).contains(&lag_bytes), "{lag_bytes}");
 }
