@@ -15,6 +15,7 @@ use porthold_protocol::{AdminCommand, NodeState, NodeStatus};
 use porthold_server::ReadServer;
 use porthold_server::{Node, NodeContext};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
 use crate::maintenance::{Maintenance, save_progress};
 use crate::observations::Observations;
@@ -58,12 +59,13 @@ pub async fn start_node_with_options(
     let manifest = open_manifest(&directory, create)?;
     let mut retention_clocks = RetentionClocks::new(&cluster.settings);
     manifest.retention_samples.iter().for_each(|samples| retention_clocks.merge_samples(samples));
+    let bulk_thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
     let shared = Arc::new(Shared {
         retention_clocks: retention_clocks.into(),
         expired_commit_lsn: Default::default(),
         observations: Observations::new(&options, manifest.observed_lsn),
         cluster,
-        transport,
+        transport: transport.with_urgent_priority(),
         options,
         name: node.name,
         id,
@@ -76,6 +78,8 @@ pub async fn start_node_with_options(
         shard_subscribers: Default::default(),
         shard_cache: Default::default(),
         term: manifest.term.into(),
+        leader_id: Default::default(),
+        bulk_threads: Arc::new(Semaphore::new(bulk_thread_count)),
         applied_index: Default::default(),
         current_at: Default::default(),
         contact: Default::default(),
@@ -138,10 +142,15 @@ async fn run_node(
     shared.spawn_periodic("log-spare", interval, prepare_spare_segment);
     index::start_indexing(shared);
     let progress = service::publish_page_read_progress(shared, page_reads);
+    let peer_addresses = shared.peers.values().map(|peer| peer.address.clone()).collect();
+    // Only a leader replicates.
+    let is_leader = || shared.get_leader_id() == shared.id;
+    let pacing = shared.transport.pace_egress(peer_addresses, is_leader);
     tokio::try_join!(
         consensus::run_driver(shared, disk),
         progress,
-        service::wake_subscribers(shared)
+        service::wake_subscribers(shared),
+        pacing.map(Ok)
     )
     .map(drop)
 }

@@ -1,7 +1,7 @@
 //! The state that a node's tasks and threads share.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::{LastContact, Transport};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::LogOptions;
@@ -47,6 +47,10 @@ pub(crate) struct Shared {
     pub shard_cache: ShardCache,
     /// The Raft term in memory, which may be ahead of the manifest's.
     pub term: AtomicU64,
+    /// The Raft id of the leader, or 0 if none is known.
+    pub leader_id: AtomicU64,
+    /// Half of the CPUs, for [`Self::run_bulk`].
+    pub bulk_threads: Arc<Semaphore>,
     /// The Raft library may still ask for any entry above this one.
     pub applied_index: AtomicU64,
     /// When the leader's commit index was last at most this node's.
@@ -77,6 +81,10 @@ impl Shared {
 
     pub fn get_consensus(&self) -> Result<&ConsensusHandle> {
         self.consensus.get().filter(|_| !self.stop.is_cancelled()).ok_or_else(|| self.refuse())
+    }
+
+    pub fn get_leader_id(&self) -> u64 {
+        self.leader_id.load(Ordering::Relaxed)
     }
 
     pub fn is_current(&self) -> bool {
@@ -149,6 +157,20 @@ impl Shared {
         let shared = self.clone();
         let task = porthold_net::run_blocking(move || operation(&shared, shared.get_storage()?));
         self.check_integrity(task.await)
+    }
+
+    /// As [`Self::run_blocking`], for work that any number of clients can ask for at once. It waits
+    /// for its turn, so that appends always find a free CPU and a short disk queue.
+    pub async fn run_bulk<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Self, &Storage) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = self.bulk_threads.clone().acquire_owned().await.expect("it is never closed");
+        self.run_blocking(move |shared, storage| {
+            let _permit = permit;
+            operation(shared, storage)
+        })
+        .await
     }
 
     fn refuse(&self) -> Error {

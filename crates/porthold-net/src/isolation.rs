@@ -1,6 +1,7 @@
 //! An injected network partition between one process and every other node.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -10,9 +11,11 @@ use futures::future::BoxFuture;
 use porthold_core::Result;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
+use crate::egress::Pacer;
 use crate::server::establish_permit;
 use crate::{ConnectionPermit, Stream};
 
@@ -58,6 +61,8 @@ pub struct PeerStream {
     isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
     permit: Option<Arc<ConnectionPermit>>,
+    /// Limits the writes of a bulk connection.
+    pub(crate) pacer: Option<Pacer>,
 }
 
 impl PeerStream {
@@ -66,7 +71,7 @@ impl PeerStream {
         isolation: Arc<Isolation>,
         permit: Option<Arc<ConnectionPermit>>,
     ) -> Self {
-        Self { stream, first_byte: None, isolation, healed: None, permit }
+        Self { stream, first_byte: None, isolation, healed: None, pacer: None, permit }
     }
 
     /// Marks an accepted connection as authenticated, or fails if its port is full.
@@ -86,6 +91,34 @@ impl PeerStream {
             Stream::Tls(stream) => stream.get_ref().0,
         };
         SockRef::from(&socket.stream).set_tcp_notsent_lowat(bytes)
+    }
+
+    /// Makes the calling thread's runtime the one that polls the socket. If that fails, the previous
+    /// one still does, which only costs wake-ups.
+    pub(crate) fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        let socket = match &mut self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Tls(stream) => stream.get_mut().0,
+        };
+        socket.0 = TcpStream::from_std(socket.0.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
+    /// Calls `write` with how many of `length` bytes the pacer allows.
+    fn poll_paced_write(
+        &mut self,
+        context: &mut Context<'_>,
+        length: usize,
+        write: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>, usize) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let allowed_length = match &mut self.pacer {
+            Some(pacer) => ready!(pacer.poll_allowance(context, length)),
+            None => length,
+        };
+        let stream = ready!(self.poll_stream(context))?;
+        let written_length = ready!(write(stream, context, allowed_length))?;
+        self.pacer.iter_mut().for_each(|pacer| pacer.record_write(written_length));
+        Poll::Ready(Ok(written_length))
     }
 
     fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {
@@ -134,7 +167,9 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().poll_stream(context))?.poll_write(context, bytes)
+        self.get_mut().poll_paced_write(context, bytes.len(), |stream, context, length| {
+            stream.poll_write(context, &bytes[..length])
+        })
     }
 
     fn poll_write_vectored(
@@ -142,7 +177,18 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().poll_stream(context))?.poll_write_vectored(context, slices)
+        let total_length = slices.iter().map(|slice| slice.len()).sum();
+        self.get_mut().poll_paced_write(context, total_length, |stream, context, mut length| {
+            if length == total_length {
+                return stream.poll_write_vectored(context, slices);
+            }
+            let prefix = slices.iter().map(|slice| {
+                let allowed = &slice[..slice.len().min(length)];
+                length -= allowed.len();
+                IoSlice::new(allowed)
+            });
+            stream.poll_write_vectored(context, &Vec::from_iter(prefix))
+        })
     }
 
     fn is_write_vectored(&self) -> bool {

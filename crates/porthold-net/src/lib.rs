@@ -4,6 +4,7 @@ mod contact;
 mod credentials;
 mod delay;
 mod descriptors;
+mod egress;
 mod framed;
 mod isolation;
 mod listener;
@@ -19,6 +20,7 @@ pub use contact::{IsolationCause, LastContact};
 pub use credentials::{Access, Credentials};
 pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
+pub use egress::TrafficClass;
 pub use framed::{FramedConnection, FramedService, describe_connection_error};
 pub use isolation::PeerStream;
 pub use listener::{

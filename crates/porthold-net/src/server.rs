@@ -2,27 +2,29 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::stream::{Stream, StreamExt};
 use porthold_core::{Error, Result};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio_stream::wrappers::ReceiverStream;
+use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
 use tonic::service::{InterceptorLayer, Routes};
 use tonic::transport::Server;
 use tonic::{Request, Status};
 
+use crate::egress::{ClockService, EgressBudget, Pacer};
 use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::isolation::PeerStream;
 use crate::transport::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
-    Listener, PeerKind, Transport,
+    Listener, PeerKind, TrafficClass, Transport,
 };
+use porthold_protocol::wire::clock_server::ClockServer;
 use porthold_protocol::wire::encode_status;
 
 /// A server that resumes from a pause reads calls together with their cancellations. Past this many,
@@ -32,6 +34,8 @@ const MAX_UNACCEPTED_RESETS: usize = 1024;
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
 /// The time for the TLS and HTTP/2 handshakes and the first authenticated call.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
+/// What the kernel may queue for a paced connection. It is sent whatever the limit.
+const MAX_UNSENT_BULK_BYTES: u32 = 128 << 10;
 /// Marks a call from a node. It counts only together with the read-write token.
 pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
 
@@ -40,6 +44,8 @@ pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
 pub(crate) struct ServerPort {
     pub budget: DescriptorBudget,
     connections: ConnectionTable,
+    pub egress: Arc<EgressBudget>,
+    pub has_urgent_priority: bool,
 }
 
 impl ServerPort {
@@ -47,7 +53,12 @@ impl ServerPort {
     pub(crate) fn new(budget: DescriptorBudget) -> Self {
         let capacity = budget.port_connections;
         let limits = ConnectionLimits::new(capacity).limit_clients(capacity / 2);
-        Self { budget, connections: ConnectionTable::new(limits) }
+        Self {
+            budget,
+            connections: ConnectionTable::new(limits),
+            egress: Arc::default(),
+            has_urgent_priority: false,
+        }
     }
 }
 
@@ -73,6 +84,7 @@ impl Transport {
     /// Adds the measurements of the port that [`Self::serve`] serves.
     pub fn collect_port_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
         self.port.connections.collect_metrics("port", metrics);
+        self.port.egress.collect_metrics(metrics);
     }
 
     /// Serves `routes` and any `framed` service on `listener`, to callers with either token, until
@@ -88,12 +100,38 @@ impl Transport {
         framed: Option<FramedService>,
     ) -> Result<()> {
         let (mut servers, mut senders) = (JoinSet::new(), Vec::new());
-        for runtime in self.workers().list_runtimes() {
+        let routes = routes.add_service(ClockServer::new(ClockService));
+        let mut runtimes = self.workers().list_runtimes();
+        // The connection table bounds this queue.
+        let mut reserved_worker = None;
+        if self.port.has_urgent_priority && runtimes.len() > 1 {
+            let (sender, streams) = mpsc::unbounded_channel();
+            let streams = UnboundedReceiverStream::new(streams).map(|mut stream: PeerStream| {
+                stream.move_to_current_runtime().ok();
+                stream
+            });
+            let server = self.clone().serve_streams(streams, routes.clone(), None);
+            servers.spawn_on(server, &runtimes.remove(0));
+            reserved_worker = Some(sender);
+        }
+        for runtime in runtimes {
             let (sender, sockets) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
-            servers.spawn_on(
-                self.clone().serve_sockets(sockets, routes.clone(), framed.clone()),
-                &runtime,
-            );
+            let (transport, reserved_worker) = (self.clone(), reserved_worker.clone());
+            // The listener bounds the handshakes. A second bound would queue peers behind silent ones.
+            let streams = ReceiverStream::new(sockets)
+                .map(move |(socket, permit)| transport.clone().accept_peer(socket, permit))
+                .buffer_unordered(usize::MAX)
+                .filter_map(move |accepted| {
+                    std::future::ready(match (accepted, &reserved_worker) {
+                        (Ok((stream, TrafficClass::Urgent)), Some(worker)) => {
+                            worker.send(stream).ok();
+                            None
+                        }
+                        (accepted, _) => accepted.ok().map(|(stream, _)| stream),
+                    })
+                });
+            let server = self.clone().serve_streams(streams, routes.clone(), framed.clone());
+            servers.spawn_on(server, &runtime);
             senders.push(sender);
         }
         let mut listener =
@@ -108,23 +146,18 @@ impl Transport {
         Err(Error::Unavailable(format!("gRPC server stopped: {:?}", servers.join_next().await)))
     }
 
-    async fn serve_sockets(
+    async fn serve_streams(
         self,
-        sockets: mpsc::Receiver<(std::net::TcpStream, ConnectionPermit)>,
+        incoming: impl Stream<Item = PeerStream>,
         routes: Routes,
         framed: Option<FramedService>,
     ) -> Result<(), tonic::transport::Error> {
-        let transport = self.clone();
-        // The listener bounds the handshakes. A second bound would queue peers behind silent ones.
-        let incoming = ReceiverStream::new(sockets)
-            .map(move |(socket, permit)| transport.clone().accept_peer(socket, permit))
-            .buffer_unordered(usize::MAX);
         // The tasks end with this future, which owns the set.
         let (transport, mut framed_tasks) = (self.clone(), JoinSet::new());
         let incoming = incoming.filter_map(move |stream| {
             while framed_tasks.try_join_next().is_some() {}
             std::future::ready(match (stream, &framed) {
-                (Ok(mut stream), Some(service)) if stream.first_byte == Some(FRAMED_MARKER) => {
+                (mut stream, Some(service)) if stream.first_byte == Some(FRAMED_MARKER) => {
                     stream.first_byte = None;
                     framed_tasks.spawn(transport.clone().serve_framed(
                         stream,
@@ -133,7 +166,7 @@ impl Transport {
                     ));
                     None
                 }
-                (stream, _) => Some(stream),
+                (stream, _) => Some(io::Result::Ok(stream)),
             })
         });
         let credentials = self.credentials().clone();
@@ -155,12 +188,25 @@ impl Transport {
         self,
         socket: std::net::TcpStream,
         permit: ConnectionPermit,
-    ) -> io::Result<PeerStream> {
+    ) -> io::Result<(PeerStream, TrafficClass)> {
         let handshake = self.credentials().accept(TcpStream::from_std(socket)?);
         let stream = permit.run_until_evicted(handshake).await.ok_or(io::ErrorKind::TimedOut)??;
         let mut stream = PeerStream::new(stream, self.isolation, Some(permit.into()));
-        stream.first_byte = Some(stream.read_u8().await?);
-        Ok(stream)
+        let first_byte = stream.read_u8().await?;
+        let marked_class = TrafficClass::from_marker(first_byte);
+        stream.first_byte = marked_class.is_none().then_some(first_byte);
+        let class = marked_class.unwrap_or_default();
+        let turn_duration = match class {
+            TrafficClass::Background => Pacer::BACKGROUND_TURN,
+            _ if class == TrafficClass::Urgent || !self.port.has_urgent_priority => {
+                return Ok((stream, class));
+            }
+            _ if first_byte == FRAMED_MARKER => Pacer::READ_TURN,
+            _ => Pacer::STANDARD_TURN,
+        };
+        stream.limit_unsent_bytes(MAX_UNSENT_BULK_BYTES)?;
+        stream.pacer = Some(Pacer::new(self.port.egress, turn_duration));
+        Ok((stream, class))
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use porthold_core::{Error, Result};
+use tokio::io::AsyncWriteExt;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -16,7 +17,7 @@ use tonic::{Request, Status};
 
 use crate::isolation::{Isolation, PeerStream};
 use crate::server::{NODE_CALL_HEADER, ServerPort};
-use crate::{Credentials, DescriptorBudget, Workers};
+use crate::{Credentials, DescriptorBudget, TrafficClass, Workers};
 
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -76,6 +77,13 @@ impl Transport {
         Self { port: ServerPort::new(budget), is_node: true, ..self }
     }
 
+    /// Makes [`Self::serve`] put [`TrafficClass::Urgent`] first: the first of several workers serves
+    /// nothing else, and [`Self::pace_egress`] limits every other connection.
+    pub fn with_urgent_priority(mut self) -> Self {
+        self.port.has_urgent_priority = true;
+        self
+    }
+
     /// Returns the shares of the process's open-file limit.
     pub fn descriptor_budget(&self) -> DescriptorBudget {
         self.port.budget
@@ -112,12 +120,27 @@ impl Transport {
     ///
     /// [`Error::Invalid`] if `address` is malformed.
     pub fn connect(&self, address: &str) -> Result<Channel> {
+        self.connect_as(TrafficClass::Standard, address)
+    }
+
+    /// As [`Self::connect`], for traffic of `class`.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::connect`].
+    pub fn connect_as(&self, class: TrafficClass, address: &str) -> Result<Channel> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|error| Error::Invalid(format!("address {address:?}: {error}")))?;
         let (transport, address) = (self.clone(), address.to_owned());
         let connector = tower::service_fn(move |_| {
             let (transport, address) = (transport.clone(), address.clone());
-            async move { transport.connect_peer(&address).await.map(TokioIo::new) }
+            async move {
+                let mut stream = transport.connect_peer(&address).await?;
+                if class != TrafficClass::Standard {
+                    stream.write_u8(class as u8).await?;
+                }
+                io::Result::Ok(TokioIo::new(stream))
+            }
         });
         let channel = endpoint
             .connect_timeout(CONNECT_TIMEOUT)

@@ -1,10 +1,10 @@
-//! Isolation, keepalive and redirects on real sockets.
+//! Isolation, keepalive, redirects and the reserved worker, on real sockets.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use porthold_net::{Channel, Transport};
+use porthold_net::{Channel, TrafficClass, Transport, Workers};
 use porthold_protocol::wire::page_listing_client::PageListingClient;
 use porthold_protocol::wire::page_listing_server::{PageListing, PageListingServer};
 use porthold_protocol::wire::{ListPagesReply, ListPagesRequest};
@@ -15,6 +15,7 @@ use tonic::{Request, Response, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Answers with the index of the worker that served the call.
 #[derive(Default)]
 struct CallCounter(AtomicU64);
 
@@ -25,7 +26,8 @@ impl PageListing for CallCounter {
         _: Request<ListPagesRequest>,
     ) -> Result<Response<ListPagesReply>, Status> {
         self.0.fetch_add(1, Ordering::SeqCst);
-        Ok(Response::new(ListPagesReply::default()))
+        let pages = vec![Workers::get_current_index() as u64];
+        Ok(Response::new(ListPagesReply { pages, ..ListPagesReply::default() }))
     }
 }
 
@@ -88,4 +90,20 @@ async fn connects_to_the_redirected_address() {
     client.set_redirects([(old_address, new_address)].into());
     call_until_success(&channel).await;
     assert_eq!(old_counter.0.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn reserves_the_first_worker_for_urgent_connections() {
+    let workers = Workers::start("test", 3, &[]).unwrap();
+    let (address, _) =
+        start_server(Transport::default().with_workers(workers).with_urgent_priority()).await;
+    for class in [TrafficClass::Standard, TrafficClass::Urgent, TrafficClass::Background] {
+        for _ in 0..4 {
+            let channel = Transport::default().connect_as(class, &address).unwrap();
+            call_until_success(&channel).await;
+            let mut client = PageListingClient::new(channel);
+            let reply = client.list_pages(ListPagesRequest::default()).await.unwrap().into_inner();
+            assert_eq!(reply.pages == [0], class == TrafficClass::Urgent, "{class:?}: {reply:?}");
+        }
+    }
 }

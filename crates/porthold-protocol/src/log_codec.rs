@@ -15,7 +15,10 @@ use tonic::Streaming;
 
 use crate::wire::{LogFragment, LogPageSet, decode_status};
 
-const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// A client takes each fragment as a sign of life, so one must arrive soon even on a congested link.
+const MAX_REPLY_CHUNK_BYTES: usize = 64 << 10;
+/// An append or a Raft message usually fits one fragment, and is then not copied.
+const MAX_REQUEST_CHUNK_BYTES: usize = 1 << 20;
 /// A record's shard batch can be up to a third larger than the record.
 const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
@@ -43,25 +46,34 @@ fn compute_fragment_checksum(header: &[u8], chunk: &[u8]) -> u32 {
 /// Splits a packet into at least one fragment, without copying its payload.
 pub fn split_packet<Header: Message>(
     database: Bytes,
+    packet: Packet<Header>,
+) -> impl Iterator<Item = LogFragment> + use<Header> {
+    split_into_chunks(database, packet, MAX_REPLY_CHUNK_BYTES)
+}
+
+fn split_into_chunks<Header: Message>(
+    database: Bytes,
     (header, mut payload): Packet<Header>,
+    max_chunk_bytes: usize,
 ) -> impl Iterator<Item = LogFragment> + use<Header> {
     let mut first = Some((Bytes::from(header.encode_to_vec()), payload.len() as u64));
     std::iter::from_fn(move || {
         let (header, payload_bytes) =
             first.take().or_else(|| (!payload.is_empty()).then(Default::default))?;
-        let chunk = payload.split_to(payload.len().min(MAX_CHUNK_BYTES));
+        let chunk = payload.split_to(payload.len().min(max_chunk_bytes));
         let checksum = compute_fragment_checksum(&header, &chunk);
         Some(LogFragment { database: database.clone(), header, payload_bytes, chunk, checksum })
     })
 }
 
-/// Returns the fragments of the packets in `queue`.
+/// Returns the fragments of the request packets in `queue`.
 pub fn split_packets<Header: Message>(
     database: Bytes,
     queue: mpsc::Receiver<Packet<Header>>,
 ) -> impl Stream<Item = LogFragment> {
-    ReceiverStream::new(queue)
-        .flat_map(move |packet| stream::iter(split_packet(database.clone(), packet)))
+    ReceiverStream::new(queue).flat_map(move |packet| {
+        stream::iter(split_into_chunks(database.clone(), packet, MAX_REQUEST_CHUNK_BYTES))
+    })
 }
 
 /// Verifies fragments and joins them into packets.

@@ -69,7 +69,8 @@ impl CommitIdReader {
                     outcome => return outcome,
                 }
             }
-            self.packets = Some(nodes.race(nodes.preferred_index, HEDGE_DELAY, attempt).await?);
+            self.packets =
+                Some(nodes.race(nodes.get_preferred_index(), HEDGE_DELAY, attempt).await?);
         }
     }
 }

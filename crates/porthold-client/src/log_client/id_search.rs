@@ -78,7 +78,7 @@ async fn search_ids(
         Ok((Connection { requests, replies }, reply))
     };
     let (connection, reply) =
-        nodes.race(nodes.preferred_index, SILENCE_TIMEOUT / 3, attempt).await?;
+        nodes.race(nodes.get_preferred_index(), SILENCE_TIMEOUT / 3, attempt).await?;
     *idle = Some(connection);
     Ok(reply)
 }

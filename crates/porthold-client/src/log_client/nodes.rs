@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 use tonic::{Response, Status, Streaming};
 
 use super::observation::Observation;
-use porthold_net::{Channel, Transport};
+use porthold_net::{Channel, TrafficClass, Transport};
 use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogFragment, LogRequest, decode_status};
@@ -31,8 +31,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) struct Nodes {
     pub cluster: Arc<ClusterConfig>,
     pub database: Bytes,
-    /// The node that this client reads from while every node is healthy.
-    pub preferred_index: usize,
+    /// Spreads clients over the nodes.
+    spread: usize,
     pub observation: Arc<Observation>,
     /// From the last status: a retention period, and a commit that is at least that old.
     pub expired_commit: Mutex<(Duration, Lsn)>,
@@ -58,7 +58,7 @@ impl Nodes {
         let spread = compute_checksum(prefix.as_bytes()).wrapping_add(number) as usize;
         Ok(Self {
             database: encode_database(cluster.database),
-            preferred_index: spread % addresses.len(),
+            spread,
             observation: Arc::new(Observation::new(client)),
             cluster,
             addresses,
@@ -76,10 +76,22 @@ impl Nodes {
         self.addresses.len()
     }
 
+    /// Returns the node that this client reads from while every node is healthy: a follower, so
+    /// that the leader's link and CPUs are left to appends.
+    pub fn get_preferred_index(&self) -> usize {
+        let followers = (0..self.get_count()).filter(|index| !self.observation.is_leader(*index));
+        let followers: Vec<_> = followers.collect();
+        self.spread.checked_rem(followers.len()).map_or(0, |index| followers[index])
+    }
+
     /// Opens a new connection. A stream that has its own never queues behind bulk data, and never
     /// inherits the TCP retransmission backoff of a partition that has healed.
     pub fn connect(&self, index: usize) -> Result<Stub<Channel>> {
-        Ok(Stub::new(self.transport.connect(&self.addresses[index])?))
+        self.connect_as(TrafficClass::Standard, index)
+    }
+
+    pub fn connect_as(&self, class: TrafficClass, index: usize) -> Result<Stub<Channel>> {
+        Ok(Stub::new(self.transport.connect_as(class, &self.addresses[index])?))
     }
 
     /// Returns the first request of a call.
@@ -100,7 +112,8 @@ impl Nodes {
     }
 
     /// Runs `attempt` on node `first_index`, and on one more node after each failure or
-    /// `hedge_delay`. Retries until one succeeds or a majority refuses permanently.
+    /// `hedge_delay`, with the leader last. Retries until one succeeds or a majority refuses
+    /// permanently.
     pub async fn race<T, Attempt: Future<Output = Result<T>>>(
         &self,
         first_index: usize,
@@ -115,11 +128,14 @@ impl Nodes {
             (index, timeout(ATTEMPT_TIMEOUT, attempt(index)).await)
         };
         let node_count = self.get_count();
+        let mut order: Vec<_> =
+            (0..node_count).map(|step| (first_index + step) % node_count).collect();
+        order.sort_by_key(|index| self.observation.is_leader(*index));
         let mut attempts = FuturesUnordered::new();
         let (mut started_count, mut refusal_count) = (0, 0);
         loop {
             if started_count < node_count {
-                attempts.push(run_attempt((first_index + started_count) % node_count, false));
+                attempts.push(run_attempt(order[started_count], false));
                 started_count += 1;
             }
             tokio::select! {

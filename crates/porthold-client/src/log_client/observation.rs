@@ -25,6 +25,8 @@ pub(crate) struct Observation {
     /// The highest LSN that is known to be committed, in whichever history.
     committed_lsn: AtomicU64,
     history: RwLock<History>,
+    /// The leader that a node last named, as in `LogStatusReply`. A wrong one costs only speed.
+    leader_id: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +55,17 @@ impl Observation {
 
     pub fn get_lineage(&self) -> Lineage {
         self.history.read().lineage.clone()
+    }
+
+    pub fn observe_leader(&self, leader_id: u64) {
+        if leader_id != 0 {
+            self.leader_id.store(leader_id, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether the log node `index` is probably the leader, which readers avoid.
+    pub fn is_leader(&self, index: usize) -> bool {
+        self.leader_id.load(Ordering::Relaxed) == index as u64 + 1
     }
 
     /// Records an LSN that is committed, but whose history is not known.

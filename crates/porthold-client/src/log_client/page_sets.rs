@@ -26,7 +26,7 @@ pub(super) struct PageSetReader {
 
 impl PageSetReader {
     pub fn new(nodes: &Nodes) -> Self {
-        Self { source: Mutex::new((nodes.preferred_index, Weak::new())) }
+        Self { source: Mutex::new((nodes.get_preferred_index(), Weak::new())) }
     }
 
     /// Reads the page set of the newest part of `(after_lsn, through_lsn]`. Retries until it succeeds
@@ -39,6 +39,9 @@ impl PageSetReader {
     ) -> Result<CompactChangedPages> {
         let request = &nodes.create_request(after_lsn, through_lsn);
         let (mut first_index, stub) = self.source.lock().clone();
+        if stub.strong_count() == 0 {
+            first_index = nodes.get_preferred_index();
+        }
         let idle_stub = Mutex::new(stub.upgrade().map(|stub| (first_index, stub)));
         let attempt = |index| {
             let idle_stub = idle_stub.lock().take_if(|(idle_index, _)| *idle_index == index);

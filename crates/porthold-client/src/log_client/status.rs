@@ -39,6 +39,7 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
             let outcome =
                 nodes.observation.observe_reply(Lsn(reply.end_lsn), reply.lineage.as_ref());
             outcome.inspect_err(|_| leader = None)?;
+            nodes.observation.observe_leader(reply.leader_id);
             *nodes.expired_commit.lock() =
                 (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
             decode_status_reply(reply)

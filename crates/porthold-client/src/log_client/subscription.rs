@@ -63,14 +63,13 @@ pub(super) fn stream_intervals(
     shard: Option<Shard>,
     start_lsn: Lsn,
 ) -> impl Stream<Item = Result<(Lsn, LogInterval, Bytes)>> {
-    let rebalance_at = Instant::now() + REBALANCE_INTERVAL;
     let subscription = Subscription {
         nodes,
         shard,
         position: start_lsn,
         source: None,
         rebalance: None,
-        rebalance_at,
+        rebalance_at: Instant::now(),
         backoff_factor: 1,
         timed_out_at: Instant::now(),
     };
@@ -97,6 +96,7 @@ async fn open_source(
     let mut packets = nodes.create_reader(response)?;
     let (heartbeat, _): (LogInterval, _) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
     nodes.observation.observe_reply(Lsn(0), heartbeat.lineage.as_ref())?;
+    nodes.observation.observe_leader(heartbeat.leader_id);
     nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
     Ok(Source { index, packets, silence_timeout: SILENCE_TIMEOUT })
 }
@@ -117,7 +117,7 @@ impl Subscription {
             let (nodes, shard, position) = (&*self.nodes, self.shard, self.position);
             let Some(source) = &mut self.source else {
                 self.source =
-                    Some(find_source(nodes, nodes.preferred_index, shard, position).await?);
+                    Some(find_source(nodes, nodes.get_preferred_index(), shard, position).await?);
                 continue;
             };
             if self.timed_out_at.elapsed() > BACKOFF_RESET_INTERVAL {
@@ -145,6 +145,7 @@ impl Subscription {
                 Ok(None) => {}
                 Ok(Some((interval, bytes))) if interval.after_lsn <= position.0 => {
                     count_bytes(&nodes.subscription_bytes, &bytes);
+                    nodes.observation.observe_leader(interval.leader_id);
                     // A heartbeat does not show that its position is committed.
                     let is_heartbeat = interval.after_lsn == interval.through_lsn;
                     let end_lsn = Lsn(if is_heartbeat { 0 } else { interval.through_lsn });
@@ -168,7 +169,7 @@ impl Subscription {
 
     /// Keeps subscribers spread after failures. It never waits for the preferred node.
     async fn return_to_preferred_node(&mut self) {
-        let preferred_index = self.nodes.preferred_index;
+        let preferred_index = self.nodes.get_preferred_index();
         if let Some(task) = self.rebalance.take_if(|task| task.is_finished()) {
             if let Ok(Some(source)) = task.await {
                 self.source = Some(source);

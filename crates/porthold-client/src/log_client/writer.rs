@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, is_permanent};
 use super::observation::Observation;
-use porthold_net::Delay;
+use porthold_net::{Delay, TrafficClass};
 use porthold_protocol::log_codec::{Packet, PacketReader, split_packets};
 use porthold_protocol::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
 
@@ -169,8 +169,8 @@ async fn connect_to_leader(
         let header = LogWrite { claim: Some(claim.clone()), start_lsn: 0, observation };
         packets.try_send((header, Bytes::new())).expect("the channel is new");
         let fragments = split_packets(nodes.database.clone(), receiver);
-        let mut acknowledgements =
-            nodes.create_reader(nodes.connect(index)?.write(fragments).await)?;
+        let mut acknowledgements = nodes
+            .create_reader(nodes.connect_as(TrafficClass::Urgent, index)?.write(fragments).await)?;
         let (first, _) = acknowledgements.read_packet(ATTEMPT_TIMEOUT).await?;
         Ok((Connection { packets, acknowledgements }, first))
     };

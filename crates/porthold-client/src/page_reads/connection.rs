@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use porthold_config::NodeConfig;
+use porthold_config::{NodeConfig, Role};
 use porthold_core::{Error, Lineage, LogPosition, Result};
 use porthold_net::{FramedConnection, LazyTimer, Transport, describe_connection_error};
 use porthold_protocol::frame::{begin_frame, end_frame};
@@ -47,7 +47,7 @@ pub(super) async fn maintain_connection(
         let error =
             match tokio::time::timeout(RECONNECT_INTERVALS * HEARTBEAT_INTERVAL, opening).await {
                 Ok(Ok(frames)) => {
-                    let mut connection = Connection::new(&lane, index, frames);
+                    let mut connection = Connection::new(&lane, index, node.role, frames);
                     let Err(error) = poll_fn(|context| connection.poll_frames(context)).await;
                     tracing::warn!(node = node.name, %error, "read connection broke");
                     reconnect_delay = MIN_RECONNECT_DELAY;
@@ -70,6 +70,7 @@ fn describe_silence() -> Error {
 struct Connection<'a> {
     lane: &'a Lane,
     index: usize,
+    role: Role,
     frames: FramedConnection,
     /// Storage for the replies of one frame.
     replies: Vec<ReplyMessage>,
@@ -87,13 +88,14 @@ struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
-    fn new(lane: &'a Lane, index: usize, mut frames: FramedConnection) -> Self {
+    fn new(lane: &'a Lane, index: usize, role: Role, mut frames: FramedConnection) -> Self {
         frames.codec_mut().max_body_bytes = MAX_REPLY_FRAME_BYTES;
         let (mut ticks, now) = (tokio::time::interval(HEARTBEAT_INTERVAL), Instant::now());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             lane,
             index,
+            role,
             frames,
             replies: Vec::new(),
             opened_at: now,
@@ -188,9 +190,12 @@ impl<'a> Connection<'a> {
             self.round_trip = (self.round_trip * 15 + sample) / 16;
         }
         (self.unheard_ticks, self.silent_ticks) = (0, 0);
+        let is_leader = self.role == Role::Log
+            && self.lane.observation.as_ref().is_some_and(|log| log.is_leader(self.index));
         self.lane.update_progress(|dispatcher, now| {
             let health = &mut dispatcher.router.nodes[self.index];
             (health.last_heard, health.refusal) = (Some(now), None);
+            health.is_leader = is_leader;
             dispatcher.handle_progress(self.index, header.progress, now);
             self.replies
                 .drain(..)

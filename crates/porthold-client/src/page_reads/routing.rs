@@ -55,6 +55,8 @@ pub(super) struct NodeHealth {
     pub refusal: Option<Error>,
     /// Requests in the outbox, which the stream sends with one system call.
     pub unsent_count: usize,
+    /// Whether the node leads the log, and so gets requests only if no follower serves them well.
+    pub is_leader: bool,
     strikes: u8,
 }
 
@@ -155,7 +157,7 @@ impl Router {
                     true => 2,
                 };
                 let has_open_batch = (1..MAX_SHARED_BATCH).contains(&health.unsent_count);
-                (rank, !has_open_batch, health.unanswered_count)
+                (rank, health.is_leader, !has_open_batch, health.unanswered_count)
             })
     }
 }

@@ -19,6 +19,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use porthold_core::{Error, Result};
 use porthold_net::Channel;
+use porthold_net::TrafficClass;
 use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_summary::TermEnd;
@@ -98,7 +99,9 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     let missing_report = shared.find_missing_report();
     let own = summarize_log(shared)?;
     let answers = try_join_all(shared.peers.values().map(|peer| async {
-        let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?);
+        let mut stub = LogPeerClient::new(
+            shared.transport.connect_as(TrafficClass::Background, &peer.address)?,
+        );
         let summary = call(stub.get_summary(create_request(shared))).await;
         let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
         Ok::<_, Error>((stub, summary.map_err(describe)?))

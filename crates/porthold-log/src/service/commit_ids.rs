@@ -70,6 +70,7 @@ pub(super) async fn serve_commit_ids(
             through_lsn: file.through_lsn,
             earlier_age: file.earlier_age,
             lineage: None,
+            leader_id: 0,
         };
         let entries = select_entries(read.await?, &interval);
         replies.send(interval, entries).await?;

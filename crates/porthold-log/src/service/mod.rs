@@ -103,6 +103,7 @@ impl Log for LogService {
                     is_writer_active: writer_state == write::WriterState::Active,
                     is_writer_silent: writer_state == write::WriterState::Silent,
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
+                    leader_id: shared.id,
                     retention_ms: shared.cluster.settings.retention.as_millis() as u64,
                 };
                 replies.send(reply, Bytes::new()).await?;

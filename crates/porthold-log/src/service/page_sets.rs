@@ -24,7 +24,7 @@ pub(super) async fn serve_page_set(
         return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
     }
     wait_for_lsn(&shared, through_lsn).await?;
-    let pending = shared.run_blocking(move |shared, storage| {
+    let pending = shared.run_bulk(move |shared, storage| {
         storage.table.read().find_committed_index(Lsn(through_lsn.0 - 1))?;
         shared.index.extend_for_read(shared, storage, through_lsn)?;
         shared.index.find_page_set(after_lsn, through_lsn)

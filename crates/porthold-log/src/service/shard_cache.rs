@@ -59,7 +59,7 @@ impl ShardCache {
             if is_inline {
                 shared.check_integrity(split())
             } else {
-                shared.run_blocking(|_, _| split()).await
+                shared.run_bulk(|_, _| split()).await
             }
         };
         Ok(chunk.batches.get_or_try_init(split_chunk).await?[index as usize].clone())

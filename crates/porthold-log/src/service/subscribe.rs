@@ -116,7 +116,9 @@ pub(super) async fn serve_subscription(
     let mut send_batch = |(Lsn(after_lsn), Lsn(through_lsn), bytes)| {
         // Read after the records, so that it has their epochs.
         let lineage = sent_epochs.take_update(storage.table.read().get_committed());
-        replies.send(LogInterval { after_lsn, through_lsn, lineage, earlier_age: 0 }, bytes)
+        let leader_id = shared.get_leader_id();
+        replies
+            .send(LogInterval { after_lsn, through_lsn, lineage, leader_id, earlier_age: 0 }, bytes)
     };
     let mut heartbeat_delay = None;
     loop {
@@ -164,7 +166,7 @@ async fn read_batch(
     let batch = if plan.is_in_memory() {
         plan.read_batch()?
     } else {
-        shared.run_blocking(|_, _| plan.read_batch()).await?
+        shared.run_bulk(|_, _| plan.read_batch()).await?
     };
     Ok((position, batch.end_lsn(), skip_records(batch, position)?))
 }

@@ -64,7 +64,8 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
         Role::Replica if node.candidate => 8,
         Role::Replica => 4,
         Role::Page => (8 / peer_count).max(2),
-        Role::Log => 2,
+        // The first serves only appends and Raft.
+        Role::Log => 3,
     };
     cpu_count.div_ceil(peer_count).min(limit)
 }
@@ -105,7 +106,7 @@ mod tests {
         assert_eq!(choose("replica-0", 6), 6);
         assert_eq!(choose("replica-1", 32), 1);
         assert_eq!(choose("primary", 32), 8);
-        assert_eq!(choose("log-0", 32), 2);
+        assert_eq!(choose("log-0", 32), 3);
         assert_eq!(choose("log-0", 1), 1);
     }
 

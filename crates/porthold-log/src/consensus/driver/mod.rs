@@ -304,6 +304,7 @@ impl Driver<'_> {
         {
             *self.shared.current_at.lock() = Some(instant);
         }
+        self.shared.leader_id.store(self.raft.raft.leader_id, Ordering::Relaxed);
         let end_lsn = Lsn(committed.end_lsn);
         self.shared
             .committed_lsn

@@ -1,0 +1,56 @@
+//! Readers leave the leader to the appends while a follower can serve them.
+
+use futures::TryStreamExt;
+use porthold_core::{LogIndex, LogService, Lsn, PageChangesRequest, PageId, Priority};
+
+use crate::cluster::{CLIENT, TestCluster, create_deadline, wait_until};
+use crate::history::History;
+
+#[tokio::test]
+async fn subscribers_leave_the_leader_and_return_only_without_a_follower() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    history.write_commits(10).await;
+    for number in 0..6 {
+        let mut stream = cluster.connect(&format!("replica-{number}")).subscribe(Lsn(0));
+        tokio::spawn(async move { while stream.try_next().await.unwrap().is_some() {} });
+    }
+    let count_subscribers = |node| cluster.get_metric(node, "log_subscribers");
+    wait_until("the followers share the subscribers", || {
+        count_subscribers(leader) == 0 && followers.map(count_subscribers) == [3, 3]
+    })
+    .await;
+    followers.iter().for_each(|follower| cluster.cut_link(CLIENT, *follower));
+    wait_until("the leader serves the subscribers", || count_subscribers(leader) == 6).await;
+}
+
+#[tokio::test]
+async fn per_page_reads_use_the_leader_only_without_a_follower() {
+    const READ_COUNT: u64 = 600;
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    history.write_commits(10).await;
+    let log = cluster.connect("replica-0");
+    let through_lsn = log.read_status(create_deadline()).await.unwrap().end_lsn;
+    let read_changes = async || {
+        let (page, after_lsn, priority) = (PageId(3), Lsn(0), Priority::Demand);
+        let deadline = create_deadline();
+        let request = PageChangesRequest { page, after_lsn, through_lsn, priority, deadline };
+        assert_eq!(log.read_page_changes(request).await.unwrap().records.len(), 1);
+    };
+    let count_reads = |node| cluster.get_metric(node, "log_page_reads_served_total");
+    while followers.map(count_reads).contains(&0) {
+        read_changes().await;
+    }
+    let earlier_count = count_reads(leader);
+    for _ in 0..READ_COUNT {
+        read_changes().await;
+    }
+    // An even spread would give a third. A late reply is repeated, and that may be on the leader.
+    let leader_count = count_reads(leader) - earlier_count;
+    assert!(leader_count < READ_COUNT / 6, "the leader served {leader_count} reads");
+    followers.iter().for_each(|follower| cluster.cut_link(CLIENT, *follower));
+    read_changes().await;
+}
