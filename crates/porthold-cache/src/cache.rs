@@ -15,7 +15,9 @@ use crate::frames::{FramePool, FrameTable};
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::miss::{Admission, FlightTable, FragmentPolicy, PageSetGate, Prefetcher, ScanDetector};
+use crate::miss::{
+    Admission, FetchSlab, FlightTable, FragmentPolicy, PageSetGate, Prefetcher, ScanDetector,
+};
 use crate::sampling::{ReadSample, spawn_tuner};
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, CacheWriter, Snapshot};
@@ -47,6 +49,7 @@ pub(crate) struct Shared {
     pub(crate) state: CachePadded<Mutex<State>>,
     pub(crate) admission: CachePadded<Admission>,
     pub(crate) page_set_gate: Arc<PageSetGate>,
+    pub(crate) fetches: CachePadded<FetchSlab>,
     pub(crate) prefetcher: Prefetcher,
     pub(crate) scans: CachePadded<Mutex<ScanDetector>>,
     pub(crate) config: CacheConfig,
@@ -98,7 +101,7 @@ impl Cache {
     ) -> Result<(Self, CacheWriter)> {
         config.validate()?;
         let pool = FramePool::new(&config)?;
-        let shared = Shared {
+        let shared = Arc::new_cyclic(|weak_shared| Shared {
             frames: pool.table().clone(),
             horizon: AtomicU64::default(),
             sample: ReadSample::new(),
@@ -118,6 +121,7 @@ impl Cache {
             })),
             admission: CachePadded::new(Admission::new(config.seed)),
             page_set_gate: PageSetGate::new(),
+            fetches: CachePadded::new(FetchSlab::new(weak_shared.clone())),
             prefetcher: Prefetcher::default(),
             scans: CachePadded::new(Mutex::new(ScanDetector::new())),
             has_page_reads: AtomicBool::new(services.log.is_some()),
@@ -126,8 +130,8 @@ impl Cache {
             runtime: Handle::current(),
             resize_lock: Mutex::default(),
             config,
-        };
-        let cache = Self(Arc::new(shared));
+        });
+        let cache = Self(shared);
         spawn_tuner(&cache.0);
         let mut writer = CacheWriter::new(cache.clone());
         writer.skip_to(start_lsn);

@@ -1,13 +1,12 @@
 //! Reads at one LSN.
 
-use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
 use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
 use smallvec::SmallVec;
 
 use crate::eviction::Placement;
 use crate::metrics::Counter;
-use crate::miss::{MAX_CONCURRENT_MISSES, MAX_SMALL_READ_MISSES};
+use crate::miss::{MAX_BATCH_MISSES, MAX_CONCURRENT_MISSES, Miss, MissReader};
 use crate::{Cache, PageGuard};
 
 /// Lookups whose memory accesses overlap in a batched read.
@@ -175,7 +174,10 @@ impl<'a> Snapshot<'a> {
             shared.sample.record_read(slice.page);
             match shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
                 Some(lsn) => *page_lsn = lsn,
-                None => misses.push((slice, bytes, page_lsn)),
+                None => {
+                    let Slice { page, offset, .. } = *slice;
+                    misses.push(Some(Miss { page, offset, output: bytes, page_lsn }));
+                }
             }
         }
         shared.metrics.add(Counter::Reads, slices.len());
@@ -183,12 +185,6 @@ impl<'a> Snapshot<'a> {
             return Ok(());
         }
 
-        if misses.len() > 1 {
-            // Otherwise each miss would wait for memory in turn, while it holds the lock.
-            let state = shared.state.lock();
-            let pages = misses.iter().take(PIPELINE_WIDTH).map(|(slice, ..)| slice.page);
-            pages.for_each(|page| state.history.prefetch_page(page));
-        }
         // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
         let miss_count = misses.len();
         let _reservation = shared
@@ -196,20 +192,16 @@ impl<'a> Snapshot<'a> {
             .admit_read(miss_count, options)
             .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
         let is_scan = options.priority == Priority::Demand
-            && self.track_scan(misses.iter().map(|(slice, ..)| slice.page.0));
+            && self.track_scan(misses.iter().flatten().map(|miss| miss.page.0));
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
-        let reads = misses.into_iter().map(|(slice, bytes, page_lsn)| async move {
-            *page_lsn =
-                self.read_missing(slice.page, slice.offset, bytes, placement, options).await?;
-            Ok::<_, Error>(())
-        });
-        if miss_count <= MAX_SMALL_READ_MISSES {
-            // This makes one allocation, where the stream makes one for each miss.
-            try_join_all(reads).await.map(drop)
-        } else {
-            let reads = stream::iter(reads.map(Ok));
-            Box::pin(reads.try_for_each_concurrent(MAX_CONCURRENT_MISSES, |read| read)).await
+        let reader = MissReader { snapshot: self, placement, options };
+        if miss_count <= MAX_BATCH_MISSES {
+            return reader.read_misses(&mut misses).await;
         }
+        let batches = stream::iter(misses.chunks_mut(MAX_BATCH_MISSES).map(Ok));
+        let batch_limit = MAX_CONCURRENT_MISSES / MAX_BATCH_MISSES;
+        Box::pin(batches.try_for_each_concurrent(batch_limit, |batch| reader.read_misses(batch)))
+            .await
     }
 
     /// Reports the `pages` of one read that left the hit path. If they continue a scan, reads ahead

@@ -108,8 +108,14 @@ impl PageService for PageClient {
         })
     }
 
-    fn start_fetch(&self, request: PageRequest, sink: &Arc<dyn FetchSink>, tag: u64) -> bool {
-        match create_read(request, 0..0) {
+    fn start_fetch(
+        &self,
+        request: PageRequest,
+        range: Option<Range<usize>>,
+        sink: &Arc<dyn FetchSink>,
+        tag: u64,
+    ) -> bool {
+        match create_read(request, range.unwrap_or_default()) {
             Ok(read) => self.find_shard(read.page).start_fetch(read, sink, tag),
             Err(error) => sink.complete_fetches(&mut [(tag, Err(error))].into_iter()),
         }

@@ -80,11 +80,18 @@ pub trait PageService: Send + Sync + 'static {
         }))
     }
 
-    /// As [`Self::get_page`], with no future: passes the result and `tag` to `sink` exactly once, by
-    /// the deadline, unless the service is dropped first. The sink may run before this returns.
+    /// As [`Self::get_page`], or with a `range` as [`Self::get_fragment`], with no future: passes the
+    /// result and `tag` to `sink` exactly once, by the deadline, unless the service is dropped first.
+    /// The sink may run before this returns.
     ///
-    /// Returns false, and does nothing, if the service has only [`Self::get_page`].
-    fn start_fetch(&self, _request: PageRequest, _sink: &Arc<dyn FetchSink>, _tag: u64) -> bool {
+    /// Returns false, and does nothing, if the service has only the methods that return futures.
+    fn start_fetch(
+        &self,
+        _request: PageRequest,
+        _range: Option<Range<usize>>,
+        _sink: &Arc<dyn FetchSink>,
+        _tag: u64,
+    ) -> bool {
         false
     }
 

@@ -34,6 +34,7 @@
 //! # }
 //! ```
 
+mod fetch_batcher;
 mod gate;
 mod history;
 mod log;
@@ -41,6 +42,7 @@ mod log_service;
 mod monitor;
 mod pages;
 
+pub use fetch_batcher::FetchBatcher;
 pub use gate::{CallGates, Gate, HeldMessage};
 pub use log::{LogGates, LogOptions, MemoryLog};
 pub use pages::MemoryPages;

@@ -1,15 +1,16 @@
 //! The in-memory page service.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use porthold_core::{
-    Error, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, PatchView, Result,
-    fill_initial_page,
+    Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, PatchView,
+    Result, fill_initial_page,
 };
 
 use crate::monitor::Monitor;
-use crate::{CallGates, MemoryLog};
+use crate::{CallGates, FetchBatcher, MemoryLog};
 
 #[derive(Clone, Copy)]
 struct Controls {
@@ -25,6 +26,7 @@ pub struct MemoryPages {
     fill_seed: Option<u64>,
     controls: Arc<Monitor<Controls>>,
     gates: Arc<CallGates<PageRequest>>,
+    batcher: FetchBatcher,
 }
 
 impl MemoryPages {
@@ -34,12 +36,18 @@ impl MemoryPages {
         let controls =
             Controls { applied_limit: Lsn(u64::MAX), horizon: Lsn(0), reports_progress: true };
         let controls = Arc::new(Monitor::new(controls));
-        Self { log: log.clone(), fill_seed, controls, gates: Arc::default() }
+        Self {
+            log: log.clone(),
+            fill_seed,
+            controls,
+            gates: Arc::default(),
+            batcher: FetchBatcher::default(),
+        }
     }
 
     /// Returns another connection to the same service, with its own gates.
     pub fn connect(&self) -> Self {
-        Self { gates: Arc::default(), ..self.clone() }
+        Self { gates: Arc::default(), batcher: FetchBatcher::default(), ..self.clone() }
     }
 
     /// Returns the gates of this connection.
@@ -125,6 +133,17 @@ impl PageService for MemoryPages {
                 })
             })
         })
+    }
+
+    fn start_fetch(
+        &self,
+        request: PageRequest,
+        range: Option<Range<usize>>,
+        sink: &Arc<dyn FetchSink>,
+        tag: u64,
+    ) -> bool {
+        self.batcher.start_fetch(self.clone(), request, range, sink, tag);
+        true
     }
 
     fn supports_fragments(&self) -> bool {

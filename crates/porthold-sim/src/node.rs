@@ -54,7 +54,11 @@ impl Node {
             log: world.log.clone(),
             writer_slot: writer_slot.clone(),
         };
-        let pages = RemotePages { link: page_link.clone(), copies: world.page_copies.clone() };
+        let pages = RemotePages {
+            link: page_link.clone(),
+            copies: world.page_copies.clone(),
+            batcher: Default::default(),
+        };
         let process = Process::new(context.now());
         let runtime = process.handle().clone();
         let _guard = runtime.enter();

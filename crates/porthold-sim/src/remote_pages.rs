@@ -1,10 +1,11 @@
 //! A compute's client of the simulated page service.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use porthold_core::{Lsn, PageId, PageImage, PageRequest, PageService, Result};
-use porthold_memory::MemoryPages;
+use porthold_core::{FetchSink, Lsn, PageId, PageImage, PageRequest, PageService, Result};
+use porthold_memory::{FetchBatcher, MemoryPages};
 
 use crate::context::trace;
 use crate::network::Link;
@@ -12,10 +13,12 @@ use crate::network::Link;
 pub(crate) const SHARD_COUNT: usize = 2;
 pub(crate) const COPY_COUNT: usize = 2;
 
+#[derive(Clone)]
 pub(crate) struct RemotePages {
     pub link: Arc<Link>,
     /// [`COPY_COUNT`] adjacent copies for each shard. Each lags independently.
     pub copies: Vec<MemoryPages>,
+    pub batcher: FetchBatcher,
 }
 
 impl RemotePages {
@@ -66,6 +69,17 @@ impl PageService for RemotePages {
             trace!(context, "{node_name} get_page page={page} -> {summary:?}");
             reply
         })
+    }
+
+    fn start_fetch(
+        &self,
+        request: PageRequest,
+        range: Option<Range<usize>>,
+        sink: &Arc<dyn FetchSink>,
+        tag: u64,
+    ) -> bool {
+        self.batcher.start_fetch(self.clone(), request, range, sink, tag);
+        true
     }
 
     fn supports_fragments(&self) -> bool {

@@ -44,7 +44,7 @@ const MAX_STALLED_WAITS: usize = 32;
 /// The misses of one read that are in progress at once. Its others start as these finish.
 pub(crate) const MAX_CONCURRENT_MISSES: usize = 1024;
 /// A read with more misses than this is wide.
-pub(crate) const MAX_SMALL_READ_MISSES: usize = 30;
+const MAX_SMALL_READ_MISSES: usize = 30;
 /// With this many misses in progress, wide reads are refused. Each holds under 2 KiB, and at most two
 /// pages while it rolls an image forward.
 const MAX_WAITING_MISSES: usize = 32_768;
@@ -99,6 +99,24 @@ impl AdmissionState {
         }
     }
 
+    fn try_acquire_slot(&mut self, priority: Priority, now: Instant) -> Option<Grant> {
+        self.forget_past_overload(now);
+        self.has_free_slot(priority as usize).then(|| {
+            self.slot_count += 1;
+            Grant { kind: PermitKind::Slot, start: now }
+        })
+    }
+
+    fn release(&mut self, kind: PermitKind) {
+        match kind {
+            PermitKind::Slot => {
+                self.slot_count -= 1;
+                self.grant_slots();
+            }
+            PermitKind::Wait => self.wait_count -= 1,
+        }
+    }
+
     fn record_success(&mut self, latency: Duration, now: Instant) {
         self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) / 32.0;
         self.retry_tokens = (self.retry_tokens + RETRY_RATIO).min(MAX_RETRY_TOKENS);
@@ -111,10 +129,10 @@ impl AdmissionState {
     }
 
     /// Successes raise the limit only while it binds, so a lull must restore it for the next burst.
-    fn forget_past_overload(&mut self) {
+    fn forget_past_overload(&mut self, now: Instant) {
         if self.limit < INITIAL_LIMIT
             && (self.slot_count as f64) < self.limit / 4.0
-            && !self.is_overloaded(Instant::now())
+            && !self.is_overloaded(now)
         {
             self.limit = INITIAL_LIMIT;
         }
@@ -182,15 +200,18 @@ impl Admission {
         if delay_seconds > max_delay.as_secs_f64() { Err(REFUSAL) } else { Ok(()) }
     }
 
+    /// Takes a slot if one is free. The caller must pass it to [`Self::complete_fetch`] once.
+    pub(super) fn try_acquire_slot(&self, options: ReadOptions, now: Instant) -> Option<Grant> {
+        self.state.lock().try_acquire_slot(options.priority, now)
+    }
+
     /// Waits for a slot. Returns `None` at the deadline. Cancel safe.
     pub(super) async fn acquire_slot(&self, options: ReadOptions) -> Result<Option<Permit<'_>>> {
         let receiver = {
+            let (index, now) = (options.priority as usize, Instant::now());
             let mut state = self.state.lock();
-            state.forget_past_overload();
-            let index = options.priority as usize;
-            if state.has_free_slot(index) {
-                state.slot_count += 1;
-                return Ok(Some(Permit::new(self, PermitKind::Slot)));
+            if let Some(grant) = state.try_acquire_slot(options.priority, now) {
+                return Ok(Some(Permit { admission: self, grant: Some(grant) }));
             } else if state.queues[index].len() >= MAX_QUEUE_LENGTH {
                 return Err(REFUSAL);
             }
@@ -216,6 +237,39 @@ impl Admission {
         }
         state.wait_count += 1;
         Ok(Permit::new(self, PermitKind::Wait))
+    }
+
+    /// Releases `grant` and records its fetch's `result`. Returns the delay before a retry, if the
+    /// fetch should be retried.
+    pub(super) fn complete_fetch<T>(
+        &self,
+        Grant { kind, start }: Grant,
+        result: &Result<T>,
+        options: ReadOptions,
+        now: Instant,
+    ) -> Option<Duration> {
+        let mut state = self.state.lock();
+        let mut retry_delay = None;
+        match (kind, result) {
+            (PermitKind::Slot, Ok(_)) => state.record_success(now - start, now),
+            (PermitKind::Wait, Ok(_)) if now < start + STALL_THRESHOLD => {
+                state.last_wait_progress = now;
+            }
+            // A service refuses prefetches as soon as it has no spare capacity: that is not overload.
+            (PermitKind::Slot, Err(Error::Overloaded { .. }))
+                if options.priority != Priority::Prefetch =>
+            {
+                state.record_overload(start, now);
+                let delay = Duration::from_micros(state.random.random_range(1000..5000));
+                if state.retry_tokens >= 1.0 && now + delay < options.deadline {
+                    state.retry_tokens -= 1.0;
+                    retry_delay = Some(delay);
+                }
+            }
+            _ => {}
+        }
+        state.release(kind);
+        retry_delay
     }
 
     /// Returns the average latency of fetches, and whether the page service is overloaded.
@@ -259,65 +313,38 @@ enum PermitKind {
 }
 
 /// The right to have one fetch outstanding.
+#[derive(Clone, Copy)]
+pub(super) struct Grant {
+    kind: PermitKind,
+    start: Instant,
+}
+
+/// A [`Grant`] that dropping releases.
 pub(super) struct Permit<'a> {
     admission: &'a Admission,
     /// `None` once released.
-    kind: Option<PermitKind>,
-    start: Instant,
+    grant: Option<Grant>,
 }
 
 impl<'a> Permit<'a> {
     fn new(admission: &'a Admission, kind: PermitKind) -> Self {
-        Self { admission, kind: Some(kind), start: Instant::now() }
+        Self { admission, grant: Some(Grant { kind, start: Instant::now() }) }
     }
 
-    /// Records the fetch's `result`. Returns the delay before a retry, if it should be retried.
+    /// As [`Admission::complete_fetch`].
     pub(super) fn complete<T>(
         mut self,
         result: &Result<T>,
         options: ReadOptions,
     ) -> Option<Duration> {
-        let now = Instant::now();
-        let mut state = self.admission.state.lock();
-        let mut retry_delay = None;
-        match (self.kind, result) {
-            (Some(PermitKind::Slot), Ok(_)) => state.record_success(now - self.start, now),
-            (Some(PermitKind::Wait), Ok(_)) if now < self.start + STALL_THRESHOLD => {
-                state.last_wait_progress = now;
-            }
-            // A service refuses prefetches as soon as it has no spare capacity: that is not overload.
-            (Some(PermitKind::Slot), Err(Error::Overloaded { .. }))
-                if options.priority != Priority::Prefetch =>
-            {
-                state.record_overload(self.start, now);
-                let delay = Duration::from_micros(state.random.random_range(1000..5000));
-                if state.retry_tokens >= 1.0 && now + delay < options.deadline {
-                    state.retry_tokens -= 1.0;
-                    retry_delay = Some(delay);
-                }
-            }
-            _ => {}
-        }
-        self.release(&mut state);
-        retry_delay
-    }
-
-    fn release(&mut self, state: &mut AdmissionState) {
-        match self.kind.take() {
-            Some(PermitKind::Slot) => {
-                state.slot_count -= 1;
-                state.grant_slots();
-            }
-            Some(PermitKind::Wait) => state.wait_count -= 1,
-            None => {}
-        }
+        self.admission.complete_fetch(self.grant.take()?, result, options, Instant::now())
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        if self.kind.is_some() {
-            self.release(&mut self.admission.state.lock());
+        if let Some(grant) = self.grant {
+            self.admission.state.lock().release(grant.kind);
         }
     }
 }

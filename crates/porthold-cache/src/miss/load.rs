@@ -115,16 +115,26 @@ impl LoadPlan {
         }
     }
 
-    /// Accounts for `tail_records` if they exceed a page. Loads of different pages copy at most the
-    /// whole tail, but each load of one page at another LSN copies that page's records again.
-    fn reserve_records<'a>(&self, shared: &'a Shared) -> Result<Option<Reservation<'a>>> {
+    /// Returns whether the load takes one fetch with no wait, and holds too little to account for.
+    pub(super) fn is_single_fetch(&self, shared: &Shared) -> bool {
+        self.surviving_image.is_none()
+            && self.is_service_ready()
+            && self.count_accounted_bytes(shared).is_none()
+    }
+
+    /// Returns the size of `tail_records` if they exceed a page.
+    fn count_accounted_bytes(&self, shared: &Shared) -> Option<usize> {
         let count_bytes = |record: &PageRecord| {
             size_of_val(record) + record.record.as_ref().map_or(0, Bytes::len)
         };
         let record_bytes = self.tail_records.iter().map(count_bytes).sum();
-        if record_bytes <= shared.frames.page_size() {
-            return Ok(None);
-        }
+        (record_bytes > shared.frames.page_size()).then_some(record_bytes)
+    }
+
+    /// Accounts for `tail_records`. Loads of different pages copy at most the whole tail, but each
+    /// load of one page at another LSN copies that page's records again.
+    fn reserve_records<'a>(&self, shared: &'a Shared) -> Result<Option<Reservation<'a>>> {
+        let Some(record_bytes) = self.count_accounted_bytes(shared) else { return Ok(None) };
         let limit_bytes =
             (shared.config.log_memory_bytes as usize / 2).max(MIN_COPIED_RECORD_LIMIT_BYTES);
         let reservation = shared.admission.admit_records(record_bytes, limit_bytes);
@@ -155,7 +165,7 @@ impl LoadPlan {
     }
 
     /// Returns an image whose `through_lsn` is the plan's LSN.
-    pub(super) async fn load(mut self, shared: &Shared) -> Result<PageImage> {
+    pub(super) async fn load(&mut self, shared: &Shared) -> Result<PageImage> {
         let _reservation = self.reserve_records(shared)?;
         let gate = &shared.page_set_gate;
         if let Some(applied_lsn) = self.applied_lsn.filter(|_| !self.is_service_ready()) {
@@ -174,7 +184,7 @@ impl LoadPlan {
             }
             None => None,
         };
-        let (mut source, base, log_records) = match rolled {
+        let (source, base, log_records) = match rolled {
             Some((base, records)) if is_surviving => (Counter::SurvivingLoads, base, records),
             Some((base, records)) if base.through_lsn < self.required_lsn => {
                 (Counter::LogLoads, base, records)
@@ -183,17 +193,33 @@ impl LoadPlan {
             None => {
                 let source =
                     if self.is_service_ready() { Counter::FetchLoads } else { Counter::WaitLoads };
-                (source, fetch_image(shared, &self, self.required_lsn).await?, Vec::new())
+                (source, fetch_image(shared, self, self.required_lsn).await?, Vec::new())
             }
         };
+        self.finish_load(shared, source, base, &log_records)
+    }
+
+    /// Does the rest of [`Self::load`], given the valid `base` that the single fetch returned.
+    pub(super) fn finish_fetch(&self, shared: &Shared, base: PageImage) -> Result<PageImage> {
+        self.finish_load(shared, Counter::FetchLoads, base, &[])
+    }
+
+    /// Rolls `base` forward, and counts the load.
+    fn finish_load(
+        &self,
+        shared: &Shared,
+        mut source: Counter,
+        base: PageImage,
+        log_records: &[PageRecord],
+    ) -> Result<PageImage> {
         let base_page_lsn = base.page_lsn;
-        let image = self.roll_forward(shared, base, &log_records)?;
+        let image = self.roll_forward(shared, base, log_records)?;
         if matches!(source, Counter::FetchLoads) && image.page_lsn != base_page_lsn {
             source = Counter::TailLoads;
         }
         shared.metrics.add(source, 1);
         if self.applied_lsn.is_some_and(|applied_lsn| image.page_lsn <= applied_lsn)
-            && !is_surviving
+            && !matches!(source, Counter::SurvivingLoads)
         {
             shared.metrics.add(Counter::UnchangedLoads, 1);
             shared.metrics.add(Counter::NeedlessWaits, usize::from(!self.is_service_ready()));

@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use porthold_core::{Error, PageId, Priority, Result};
 use tokio::time::Instant;
 
+use super::flight::{Load, SharedLoad};
+use super::load::LoadPlan;
 use crate::eviction::Placement;
 use crate::metrics::Counter;
 use crate::{Cache, ReadOptions};
@@ -62,6 +64,23 @@ async fn run_worker(cache: Cache) {
 }
 
 impl Cache {
+    /// Starts a load of `page`, unless it is resident, is being loaded or would have to wait.
+    fn start_background_load(
+        &self,
+        page: PageId,
+        placement: Placement,
+        options: ReadOptions,
+    ) -> Option<SharedLoad> {
+        let (lsn, now) = (self.visible_lsn(), Instant::now());
+        let state = &mut *self.0.state.lock();
+        if state.pool.find_current_frame(page).is_some() || state.flights.contains(page) {
+            return None;
+        }
+        let plan = LoadPlan::new(&self.0, state, page, lsn, options);
+        (!plan.is_waiting())
+            .then(|| Load::register(state, plan, placement, now).into_future(self, state, None))
+    }
+
     async fn load_in_background(&self, page: PageId, placement: Placement) -> Result<()> {
         tokio::task::coop::consume_budget().await;
         // Caching the page now would evict another from a cache that is still growing.
@@ -70,7 +89,7 @@ impl Cache {
         }
         let options =
             ReadOptions { deadline: Instant::now() + TIMEOUT, priority: Priority::Prefetch };
-        let Some(load) = self.snapshot().start_background_load(page, placement, options) else {
+        let Some(load) = self.start_background_load(page, placement, options) else {
             return Ok(());
         };
         let counter = match placement {

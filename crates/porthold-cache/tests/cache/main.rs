@@ -11,5 +11,6 @@ mod overload;
 mod prefetch;
 mod restart;
 mod roll_forward;
+mod slab;
 mod start_up;
 mod versions;
