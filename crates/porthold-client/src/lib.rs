@@ -1,8 +1,10 @@
-//! The clients of the log and page services.
+//! The clients of the log and page services, and of the nodes' admin and client ports.
 
+pub mod admin;
 mod log_client;
 mod page_client;
 mod page_reads;
+pub mod resp;
 
 pub use log_client::LogClient;
 pub use page_client::PageClient;

@@ -5,11 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use porthold_client::admin;
 use porthold_config::{ClusterConfig, ClusterSpec, NodeConfig, Role};
 use porthold_core::DatabaseId;
 use porthold_net::Credentials;
 use porthold_protocol::{AdminCommand, ExplainRequest, ReadExplanation};
 use porthold_server::HOT_LIST_FILE_NAME;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -58,6 +60,18 @@ pub fn write_cluster_file(config: &ClusterConfig, path: &Path) -> Result<()> {
 }
 
 impl Cluster {
+    /// Sends one request to `node`'s admin port: a `POST` of `body`, or a `GET` if there is none.
+    pub(crate) async fn call_admin<T: DeserializeOwned>(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: Option<&serde_json::Value>,
+        timeout: Duration,
+    ) -> Result<T> {
+        let database = self.config.database;
+        admin::call_admin(database, node, &self.credentials, path, body, timeout).await
+    }
+
     /// Creates a new database in `directory`, on free loopback ports. It starts no process.
     ///
     /// # Errors

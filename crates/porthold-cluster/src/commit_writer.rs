@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use porthold_client::resp::Connection;
 use porthold_core::{Lsn, PageId, PageRange};
+use porthold_protocol::resp::{Reply, RespBuffer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::resp::{Connection, Reply, encode_array_header, encode_bulk, encode_number};
 use crate::{Cluster, Error, Result};
 
 /// A batch fails once none of its commits has been acknowledged for this long.
@@ -24,29 +25,29 @@ pub(crate) struct Operations {
 
 impl Operations {
     pub(crate) fn push_write(&mut self, page: PageId, offset: usize, bytes: &[u8]) {
-        encode_bulk(&mut self.bytes, b"WRITE");
-        encode_number(&mut self.bytes, page.0);
-        encode_number(&mut self.bytes, offset);
-        encode_bulk(&mut self.bytes, bytes);
+        self.bytes.put_bulk(b"WRITE");
+        self.bytes.put_bulk_number(page.0);
+        self.bytes.put_bulk_number(offset);
+        self.bytes.put_bulk(bytes);
         self.argument_count += 4;
     }
 
     pub(crate) fn push_discard(&mut self, range: PageRange) {
-        encode_bulk(&mut self.bytes, b"DISCARD");
-        encode_number(&mut self.bytes, range.first.0);
-        encode_number(&mut self.bytes, range.count);
+        self.bytes.put_bulk(b"DISCARD");
+        self.bytes.put_bulk_number(range.first.0);
+        self.bytes.put_bulk_number(range.count);
         self.argument_count += 3;
     }
 
     /// Appends the `TXN.COMMIT` command to `output`.
     pub(crate) fn encode_commit(&self, id: &[u8], since: Option<Lsn>, output: &mut Vec<u8>) {
-        encode_array_header(output, 4 + 2 * usize::from(since.is_some()) + self.argument_count);
+        output.put_array_header(4 + 2 * usize::from(since.is_some()) + self.argument_count);
         for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS] {
-            encode_bulk(output, argument);
+            output.put_bulk(argument);
         }
         if let Some(Lsn(since)) = since {
-            encode_bulk(output, b"SINCE");
-            encode_number(output, since);
+            output.put_bulk(b"SINCE");
+            output.put_bulk_number(since);
         }
         output.extend_from_slice(&self.bytes);
     }

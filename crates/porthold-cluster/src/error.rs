@@ -3,35 +3,7 @@
 use std::io;
 use std::path::Path;
 
-/// A result with this crate's [`Error`].
-pub type Result<T, E = Error> = std::result::Result<T, E>;
-
-/// A failed management operation.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
-pub enum Error {
-    /// The input is bad, and nothing was changed. Do not retry it.
-    #[error("{0}")]
-    Invalid(String),
-    /// A node is unreachable, loading or overloaded. A retry may succeed.
-    #[error("{0}")]
-    Unavailable(String),
-    /// A system call or a node failed.
-    #[error("{0}")]
-    Failed(String),
-}
-
-impl From<porthold_core::Error> for Error {
-    fn from(error: porthold_core::Error) -> Self {
-        use porthold_core::Error as Core;
-        match error {
-            Core::Invalid(text) => Self::Invalid(text),
-            Core::Timeout { .. } | Core::Overloaded { .. } | Core::Unavailable(_) => {
-                Self::Unavailable(error.to_string())
-            }
-            _ => Self::Failed(error.to_string()),
-        }
-    }
-}
+pub use porthold_protocol::{CallError as Error, CallResult as Result};
 
 /// Names the operation and the path in an I/O error.
 pub(crate) trait PathContext<T> {

@@ -3,7 +3,6 @@
 //! A [`Cluster`] is a handle to a cluster file. A local cluster also has a directory and, while it
 //! runs, a supervisor process that is the parent of every node.
 
-pub mod admin;
 mod backup;
 mod cluster;
 mod commit_writer;
@@ -17,7 +16,6 @@ mod lag;
 mod layout;
 mod lifecycle;
 mod ports;
-pub mod resp;
 mod retry;
 mod sqlite_guard;
 mod status;

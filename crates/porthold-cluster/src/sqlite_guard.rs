@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use porthold_client::LogClient;
+use porthold_client::resp::Connection;
 use porthold_config::{NodeConfig, SQLITE_MAGIC};
 use porthold_core::{LogService, PageId, PageRequest, PageService, Priority};
 use porthold_net::Transport;
+use porthold_protocol::resp::Reply;
 use tokio::time::Instant;
 
-use crate::resp::{Connection, Reply};
 use crate::retry::retry_until;
 use crate::{Cluster, Error, Result};
 

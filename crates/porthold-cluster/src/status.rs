@@ -5,13 +5,13 @@ use std::fmt;
 use std::time::Duration;
 
 use futures::future::join_all;
+use porthold_client::admin::ProcessStatus;
 use porthold_config::{NodeConfig, Role};
 use porthold_core::Lsn;
 use porthold_protocol::NodeState;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use crate::admin::ProcessStatus;
 use crate::retry::{POLL_INTERVAL, retry_until};
 use crate::supervisor_client::ProcessList;
 use crate::{Cluster, Error, Result};

@@ -3,25 +3,9 @@
 use std::collections::HashSet;
 use std::fs;
 
-use porthold_cluster::resp::{Reply, parse_reply};
 use porthold_cluster::{Cluster, DataDirectory, Filler};
 use porthold_config::ClusterSpec;
 use porthold_core::DatabaseId;
-
-#[test]
-fn parses_a_reply_only_once_it_is_whole() {
-    let bytes = b"*3\r\n:-9\r\n*2\r\n$4\r\na\r\nb\r\n$-1\r\n-ERR x\r\n+NEXT\r\n";
-    let Some((Reply::Array(mut elements), length)) = parse_reply(bytes).unwrap() else { panic!() };
-    assert_eq!(&bytes[length..], b"+NEXT\r\n");
-    assert_eq!(elements.next(), Some(Reply::Integer(-9)));
-    let Some(Reply::Array(inner)) = elements.next() else { panic!() };
-    assert_eq!(Vec::from_iter(inner), [Reply::Bulk(b"a\r\nb"), Reply::Null]);
-    assert_eq!(Vec::from_iter(elements), [Reply::Error("ERR x")]);
-    assert!((0..length).all(|end| parse_reply(&bytes[..end]) == Ok(None)));
-    for malformed in ["?\r\n", ":x\r\n", "+OK\n", "$1\r\nabc\r\n", &"*1\r\n".repeat(100)] {
-        assert!(parse_reply(malformed.as_bytes()).is_err(), "{malformed:?}");
-    }
-}
 
 #[test]
 fn draws_filler_uniformly_with_distinct_ids() {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, PageId, Result};
+use porthold_protocol::resp::Arguments;
 
 use crate::limits::MAX_TIMEOUT;
-use crate::parser::Arguments;
 
 /// The timeout of a command that names none.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -64,9 +64,10 @@ pub(crate) fn set_option<T>(option: &mut Option<T>, parameter: &str, value: T) -
     }
 }
 
-impl<'a> Arguments<'a> {
+/// Takes typed values from [`Arguments`].
+pub(crate) trait TypedArguments<'a>: Iterator<Item = &'a [u8]> + Clone {
     #[inline]
-    pub(crate) fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8]> {
+    fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8]> {
         self.next().ok_or_else(|| {
             Error::Invalid(format!("wrong number of arguments: {parameter} is missing"))
         })
@@ -75,7 +76,7 @@ impl<'a> Arguments<'a> {
     /// Accepts leading zeros, which `redis-benchmark` puts in its random numbers. Unlike `atoi`,
     /// it rejects a sign and trailing bytes, and unlike `str::parse` it needs no UTF-8 check.
     #[inline]
-    pub(crate) fn take_u64(&mut self, parameter: &str) -> Result<u64> {
+    fn take_u64(&mut self, parameter: &str) -> Result<u64> {
         let argument = self.take_bytes(parameter)?;
         let append_digit = |value: u64, byte: &u8| {
             let digit = byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?;
@@ -85,11 +86,11 @@ impl<'a> Arguments<'a> {
             .ok_or_else(|| reject_argument(parameter, argument, "an unsigned 64-bit integer"))
     }
 
-    pub(crate) fn take_i64(&mut self, parameter: &str) -> Result<i64> {
+    fn take_i64(&mut self, parameter: &str) -> Result<i64> {
         self.take_parsed(parameter, "a signed 64-bit integer", str::parse)
     }
 
-    pub(crate) fn take_parsed<T, E>(
+    fn take_parsed<T, E>(
         &mut self,
         parameter: &str,
         expected: &str,
@@ -101,17 +102,17 @@ impl<'a> Arguments<'a> {
     }
 
     #[inline]
-    pub(crate) fn take_usize(&mut self, parameter: &str) -> Result<usize> {
+    fn take_usize(&mut self, parameter: &str) -> Result<usize> {
         self.take_u64(parameter).map(|value| usize::try_from(value).unwrap_or(usize::MAX))
     }
 
     #[inline]
-    pub(crate) fn take_lsn(&mut self) -> Result<Lsn> {
+    fn take_lsn(&mut self) -> Result<Lsn> {
         self.take_u64("lsn").map(Lsn)
     }
 
     #[inline]
-    pub(crate) fn take_page(&mut self, page_count: u64) -> Result<PageId> {
+    fn take_page(&mut self, page_count: u64) -> Result<PageId> {
         let page = self.take_u64("page")?;
         if page >= page_count {
             return Err(Error::Invalid(format!(
@@ -121,17 +122,19 @@ impl<'a> Arguments<'a> {
         Ok(PageId(page))
     }
 
-    pub(crate) fn take_timeout(&mut self) -> Result<Duration> {
+    fn take_timeout(&mut self) -> Result<Duration> {
         let timeout_ms = self.take_u64("timeout_ms")?;
         check_limit("timeout_ms", timeout_ms, MAX_TIMEOUT.as_millis() as u64)?;
         Ok(Duration::from_millis(timeout_ms))
     }
 
     /// Fails if any argument is left.
-    pub(crate) fn expect_end(&self) -> Result<()> {
-        self.peek().map_or(Ok(()), |argument| {
+    fn expect_end(&self) -> Result<()> {
+        self.clone().next().map_or(Ok(()), |argument| {
             let argument = quote_argument(argument);
             Err(Error::Invalid(format!("wrong number of arguments: {argument} is unexpected")))
         })
     }
 }
+
+impl<'a> TypedArguments<'a> for Arguments<'a> {}

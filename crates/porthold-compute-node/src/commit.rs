@@ -5,10 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use porthold_compute::{Operation, Transaction};
 use porthold_core::{Error, PageRange, Result};
+use porthold_protocol::resp::Arguments;
 
-use crate::arguments::{DEFAULT_TIMEOUT, Keyword, check_limit, reject_argument, set_option};
+use crate::arguments::{
+    DEFAULT_TIMEOUT, Keyword, TypedArguments, check_limit, reject_argument, set_option,
+};
 use crate::limits::{MAX_ID_BYTES, MAX_OPERATIONS};
-use crate::parser::Arguments;
 
 /// Returns the transaction and its timeout.
 pub(crate) fn parse_commit(

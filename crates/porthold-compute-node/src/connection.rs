@@ -5,9 +5,9 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use mio::event::Event;
+use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
-use crate::limits::{Limits, MAX_SMALL_REQUEST_BYTES};
-use crate::parser::RequestParser;
+use crate::limits::Limits;
 use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
 use crate::socket::Socket;
 

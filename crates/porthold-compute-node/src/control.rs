@@ -6,10 +6,9 @@ use bytesize::ByteSize;
 use porthold_compute::Compute;
 use porthold_config::parse_size;
 use porthold_core::{Deadline, Lsn, Result};
+use porthold_protocol::resp::{Arguments, RespBuffer};
 
-use crate::arguments::DEFAULT_TIMEOUT;
-use crate::parser::Arguments;
-use crate::reply::ReplyBuffer;
+use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
 
 /// A validated command that manages pins or the cache.
 #[derive(Clone, Copy, Debug)]

@@ -1,11 +1,11 @@
 //! The entry point for fuzzing the request and command parsers.
 
 use porthold_core::Result;
+use porthold_protocol::resp::RequestParser;
 
 use crate::arguments::Keyword;
 use crate::commit::parse_commit;
 use crate::control::ControlCommand;
-use crate::parser::RequestParser;
 use crate::read::ReadRequest;
 
 const PAGE_COUNT: u64 = 1000;

@@ -5,11 +5,10 @@ use std::fmt::Write;
 
 use porthold_core::{Error, PAGE_SIZE, Result};
 use porthold_net::{Access, IsolationCause};
+use porthold_protocol::resp::{Arguments, Protocol, RespBuffer};
 
-use crate::arguments::{Keyword, quote_argument, reject_argument};
-use crate::parser::Arguments;
+use crate::arguments::{Keyword, TypedArguments, quote_argument, reject_argument};
 use crate::port::PortState;
-use crate::reply::{Protocol, ReplyBuffer};
 
 /// The Redis version whose handshake this port follows. Some clients parse it from `INFO`.
 const REDIS_VERSION: &str = "7.2.0";

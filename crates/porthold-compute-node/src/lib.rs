@@ -8,7 +8,7 @@
 //! | `event_loop` | Gives each ready connection a turn |
 //! | `balance` | Moves connections from a busy event loop to another |
 //! | `connection`, `socket` | Buffering, backpressure and TLS |
-//! | `parser` | Splits the input into requests |
+//! | `porthold_protocol::resp` | Splits the input into requests |
 //! | `session`, `confirmation` | Orders pipelined commands and their replies |
 //! | `read`, `commit`, `control`, `handshake` | The commands |
 //!
@@ -28,12 +28,12 @@ mod health;
 mod limits;
 mod metrics;
 mod node;
-mod parser;
+#[cfg(test)]
+mod parser_tests;
 mod port;
 mod prewarm;
 mod read;
 mod relay_network;
-mod reply;
 mod session;
 mod socket;
 

@@ -3,16 +3,12 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+pub(crate) use porthold_protocol::resp::MAX_OPERATIONS;
+
 /// The most slices in one `PAGE.READ`: 32 MiB of whole pages.
 pub(crate) const MAX_SLICES: usize = 4096;
-/// The most operations in one `TXN.COMMIT`, and the most pages in one `PAGE.PREFETCH`.
-pub(crate) const MAX_OPERATIONS: usize = 65_536;
 /// The longest commit id.
 pub(crate) const MAX_ID_BYTES: usize = 4096;
-/// The most arguments in one request: the largest commit and its options.
-pub(crate) const MAX_ARGUMENTS: usize = 4 * MAX_OPERATIONS + 6;
-/// The longest inline command, and the longest request before authentication.
-pub(crate) const MAX_SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// The longest `TIMEOUT`.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The most commands that run at once on one connection.

@@ -1,9 +1,9 @@
+use porthold_protocol::resp::RespBuffer;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use crate::fuzz::{fuzz_request_parser, split_requests};
-use crate::reply::ReplyBuffer;
 
 const WORDS: &[&str] = &[
     "PAGE.READ",

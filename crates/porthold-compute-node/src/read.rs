@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use porthold_compute::{Compute, Position, ReadOptions, Slice};
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, Result};
+use porthold_protocol::resp::{Arguments, RespBuffer};
 
-use crate::arguments::{DEFAULT_TIMEOUT, Keyword, check_limit, reject_argument, set_option};
+use crate::arguments::{
+    DEFAULT_TIMEOUT, Keyword, TypedArguments, check_limit, reject_argument, set_option,
+};
 use crate::limits::MAX_SLICES;
-use crate::parser::Arguments;
-use crate::reply::ReplyBuffer;
 
 /// An upper bound on what a slice occupies besides its bytes, in a request or in a reply.
 const SLICE_OVERHEAD_BYTES: usize = 64;
@@ -155,7 +156,7 @@ impl ReadRequest {
                 Format::Raw => output.put_bulk(bytes),
                 Format::I64 => {
                     let value = i64::from_le_bytes(bytes.try_into().expect("length is 8"));
-                    output.put_bulk(itoa::Buffer::new().format(value).as_bytes());
+                    output.put_bulk_number(value);
                 }
                 Format::Hex => {
                     output.put_header(b'$', 2 * bytes.len() as u64);

@@ -19,8 +19,9 @@ use futures::stream::{FuturesOrdered, StreamExt};
 use porthold_compute::{CommitOrder, Position};
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_net::{Access, ConnectionPermit, PeerKind};
+use porthold_protocol::resp::{Arguments, RespBuffer};
 
-use crate::arguments::{Keyword, check_limit};
+use crate::arguments::{Keyword, TypedArguments, check_limit};
 use crate::commit::parse_commit;
 use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
@@ -30,10 +31,8 @@ use crate::limits::{
     PRIVATE_WAITING_BYTES, Reservation,
 };
 use crate::metrics::{Counter, Counters};
-use crate::parser::Arguments;
 use crate::port::PortState;
 use crate::read::{ReadData, ReadRequest};
-use crate::reply::ReplyBuffer;
 
 /// An estimate of the memory of a running command, besides its request and reply.
 const COMMAND_OVERHEAD_BYTES: usize = 2048;

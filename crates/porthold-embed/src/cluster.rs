@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_client::LogClient;
-use porthold_cluster::admin::fetch_cluster_config;
+use porthold_client::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use porthold_core::{Deadline, Error, Result};
 use porthold_net::{Credentials, Transport};
+use porthold_protocol::CallError;
 
 use crate::BlockingCompute;
 use crate::blocking::BackgroundRuntime;
@@ -121,10 +122,8 @@ impl ClusterHandle {
         };
         match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
             Ok(cluster) => Ok(Self::new(cluster, credentials)),
-            Err(porthold_cluster::Error::Unavailable(text)) if uses_tls => {
-                Err(Error::Unavailable(text))
-            }
-            Err(porthold_cluster::Error::Unavailable(text)) => Err(Error::Unavailable(format!(
+            Err(CallError::Unavailable(text)) if uses_tls => Err(Error::Unavailable(text)),
+            Err(CallError::Unavailable(text)) => Err(Error::Unavailable(format!(
                 "{text}; a cluster that uses TLS needs a credentials directory with {}",
                 Credentials::AUTHORITY_FILE
             ))),

@@ -10,8 +10,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use porthold_client::admin::fetch_hot_list;
 use porthold_cluster::Cluster;
-use porthold_cluster::admin::fetch_hot_list;
 use porthold_config::NodeConfig;
 use porthold_core::PAGE_SIZE;
 use porthold_protocol::HotListRequest;

@@ -1,7 +1,7 @@
 //! The commands that the benchmark sends, and the decoding of their replies.
 
-use porthold_cluster::resp::{Reply, encode_array_header, encode_bulk, encode_number};
 use porthold_core::PAGE_SIZE;
+use porthold_protocol::resp::{Reply, RespBuffer};
 
 use crate::history::{CommitRecord, Failure, SliceRecord};
 use crate::layout::{CommitKind, SLICE_BYTES, compute_entry_offset};
@@ -31,18 +31,18 @@ pub fn encode_read(
         Position::Min(lsn) => (b"MIN", Some(lsn)),
         Position::At(lsn) => (b"AT", Some(lsn)),
     };
-    encode_array_header(output, 4 + usize::from(lsn.is_some()) + 3 * slices.len());
-    encode_bulk(output, b"PAGE.READ");
-    encode_bulk(output, keyword);
+    output.put_array_header(4 + usize::from(lsn.is_some()) + 3 * slices.len());
+    output.put_bulk(b"PAGE.READ");
+    output.put_bulk(keyword);
     if let Some(lsn) = lsn {
-        encode_number(output, lsn);
+        output.put_bulk_number(lsn);
     }
-    encode_bulk(output, b"TIMEOUT");
-    encode_number(output, timeout_ms);
+    output.put_bulk(b"TIMEOUT");
+    output.put_bulk_number(timeout_ms);
     for slice in slices {
-        encode_number(output, slice.page);
-        encode_bulk(output, b"0");
-        encode_number(output, compute_slice_length(slice));
+        output.put_bulk_number(slice.page);
+        output.put_bulk(b"0");
+        output.put_bulk_number(compute_slice_length(slice));
     }
 }
 
@@ -78,29 +78,29 @@ pub fn encode_commit(
     timeout_ms: u64,
 ) {
     let has_balance_check = commit.number.get_kind() == CommitKind::Payment;
-    encode_array_header(output, 6 + 4 * usize::from(has_balance_check) + 8 * commit.pages.len());
-    encode_bulk(output, b"TXN.COMMIT");
-    encode_number(output, commit.number.0);
-    encode_bulk(output, b"SINCE");
-    encode_number(output, commit.since_lsn);
-    encode_bulk(output, b"TIMEOUT");
-    encode_number(output, timeout_ms);
+    output.put_array_header(6 + 4 * usize::from(has_balance_check) + 8 * commit.pages.len());
+    output.put_bulk(b"TXN.COMMIT");
+    output.put_bulk_number(commit.number.0);
+    output.put_bulk(b"SINCE");
+    output.put_bulk_number(commit.since_lsn);
+    output.put_bulk(b"TIMEOUT");
+    output.put_bulk_number(timeout_ms);
     if has_balance_check {
         // Counters start at arbitrary values, so this is the only minimum that always holds.
-        encode_bulk(output, b"CHECKMIN");
-        encode_number(output, commit.pages[0]);
-        encode_bulk(output, b"0");
-        encode_number(output, i64::MIN);
+        output.put_bulk(b"CHECKMIN");
+        output.put_bulk_number(commit.pages[0]);
+        output.put_bulk(b"0");
+        output.put_bulk_number(i64::MIN);
     }
     for &page in &commit.pages {
-        encode_bulk(output, b"ADD");
-        encode_number(output, page);
-        encode_bulk(output, b"0");
-        encode_bulk(output, b"1");
-        encode_bulk(output, b"WRITE");
-        encode_number(output, page);
-        encode_number(output, compute_entry_offset(commit.number.locate_entry(page, page_count)));
-        encode_bulk(output, &commit.number.generate_entry(page));
+        output.put_bulk(b"ADD");
+        output.put_bulk_number(page);
+        output.put_bulk(b"0");
+        output.put_bulk(b"1");
+        output.put_bulk(b"WRITE");
+        output.put_bulk_number(page);
+        output.put_bulk_number(compute_entry_offset(commit.number.locate_entry(page, page_count)));
+        output.put_bulk(&commit.number.generate_entry(page));
     }
 }
 

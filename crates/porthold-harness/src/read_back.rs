@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use porthold_client::resp::Connection;
 use porthold_cluster::Cluster;
-use porthold_cluster::resp::{Connection, Reply};
 use porthold_config::ClusterConfig;
+use porthold_protocol::resp::Reply;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};

@@ -1,12 +1,15 @@
 //! The wire formats of Porthold's nodes.
 
 mod admin;
+mod call_error;
 pub mod frame;
 pub mod log_codec;
 pub mod page_reads;
 pub mod relay;
+pub mod resp;
 pub mod wire;
 
 pub use admin::{
     AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
 };
+pub use call_error::{CallError, CallResult};

@@ -13,11 +13,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use futures::future::try_join_all;
-use porthold_cluster::resp::{Connection, Reply, encode_array_header, encode_bulk, encode_number};
+use porthold_client::resp::Connection;
 use porthold_cluster::{Cluster, StartOptions};
 use porthold_config::ClusterSpec;
 use porthold_core::{PAGE_SIZE, PageId, fill_initial_page, set_thread_cpus};
 use porthold_net::Credentials;
+use porthold_protocol::resp::{Reply, RespBuffer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
@@ -65,11 +66,11 @@ impl Command {
             Self::PortholdMin => (&["PAGE.READ", "MIN", "0"], bytes.len()),
             Self::PortholdLatest => (&["PAGE.READ", "LATEST"], bytes.len()),
         };
-        encode_array_header(output, words.len() + 3);
-        words.iter().for_each(|word| encode_bulk(output, word.as_bytes()));
+        output.put_array_header(words.len() + 3);
+        words.iter().for_each(|word| output.put_bulk(word.as_bytes()));
         [page, bytes.start, last_argument]
             .into_iter()
-            .for_each(|value| encode_number(output, value));
+            .for_each(|value| output.put_bulk_number(value));
     }
 }
 

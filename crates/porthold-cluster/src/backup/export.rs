@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use porthold_client::LogClient;
+use porthold_client::resp::Connection;
 use porthold_core::{LogService, Lsn, PageId, PageRange};
 use porthold_net::Transport;
+use porthold_protocol::resp::Reply;
 use rangemap::RangeSet;
 use rustix::fs::{Advice, fadvise};
 use tokio::time::{Instant, sleep};
@@ -21,7 +23,6 @@ use super::format::{BackupWriter, MAX_RECORD_PAGES, Manifest};
 use super::listing::ShardListing;
 use crate::error::PathContext;
 use crate::files::sync_parent;
-use crate::resp::{Connection, Reply};
 use crate::{Cluster, Error, Result};
 
 const CLIENT_NAME: &str = "export";

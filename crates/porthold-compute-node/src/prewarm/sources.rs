@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use porthold_cluster::admin::fetch_hot_list;
+use porthold_client::admin::fetch_hot_list;
 use porthold_config::NodeConfig;
 use porthold_core::PageId;
 use porthold_net::run_blocking;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 
-use porthold_cluster::resp::Reply;
+use porthold_protocol::resp::Reply;
 use rand::Rng;
 use smallvec::SmallVec;
 

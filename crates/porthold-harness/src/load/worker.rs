@@ -12,8 +12,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use porthold_cluster::resp::{self, Reply};
+use porthold_client::resp;
 use porthold_net::{Stream, Timer};
+use porthold_protocol::resp::{Reply, parse_reply};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
@@ -271,7 +272,7 @@ impl Worker {
     fn handle_replies(&mut self, index: usize, input: &[u8]) -> Result<usize> {
         let compute_index = self.pool.get_compute_index(index);
         let mut consumed = 0;
-        while let Some((reply, length)) = resp::parse_reply(&input[consumed..])? {
+        while let Some((reply, length)) = parse_reply(&input[consumed..])? {
             consumed += length;
             self.handle_reply(index, compute_index, reply)?;
         }

@@ -14,8 +14,8 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use porthold_client::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_cluster::Error;
-use porthold_cluster::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,

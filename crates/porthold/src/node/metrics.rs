@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::OnceLock;
 
-use porthold_cluster::admin::ProcessStatus;
+use porthold_client::admin::ProcessStatus;
 use porthold_config::Role;
 use porthold_protocol::NodeState;
 use rustix::time::{ClockId, clock_gettime};

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use porthold_cluster::resp::{Connection, Reply};
+use porthold_client::resp::Connection;
 use porthold_net::Credentials;
+use porthold_protocol::resp::Reply;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

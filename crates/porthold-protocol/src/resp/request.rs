@@ -5,8 +5,12 @@
 
 use porthold_core::{Error, Result};
 
-use crate::limits::{MAX_ARGUMENTS, MAX_SMALL_REQUEST_BYTES};
-
+/// The most operations in one `TXN.COMMIT`, and the most pages in one `PAGE.PREFETCH`.
+pub const MAX_OPERATIONS: usize = 65_536;
+/// The most arguments in one request: the largest commit and its options.
+const MAX_ARGUMENTS: usize = 4 * MAX_OPERATIONS + 6;
+/// The longest inline command, and the longest request before authentication.
+pub const MAX_SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// Enough for any length within the limits, and too few to overflow.
 const MAX_LENGTH_DIGITS: usize = 10;
 /// The argument capacity that a parser keeps between requests.
@@ -17,13 +21,15 @@ type Span = (u32, u32);
 
 /// The arguments of one request that are not yet consumed, borrowed from the input.
 #[derive(Clone, Debug)]
-pub(crate) struct Arguments<'a> {
+pub struct Arguments<'a> {
     request: &'a [u8],
     spans: std::slice::Iter<'a, Span>,
 }
 
 impl<'a> Arguments<'a> {
-    pub(crate) fn peek(&self) -> Option<&'a [u8]> {
+    /// Returns the next argument without consuming it.
+    #[inline]
+    pub fn peek(&self) -> Option<&'a [u8]> {
         self.clone().next()
     }
 }
@@ -31,10 +37,12 @@ impl<'a> Arguments<'a> {
 impl<'a> Iterator for Arguments<'a> {
     type Item = &'a [u8];
 
+    #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
         self.spans.next().map(|&(start, end)| &self.request[start as usize..end as usize])
     }
 
+    #[inline]
     fn size_hint(&self) -> (usize, Option<usize>) {
         self.spans.size_hint()
     }
@@ -44,7 +52,7 @@ impl ExactSizeIterator for Arguments<'_> {}
 
 /// The progress through one request.
 #[derive(Debug, Default)]
-pub(crate) struct RequestParser {
+pub struct RequestParser {
     spans: Vec<Span>,
     /// The bytes already parsed. 0 until the array header or the inline command is complete.
     offset: usize,
@@ -61,7 +69,7 @@ impl RequestParser {
     ///
     /// [`Error::Invalid`] as soon as `input` is known to be malformed or past a limit. The next
     /// request's start is then unknown, so the connection must close.
-    pub(crate) fn parse_request<'a>(
+    pub fn parse_request<'a>(
         &'a mut self,
         input: &'a [u8],
         max_request_bytes: usize,
@@ -103,7 +111,8 @@ impl RequestParser {
     }
 
     /// Prepares for the next request.
-    pub(crate) fn reset(&mut self) {
+    #[inline]
+    pub fn reset(&mut self) {
         self.spans.clear();
         self.spans.shrink_to(RETAINED_ARGUMENTS);
         self.offset = 0;
@@ -185,7 +194,3 @@ fn parse_length(input: &[u8], start: usize, marker: u8) -> Result<Option<(usize,
 fn reject_input(reason: std::fmt::Arguments<'_>) -> Error {
     Error::Invalid(format!("Protocol error: {reason}"))
 }
-
-#[cfg(test)]
-#[path = "parser_tests.rs"]
-mod tests;

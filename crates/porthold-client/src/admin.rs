@@ -9,11 +9,9 @@ use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseId;
 use porthold_net::{Credentials, IsolationCause};
-use porthold_protocol::{HotListRequest, NodeStatus};
+use porthold_protocol::{CallError, CallResult, HotListRequest, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::{Cluster, Error, Result};
 
 /// The request header that names the intended node, so that a command never reaches another
 /// cluster's node on a reused port. Its value is [`format_node_identity`].
@@ -42,30 +40,32 @@ pub fn format_node_identity(database: DatabaseId, name: &str) -> String {
     format!("{database}/{name}")
 }
 
-impl Cluster {
-    /// Sends one request to `node`'s admin port: a `POST` of `body`, or a `GET` if there is none.
-    pub(crate) async fn call_admin<T: DeserializeOwned>(
-        &self,
-        node: &NodeConfig,
-        path: &str,
-        body: Option<&serde_json::Value>,
-        timeout: Duration,
-    ) -> Result<T> {
-        let port = AdminPort::for_node(self.config.database, node, &self.credentials);
-        port.call_json(path, body, timeout).await
-    }
+/// Sends one request to `node`'s admin port: a `POST` of `body`, or a `GET` if there is none.
+///
+/// # Errors
+///
+/// [`CallError::Unavailable`] if it does not answer, and [`CallError::Invalid`] if it refuses the request.
+pub async fn call_admin<T: DeserializeOwned>(
+    database: DatabaseId,
+    node: &NodeConfig,
+    credentials: &Credentials,
+    path: &str,
+    body: Option<&serde_json::Value>,
+    timeout: Duration,
+) -> CallResult<T> {
+    AdminPort::for_node(database, node, credentials).call_json(path, body, timeout).await
 }
 
 /// Returns the cluster description that the node with the admin port `address` was started with.
 ///
 /// # Errors
 ///
-/// [`Error::Unavailable`] if it does not answer, and [`Error::Invalid`] if it refuses `credentials`.
+/// [`CallError::Unavailable`] if it does not answer, and [`CallError::Invalid`] if it refuses `credentials`.
 pub async fn fetch_cluster_config(
     address: &str,
     credentials: &Credentials,
     timeout: Duration,
-) -> Result<ClusterConfig> {
+) -> CallResult<ClusterConfig> {
     let port = AdminPort { name: "the admin port", address, identity: None, credentials };
     let config: ClusterConfig = port.call_json("/cluster", None, timeout).await?;
     config.validate()?;
@@ -76,14 +76,14 @@ pub async fn fetch_cluster_config(
 ///
 /// # Errors
 ///
-/// [`Error::Unavailable`] if it does not answer or its cache is cold.
+/// [`CallError::Unavailable`] if it does not answer or its cache is cold.
 pub async fn fetch_hot_list(
     database: DatabaseId,
     node: &NodeConfig,
     credentials: &Credentials,
     request: HotListRequest,
     timeout: Duration,
-) -> Result<Bytes> {
+) -> CallResult<Bytes> {
     let port = AdminPort::for_node(database, node, credentials);
     port.send_request("/hot-pages", Some(&serde_json::json!(request)), timeout).await
 }
@@ -107,10 +107,10 @@ impl<'a> AdminPort<'a> {
         path: &str,
         body: Option<&serde_json::Value>,
         timeout: Duration,
-    ) -> Result<T> {
+    ) -> CallResult<T> {
         serde_json::from_slice(&self.send_request(path, body, timeout).await?).map_err(|error| {
             let Self { name, address, .. } = self;
-            Error::Failed(format!("{name} at {address} sent a malformed reply: {error}"))
+            CallError::Failed(format!("{name} at {address} sent a malformed reply: {error}"))
         })
     }
 
@@ -119,19 +119,19 @@ impl<'a> AdminPort<'a> {
         path: &str,
         body: Option<&serde_json::Value>,
         timeout: Duration,
-    ) -> Result<Bytes> {
+    ) -> CallResult<Bytes> {
         let prefix = format!("{} at {}", self.name, self.address);
         let (status, reply) = tokio::time::timeout(timeout, self.exchange_http(path, body))
             .await
-            .map_err(|_| Error::Unavailable(format!("{prefix} did not answer in {timeout:?}")))?
-            .map_err(|error| Error::Unavailable(format!("{prefix} is unreachable: {error}")))?;
+            .map_err(|_| CallError::Unavailable(format!("{prefix} did not answer in {timeout:?}")))?
+            .map_err(|error| CallError::Unavailable(format!("{prefix} is unreachable: {error}")))?;
         let describe_refusal =
             || format!("{}: {}", self.name, String::from_utf8_lossy(&reply).trim());
         match status {
             StatusCode::OK => Ok(reply),
-            StatusCode::SERVICE_UNAVAILABLE => Err(Error::Unavailable(describe_refusal())),
-            status if status.is_client_error() => Err(Error::Invalid(describe_refusal())),
-            _ => Err(Error::Failed(describe_refusal())),
+            StatusCode::SERVICE_UNAVAILABLE => Err(CallError::Unavailable(describe_refusal())),
+            status if status.is_client_error() => Err(CallError::Invalid(describe_refusal())),
+            _ => Err(CallError::Failed(describe_refusal())),
         }
     }
 
