@@ -119,7 +119,7 @@ impl Cache {
                 replayed_lsn: Lsn(0),
                 skip_count: 0,
             })),
-            admission: CachePadded::new(Admission::new(config.seed)),
+            admission: CachePadded::new(Admission::new(config.seed, services.pages.clone())),
             page_set_gate: PageSetGate::new(),
             fetches: CachePadded::new(FetchSlab::new(weak_shared.clone())),
             prefetcher: Prefetcher::default(),

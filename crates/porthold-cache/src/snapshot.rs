@@ -186,16 +186,16 @@ impl<'a> Snapshot<'a> {
         }
 
         // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
-        let miss_count = misses.len();
+        let pages = misses.iter().flatten().map(|miss| miss.page);
         let _reservation = shared
             .admission
-            .admit_read(miss_count, options)
+            .admit_read(pages.clone(), options)
             .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
-        let is_scan = options.priority == Priority::Demand
-            && self.track_scan(misses.iter().flatten().map(|miss| miss.page.0));
+        let is_scan =
+            options.priority == Priority::Demand && self.track_scan(pages.map(|page| page.0));
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
         let reader = MissReader { snapshot: self, placement, options };
-        if miss_count <= MAX_BATCH_MISSES {
+        if misses.len() <= MAX_BATCH_MISSES {
             return reader.read_misses(&mut misses).await;
         }
         let batches = stream::iter(misses.chunks_mut(MAX_BATCH_MISSES).map(Ok));

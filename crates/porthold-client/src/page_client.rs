@@ -126,6 +126,14 @@ impl PageService for PageClient {
         true
     }
 
+    fn count_shards(&self) -> u32 {
+        self.cluster.shard_count
+    }
+
+    fn locate_shard(&self, page: PageId) -> u32 {
+        self.cluster.locate_shard(page)
+    }
+
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
         Some(self.find_shard(page).get_progress()?.applied_lsn)
     }

@@ -95,6 +95,18 @@ pub trait PageService: Send + Sync + 'static {
         false
     }
 
+    /// Returns the number of parts of the service that can stall independently. The cache keeps a
+    /// share of its fetch limit for each.
+    fn count_shards(&self) -> u32 {
+        1
+    }
+
+    /// Returns the shard of `page`, below [`Self::count_shards`]. It never blocks. A wrong value costs
+    /// time, not correctness.
+    fn locate_shard(&self, _page: PageId) -> u32 {
+        0
+    }
+
     /// Returns the highest LSN that a reachable copy of `page` was last known to have applied, or
     /// `None` if that is unknown. It never blocks. A wrong value costs time, not correctness.
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn>;

@@ -23,7 +23,7 @@ pub(crate) struct RemotePages {
 
 impl RemotePages {
     fn get_shard(&self, page: PageId) -> &[MemoryPages] {
-        &self.copies[page.0 as usize % SHARD_COUNT * COPY_COUNT..][..COPY_COUNT]
+        &self.copies[self.locate_shard(page) as usize * COPY_COUNT..][..COPY_COUNT]
     }
 
     fn distort_hint(&self, lsn: Option<Lsn>) -> Option<Lsn> {
@@ -84,6 +84,14 @@ impl PageService for RemotePages {
 
     fn supports_fragments(&self) -> bool {
         true
+    }
+
+    fn count_shards(&self) -> u32 {
+        SHARD_COUNT as u32
+    }
+
+    fn locate_shard(&self, page: PageId) -> u32 {
+        (page.0 % SHARD_COUNT as u64) as u32
     }
 
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {

@@ -5,13 +5,17 @@
 //! the constraint. Fetches that wait for the service to catch up take no slot, so they delay no
 //! other read.
 //!
+//! Each shard of the page service may always use an equal share of the limit, so the fetches that are
+//! stuck on one shard cannot exclude the others. See `journal/miss-slab.md`.
+//!
 //! A miss that shares a fetch needs no slot but holds memory, so waiting misses have a limit of their
 //! own. See `journal/waiting-memory.md`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_core::{Error, Priority, Result};
+use porthold_core::{Error, PageId, PageService, Priority, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot;
@@ -55,6 +59,8 @@ const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
 
 pub(crate) struct Admission {
     state: Mutex<AdmissionState>,
+    pages: Arc<dyn PageService>,
+    shard_count: usize,
     waiting_misses: Budget,
     /// The bytes of the tail's records that loads have copied.
     copied_records: Budget,
@@ -63,8 +69,9 @@ pub(crate) struct Admission {
 struct AdmissionState {
     limit: f64,
     slot_count: usize,
-    /// Indexed by priority. A successful send hands the receiver a slot.
-    queues: [VecDeque<oneshot::Sender<()>>; 3],
+    shards: Box<[ShardSlots]>,
+    /// The lengths of all shards' queues, by priority.
+    queued_counts: [usize; 3],
     /// The moving average of successful fetches.
     latency_seconds: f64,
     last_overload: Option<Instant>,
@@ -74,43 +81,79 @@ struct AdmissionState {
     random: SmallRng,
 }
 
+#[derive(Default)]
+struct ShardSlots {
+    slot_count: usize,
+    /// Indexed by priority. A successful send hands the receiver a slot.
+    queues: [VecDeque<oneshot::Sender<()>>; 3],
+}
+
 impl AdmissionState {
     fn is_overloaded(&self, now: Instant) -> bool {
         self.last_overload.is_some_and(|time| now < time + OVERLOAD_MEMORY)
     }
 
     /// Prefetches leave half of the slots to reads.
-    fn has_free_slot(&self, priority_index: usize) -> bool {
-        let share = if priority_index == Priority::Prefetch as usize { 0.5 } else { 1.0 };
-        (self.slot_count as f64) < self.limit * share
+    fn has_free_slot(&self, shard: usize, priority_index: usize) -> bool {
+        if priority_index == Priority::Prefetch as usize {
+            return (self.slot_count as f64) < self.limit / 2.0;
+        }
+        (self.slot_count as f64) < self.limit
+            || ((self.shards[shard].slot_count * self.shards.len()) as f64) < self.limit
     }
 
     fn count_queued(&self, priority: Priority) -> usize {
-        self.queues[..=priority as usize].iter().map(VecDeque::len).sum()
+        self.queued_counts[..=priority as usize].iter().sum()
     }
 
+    /// Returns how many slots are granted in all before a fetch that joins the queue of `shard` now.
+    fn count_queued_ahead(&self, shard: usize, priority: Priority) -> usize {
+        let queues = &self.shards[shard].queues[..=priority as usize];
+        let shard_queued_count: usize = queues.iter().map(VecDeque::len).sum();
+        self.count_queued(priority).min(shard_queued_count * self.shards.len())
+    }
+
+    /// Within a priority, the shard that holds the fewest slots goes first.
     fn grant_slots(&mut self) {
-        for index in 0..self.queues.len() {
-            while self.has_free_slot(index)
-                && let Some(waiter) = self.queues[index].pop_front()
+        for index in 0..self.queued_counts.len() {
+            while self.queued_counts[index] > 0
+                && let Some(shard) = (0..self.shards.len())
+                    .filter(|&shard| !self.shards[shard].queues[index].is_empty())
+                    .min_by_key(|&shard| self.shards[shard].slot_count)
+                && self.has_free_slot(shard, index)
+                && let Some(waiter) = self.shards[shard].queues[index].pop_front()
             {
-                self.slot_count += usize::from(waiter.send(()).is_ok());
+                self.queued_counts[index] -= 1;
+                if waiter.send(()).is_ok() {
+                    self.add_slot(shard);
+                }
             }
         }
     }
 
-    fn try_acquire_slot(&mut self, priority: Priority, now: Instant) -> Option<Grant> {
+    fn add_slot(&mut self, shard: usize) {
+        self.slot_count += 1;
+        self.shards[shard].slot_count += 1;
+    }
+
+    fn try_acquire_slot(
+        &mut self,
+        shard: usize,
+        priority: Priority,
+        now: Instant,
+    ) -> Option<Grant> {
         self.forget_past_overload(now);
-        self.has_free_slot(priority as usize).then(|| {
-            self.slot_count += 1;
-            Grant { kind: PermitKind::Slot, start: now }
+        self.has_free_slot(shard, priority as usize).then(|| {
+            self.add_slot(shard);
+            Grant { kind: PermitKind::Slot { shard }, start: now }
         })
     }
 
     fn release(&mut self, kind: PermitKind) {
         match kind {
-            PermitKind::Slot => {
+            PermitKind::Slot { shard } => {
                 self.slot_count -= 1;
+                self.shards[shard].slot_count -= 1;
                 self.grant_slots();
             }
             PermitKind::Wait => self.wait_count -= 1,
@@ -148,11 +191,13 @@ impl AdmissionState {
 }
 
 impl Admission {
-    pub(crate) fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64, pages: Arc<dyn PageService>) -> Self {
+        let shard_count = pages.count_shards().max(1) as usize;
         let state = Mutex::new(AdmissionState {
             limit: INITIAL_LIMIT,
             slot_count: 0,
-            queues: Default::default(),
+            shards: (0..shard_count).map(|_| ShardSlots::default()).collect(),
+            queued_counts: [0; 3],
             latency_seconds: 0.003,
             last_overload: None,
             retry_tokens: MAX_RETRY_TOKENS,
@@ -160,17 +205,28 @@ impl Admission {
             last_wait_progress: Instant::now(),
             random: SmallRng::seed_from_u64(seed),
         });
-        Self { state, waiting_misses: Budget::default(), copied_records: Budget::default() }
+        Self {
+            state,
+            pages,
+            shard_count,
+            waiting_misses: Budget::default(),
+            copied_records: Budget::default(),
+        }
     }
 
-    /// Admits a read with `miss_count` misses, unless too many misses wait or its fetches would queue
+    fn locate_shard(&self, page: PageId) -> usize {
+        (self.pages.locate_shard(page) as usize).min(self.shard_count - 1)
+    }
+
+    /// Admits a read that misses `pages`, unless too many misses wait or its fetches would queue
     /// for too long. The read holds the result until it ends.
     pub(crate) fn admit_read(
         &self,
-        miss_count: usize,
+        pages: impl Iterator<Item = PageId> + Clone,
         options: ReadOptions,
     ) -> Result<Reservation<'_>> {
-        self.check_queue_delay(options)?;
+        let miss_count = pages.clone().count();
+        self.check_queue_delay(pages.take(MAX_CONCURRENT_MISSES), options)?;
         let limit = MAX_WAITING_MISSES
             + if miss_count <= MAX_SMALL_READ_MISSES { SMALL_READ_HEADROOM } else { 0 }
             + if options.priority == Priority::Commit { COMMIT_HEADROOM } else { 0 };
@@ -186,12 +242,18 @@ impl Admission {
         self.copied_records.try_reserve(record_bytes, limit_bytes).ok_or(REFUSAL)
     }
 
-    fn check_queue_delay(&self, options: ReadOptions) -> Result<()> {
+    fn check_queue_delay(
+        &self,
+        pages: impl Iterator<Item = PageId>,
+        options: ReadOptions,
+    ) -> Result<()> {
         let state = self.state.lock();
-        let queued_count = state.count_queued(options.priority);
-        if queued_count == 0 {
+        if state.count_queued(options.priority) == 0 {
             return Ok(());
         }
+        let count_ahead =
+            |page| state.count_queued_ahead(self.locate_shard(page), options.priority);
+        let queued_count = pages.map(count_ahead).max().unwrap_or(0);
         let now = Instant::now();
         let is_shedding = state.is_overloaded(now) && options.priority != Priority::Commit;
         let max_delay = if is_shedding { OVERLOAD_QUEUE_DELAY } else { BURST_QUEUE_DELAY }
@@ -201,27 +263,42 @@ impl Admission {
     }
 
     /// Takes a slot if one is free. The caller must pass it to [`Self::complete_fetch`] once.
-    pub(super) fn try_acquire_slot(&self, options: ReadOptions, now: Instant) -> Option<Grant> {
-        self.state.lock().try_acquire_slot(options.priority, now)
+    pub(super) fn try_acquire_slot(
+        &self,
+        page: PageId,
+        options: ReadOptions,
+        now: Instant,
+    ) -> Option<Grant> {
+        let shard = self.locate_shard(page);
+        self.state.lock().try_acquire_slot(shard, options.priority, now)
     }
 
     /// Waits for a slot. Returns `None` at the deadline. Cancel safe.
-    pub(super) async fn acquire_slot(&self, options: ReadOptions) -> Result<Option<Permit<'_>>> {
+    pub(super) async fn acquire_slot(
+        &self,
+        page: PageId,
+        options: ReadOptions,
+    ) -> Result<Option<Permit<'_>>> {
+        let shard = self.locate_shard(page);
         let receiver = {
             let (index, now) = (options.priority as usize, Instant::now());
             let mut state = self.state.lock();
-            if let Some(grant) = state.try_acquire_slot(options.priority, now) {
+            if let Some(grant) = state.try_acquire_slot(shard, options.priority, now) {
                 return Ok(Some(Permit { admission: self, grant: Some(grant) }));
-            } else if state.queues[index].len() >= MAX_QUEUE_LENGTH {
+            } else if state.shards[shard].queues[index].len() >= MAX_QUEUE_LENGTH / self.shard_count
+                && state.queued_counts[index] >= MAX_QUEUE_LENGTH
+            {
                 return Err(REFUSAL);
             }
             let (sender, receiver) = oneshot::channel();
-            state.queues[index].push_back(sender);
+            state.shards[shard].queues[index].push_back(sender);
+            state.queued_counts[index] += 1;
             receiver
         };
-        let mut waiter = QueuedWaiter { admission: self, receiver };
+        let kind = PermitKind::Slot { shard };
+        let mut waiter = QueuedWaiter { admission: self, kind, receiver };
         let grant = Box::pin(tokio::time::timeout_at(options.deadline, &mut waiter.receiver)).await;
-        Ok(grant.ok().map(|_| Permit::new(self, PermitKind::Slot)))
+        Ok(grant.ok().map(|_| Permit::new(self, kind)))
     }
 
     /// Admits a fetch that must wait for the page service to catch up.
@@ -251,12 +328,12 @@ impl Admission {
         let mut state = self.state.lock();
         let mut retry_delay = None;
         match (kind, result) {
-            (PermitKind::Slot, Ok(_)) => state.record_success(now - start, now),
+            (PermitKind::Slot { .. }, Ok(_)) => state.record_success(now - start, now),
             (PermitKind::Wait, Ok(_)) if now < start + STALL_THRESHOLD => {
                 state.last_wait_progress = now;
             }
             // A service refuses prefetches as soon as it has no spare capacity: that is not overload.
-            (PermitKind::Slot, Err(Error::Overloaded { .. }))
+            (PermitKind::Slot { .. }, Err(Error::Overloaded { .. }))
                 if options.priority != Priority::Prefetch =>
             {
                 state.record_overload(start, now);
@@ -294,6 +371,7 @@ impl Admission {
 /// Returns a slot that was granted to a waiter which was cancelled.
 struct QueuedWaiter<'a> {
     admission: &'a Admission,
+    kind: PermitKind,
     receiver: oneshot::Receiver<()>,
 }
 
@@ -301,14 +379,14 @@ impl Drop for QueuedWaiter<'_> {
     fn drop(&mut self) {
         self.receiver.close();
         if self.receiver.try_recv().is_ok() {
-            drop(Permit::new(self.admission, PermitKind::Slot));
+            drop(Permit::new(self.admission, self.kind));
         }
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum PermitKind {
-    Slot,
+    Slot { shard: usize },
     Wait,
 }
 

@@ -67,7 +67,11 @@ pub(super) async fn fetch_image(
             shared.metrics.add(Counter::Waits, 1);
             admit_wait(shared)?
         } else {
-            shared.admission.acquire_slot(plan.options).await?.ok_or_else(describe_timeout)?
+            shared
+                .admission
+                .acquire_slot(plan.page, plan.options)
+                .await?
+                .ok_or_else(describe_timeout)?
         };
         shared.metrics.add(Counter::Fetches, 1);
         let result = match plan.fragment.clone() {

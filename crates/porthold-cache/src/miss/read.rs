@@ -123,7 +123,8 @@ impl MissReader<'_> {
                 Attempt::Started(load, selection) => {
                     if may_use_slab
                         && load.plan.is_single_fetch(shared)
-                        && let Some(grant) = shared.admission.try_acquire_slot(self.options, now)
+                        && let Some(grant) =
+                            shared.admission.try_acquire_slot(miss.page, self.options, now)
                     {
                         fetches.push(Fetch { load, grant, selection, miss_index });
                     } else {

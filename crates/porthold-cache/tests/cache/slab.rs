@@ -80,6 +80,14 @@ impl PageService for ManualPages {
         self.has_start_fetch
     }
 
+    fn count_shards(&self) -> u32 {
+        4
+    }
+
+    fn locate_shard(&self, page: PageId) -> u32 {
+        (page.0 % 4) as u32
+    }
+
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
         self.pages.get_applied_lsn(page)
     }
@@ -264,5 +272,30 @@ async fn service_without_start_fetch_is_read_through_its_futures() {
     assert_eq!(read_bytes(&fixture, [1, 5, 1], 0, Priority::Demand).await, Ok(vec![1, 5, 1]));
     assert_eq!(read_bytes(&fixture, [9], 1, Priority::Commit).await, Ok(vec![109]));
     assert_eq!((fixture.get_fetch_count(), fixture.get_metric("cache_fetches_total")), (3, 3));
+    assert_eq!(fixture.get_metric("cache_fetches_in_flight"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetches_stuck_on_one_shard_delay_no_read_of_another() {
+    let (fixture, _) = &create_fixture(false);
+    let gates = fixture.pages.gates();
+    gates.requests.hold_if(|request| request.page.0 % 4 == 0);
+    gates.replies.set_delay(Duration::from_millis(2));
+    let read_page = |page| read_bytes(fixture, [page], 0, Priority::Demand);
+    // These exceed the highest limit, so some always queue.
+    let stuck_reads = join_all((0..10_000).map(|index| read_page(4 * index)));
+    let (stuck_results, ()) = tokio::join!(stuck_reads, async {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        // The first round fits in its shard's share of 256 slots, and the second queues for it.
+        for (shard, read_count, expected_ms) in [(1, 250, 2), (2, 500, 4)] {
+            let start = tokio::time::Instant::now();
+            let reads = (100..100 + read_count).map(|index| read_page(4 * index + shard));
+            assert_eq!(join_all(reads).await, vec![Ok(vec![0]); read_count as usize]);
+            assert_eq!(start.elapsed(), Duration::from_millis(expected_ms));
+        }
+        assert!(fixture.get_metric("cache_fetches_queued") > 0);
+        gates.requests.open();
+    });
+    assert!(stuck_results.iter().all(Result::is_ok));
     assert_eq!(fixture.get_metric("cache_fetches_in_flight"), 0);
 }
