@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use porthold_protocol::resp::{parse_reply};
+use porthold_protocol::resp::parse_reply;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(Some((reply, length))) = parse_reply(input) {

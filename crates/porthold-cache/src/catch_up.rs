@@ -141,7 +141,7 @@ impl CatchUp {
     /// the index is extended to the positions that misses find on the other shards.
     async fn load_lag_window(&self, closed_gate: ClosedGate) -> Option<()> {
         let mut closed_gate = Some(closed_gate);
-        let position_deadline = Deadline::now() + POSITION_TIMEOUT;
+        let (start, mut page_count) = (Deadline::now(), 0);
         // What misses found before this skip may be long out of date.
         self.gate.take_lowest_applied_lsn();
         let mut applied_lsn = None;
@@ -151,9 +151,9 @@ impl CatchUp {
             applied_lsn = applied_lsn.into_iter().chain(self.gate.take_lowest_applied_lsn()).min();
             let after_lsn = match durable_lsn.or(applied_lsn) {
                 Some(lsn) if lsn < through_lsn => lsn,
-                _ if durable_lsn.is_some() || through_lsn == Lsn(0) => return Some(()),
+                _ if durable_lsn.is_some() || through_lsn == Lsn(0) => break,
                 _ => {
-                    closed_gate.take_if(|_| Deadline::now() >= position_deadline);
+                    closed_gate.take_if(|_| start.elapsed() >= POSITION_TIMEOUT);
                     let is_closed = closed_gate.is_some();
                     sleep(if is_closed { POSITION_POLL_INTERVAL } else { RETRY_DELAY }).await;
                     continue;
@@ -165,6 +165,7 @@ impl CatchUp {
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => return None,
             };
+            page_count += set.pages.len();
             if let Err(pages) =
                 self.run_step(|state| state.history.try_keep_page_set(set.pages)).await?
             {
@@ -177,6 +178,10 @@ impl CatchUp {
             self.run_step(|state| state.history.extend_backwards(set.after_lsn..through_lsn))
                 .await?;
         }
+        if page_count > 0 {
+            tracing::info!(page_count, elapsed = ?start.elapsed(), "loaded the lag window's page sets");
+        }
+        Some(())
     }
 }
 
