@@ -1,7 +1,6 @@
 //! An injected network partition between one process and every other node.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -11,7 +10,6 @@ use futures::future::BoxFuture;
 use porthold_core::Result;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
@@ -100,8 +98,7 @@ impl PeerStream {
             Stream::Plain(socket) => socket,
             Stream::Tls(stream) => stream.get_mut().0,
         };
-        socket.0 = TcpStream::from_std(socket.0.as_fd().try_clone_to_owned()?.into())?;
-        Ok(())
+        socket.move_to_current_runtime()
     }
 
     /// Calls `write` with how many of `length` bytes the pacer allows.

@@ -1,6 +1,7 @@
 //! A TCP socket whose writes raise no signal.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -14,13 +15,22 @@ use crate::TrafficGuard;
 /// default action would kill a process that embeds the library.
 #[derive(Debug)]
 pub struct Socket {
-    _traffic: TrafficGuard,
+    traffic: TrafficGuard,
     pub(crate) stream: TcpStream,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream) -> Self {
-        Self { _traffic: TrafficGuard::new(&stream), stream }
+        Self { traffic: TrafficGuard::new(&stream), stream }
+    }
+
+    /// Registers a duplicate of the descriptor with the calling thread's runtime, and closes the
+    /// original.
+    pub(crate) fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        let duplicate = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
+        self.traffic.replace_descriptor(&duplicate);
+        self.stream = duplicate;
+        Ok(())
     }
 }
 

@@ -63,6 +63,14 @@ impl TrafficGuard {
         REGISTRY.lock().open_sockets.insert(socket.as_raw_fd(), Traffic::default());
         Self(socket.as_raw_fd())
     }
+
+    /// Continues with `duplicate`, another descriptor of the same socket.
+    pub(crate) fn replace_descriptor(&mut self, duplicate: &impl AsRawFd) {
+        let open_sockets = &mut REGISTRY.lock().open_sockets;
+        let previous = open_sockets.remove(&self.0).unwrap_or_default();
+        self.0 = duplicate.as_raw_fd();
+        open_sockets.insert(self.0, previous);
+    }
 }
 
 impl Drop for TrafficGuard {
