@@ -24,6 +24,8 @@ impl Selection {
     }
 }
 
+type SliceBytes = SmallVec<[u8; 1024]>;
+
 pub(super) enum Outcome {
     /// The miss is served by the bytes in [`Results::bytes`] from `offset`.
     Read { page_lsn: Lsn, offset: usize },
@@ -36,7 +38,7 @@ pub(super) struct Results {
     /// Each with the index of its miss.
     pub(super) outcomes: SmallVec<[(usize, Outcome); 5]>,
     /// Copies, because an image would keep its whole reply frame in memory while the read waits.
-    pub(super) bytes: SmallVec<[u8; 640]>,
+    pub(super) bytes: SliceBytes,
 }
 
 pub(super) struct Inbox(Mutex<InboxState>);
@@ -66,11 +68,7 @@ impl Inbox {
         self.push_outcome(index, |_| Outcome::Unfinished(load, selection));
     }
 
-    fn push_outcome(
-        &self,
-        index: usize,
-        create_outcome: impl FnOnce(&mut SmallVec<[u8; 640]>) -> Outcome,
-    ) {
+    fn push_outcome(&self, index: usize, create_outcome: impl FnOnce(&mut SliceBytes) -> Outcome) {
         let mut state = self.0.lock();
         let outcome = create_outcome(&mut state.results.bytes);
         state.pending_count -= 1;
