@@ -86,6 +86,7 @@ pub async fn start_node_with_options(
         durable_reports: Default::default(),
         archive_index: Default::default(),
         undated_id_bytes: Default::default(),
+        forwarded_streams: Default::default(),
         is_id_budget_full: Default::default(),
         is_disk_low: Default::default(),
         is_ingest_stopped: Default::default(),
@@ -166,6 +167,7 @@ impl Node for LogNode {
         let view = shared.get_consensus().ok().map(|consensus| consensus.view.borrow().clone());
         let mut values = vec![
             ("log_term", shared.term.load(Ordering::Relaxed)),
+            ("log_forwarded_streams", Arc::strong_count(&shared.forwarded_streams) as u64 - 1),
             ("log_is_leader", view.is_some_and(|view| view.leadership.is_some()).into()),
             ("log_is_current", shared.is_current().into()),
             ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),

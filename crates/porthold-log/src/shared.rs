@@ -65,6 +65,8 @@ pub(crate) struct Shared {
     pub observations: Observations,
     pub archive_index: ArchiveIndex,
     pub undated_id_bytes: AtomicU64,
+    /// Cloned by each stream that this node forwards to the leader, which counts them.
+    pub forwarded_streams: Arc<()>,
     pub is_id_budget_full: AtomicBool,
     pub is_disk_low: AtomicBool,
     pub is_ingest_stopped: AtomicBool,

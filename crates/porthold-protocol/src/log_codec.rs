@@ -22,6 +22,9 @@ const MAX_REQUEST_CHUNK_BYTES: usize = 1 << 20;
 /// A record's shard batch can be up to a third larger than the record.
 const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
+/// The gRPC header that asks a follower to forward a status or write stream to the leader.
+pub const FORWARD_HEADER: &str = "porthold-forward";
+
 /// A header message and its payload.
 pub type Packet<Header> = (Header, Bytes);
 

@@ -2,6 +2,7 @@
 
 mod bulk_reads;
 mod id_search;
+mod leader_route;
 mod nodes;
 mod observation;
 mod page_sets;

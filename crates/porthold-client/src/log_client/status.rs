@@ -8,6 +8,7 @@ use porthold_core::{Epoch, Error, LogStatus, Lsn, Record, Result, Retention, Wri
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 
+use super::leader_route::{Route, RouteMonitor, reach_leader};
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT};
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogRequest, LogStatusReply};
@@ -19,6 +20,7 @@ pub(super) type Waiter = oneshot::Sender<Result<LogStatus>>;
 struct Connection {
     requests: mpsc::Sender<LogRequest>,
     replies: PacketReader<LogStatusReply>,
+    route: RouteMonitor,
 }
 
 /// Answers the waiters in `queue` until it closes.
@@ -51,24 +53,31 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
 }
 
 /// Cancel safe: `leader` is empty while a request is outstanding, so no late reply is ever read.
-async fn query_leader(nodes: &Nodes, leader: &mut Option<Connection>) -> Result<LogStatusReply> {
+async fn query_leader(
+    nodes: &Arc<Nodes>,
+    leader: &mut Option<Connection>,
+) -> Result<LogStatusReply> {
     if let Some(mut connection) = leader.take()
+        && !connection.route.has_shorter_route()
         && connection.requests.try_send(LogRequest::default()).is_ok()
         && let Ok((reply, _)) = connection.replies.read_packet(SILENCE_TIMEOUT).await
     {
         *leader = Some(connection);
         return Ok(reply);
     }
-    let attempt = |index| async move {
+    let attempt = |index, route: Route| async move {
         let (requests, receiver) = mpsc::channel(1);
         requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).expect("the channel is new");
-        let response = nodes.connect(index)?.read_status(ReceiverStream::new(receiver)).await;
+        let response = nodes
+            .connect(index)?
+            .read_status(route.create_request(ReceiverStream::new(receiver)))
+            .await;
         let mut replies = nodes.create_reader(response)?;
         let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;
-        Ok((Connection { requests, replies }, reply))
+        Ok((requests, replies, reply))
     };
-    let (connection, reply) = nodes.race(0, Duration::ZERO, attempt).await?;
-    *leader = Some(connection);
+    let ((requests, replies, reply), route) = reach_leader(nodes, attempt).await?;
+    *leader = Some(Connection { requests, replies, route });
     Ok(reply)
 }
 

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::leader_route::{Route, RouteMonitor, reach_leader};
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, is_permanent};
 use super::observation::Observation;
 use porthold_net::{Delay, TrafficClass};
@@ -156,25 +157,27 @@ fn split_batch(batch: &LogBatch) -> Result<Vec<LogBatch>> {
 struct Connection {
     packets: mpsc::Sender<Packet<LogWrite>>,
     acknowledgements: PacketReader<LogAcknowledgement>,
+    route: RouteMonitor,
 }
 
 /// Presents `claim` to every node. Only the leader answers, once the epoch record is durable.
 async fn connect_to_leader(
-    nodes: &Nodes,
+    nodes: &Arc<Nodes>,
     claim: &LogWriterClaim,
 ) -> Result<(Connection, LogAcknowledgement)> {
-    let attempt = |index| async move {
+    let attempt = |index, route: Route| async move {
         let (packets, receiver) = mpsc::channel(4);
         let observation = Some(nodes.observation.encode());
         let header = LogWrite { claim: Some(claim.clone()), start_lsn: 0, observation };
         packets.try_send((header, Bytes::new())).expect("the channel is new");
-        let fragments = split_packets(nodes.database.clone(), receiver);
+        let fragments = route.create_request(split_packets(nodes.database.clone(), receiver));
         let mut acknowledgements = nodes
             .create_reader(nodes.connect_as(TrafficClass::Urgent, index)?.write(fragments).await)?;
         let (first, _) = acknowledgements.read_packet(ATTEMPT_TIMEOUT).await?;
-        Ok((Connection { packets, acknowledgements }, first))
+        Ok((packets, acknowledgements, first))
     };
-    nodes.race(0, Duration::ZERO, attempt).await
+    let ((packets, acknowledgements, first), route) = reach_leader(nodes, attempt).await?;
+    Ok((Connection { packets, acknowledgements, route }, first))
 }
 
 struct Pipeline {
@@ -229,6 +232,9 @@ impl Pipeline {
         let (mut sent_at, mut received_at) = (Instant::now(), Instant::now());
         let mut timer = std::pin::pin!(sleep_until(sent_at));
         loop {
+            if connection.route.has_shorter_route() {
+                return Err(Error::Unavailable("the log leader is reachable directly".into()));
+            }
             let unsent_bytes = self.count_unsent_bytes();
             let send_at = match unsent_bytes {
                 None => sent_at + HEARTBEAT_INTERVAL,

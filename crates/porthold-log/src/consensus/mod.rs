@@ -50,6 +50,8 @@ pub(crate) struct Leadership {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct View {
     pub leadership: Option<Leadership>,
+    /// The Raft id of the node that this one takes for the leader, or 0.
+    pub leader_id: u64,
     pub committed: LogCheckpoint,
     pub is_overloaded: bool,
 }

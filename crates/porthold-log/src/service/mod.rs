@@ -1,6 +1,7 @@
 //! The gRPC services of a log node.
 
 mod commit_ids;
+mod forward;
 mod history;
 mod page_reads;
 mod page_sets;
@@ -16,7 +17,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use porthold_config::Role;
 use porthold_core::{Error, Lsn, Shard};
-use porthold_net::require_write_access;
+use porthold_net::{TrafficClass, require_write_access};
 use porthold_protocol::log_codec::check_database;
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
 use porthold_protocol::wire::log_server::{Log, LogServer};
@@ -78,7 +79,15 @@ impl Log for LogService {
     type ReadChangedPagesStream = FragmentStream;
 
     async fn read_status(&self, request: Request<Streaming<LogRequest>>) -> StreamResult {
-        let is_trusted = require_write_access(&request).is_ok();
+        if forward::is_forwarding_requested(&request) {
+            return forward::forward_call(
+                &self.shared,
+                TrafficClass::Standard,
+                request,
+                |mut stub, request| async move { stub.read_status(request).await },
+            );
+        }
+        let is_trusted = forward::is_trusted(&request);
         let (mut requests, presence) = (request.into_inner(), self.presence.clone());
         spawn_handler(&self.shared, |shared, replies| async move {
             let (mut is_first, mut sent_epochs) = (true, SentEpochs::default());
@@ -114,6 +123,14 @@ impl Log for LogService {
 
     async fn write(&self, request: Request<Streaming<LogFragment>>) -> StreamResult {
         require_write_access(&request)?;
+        if forward::is_forwarding_requested(&request) {
+            return forward::forward_call(
+                &self.shared,
+                TrafficClass::Urgent,
+                request,
+                |mut stub, request| async move { stub.write(request).await },
+            );
+        }
         let presence = self.presence.clone();
         spawn_handler(&self.shared, |shared, replies| {
             write::serve_writer(shared, presence, request.into_inner(), replies)

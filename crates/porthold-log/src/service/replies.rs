@@ -30,10 +30,14 @@ impl Replies {
     /// Sends one packet, waiting for flow control. Not cancel safe.
     pub async fn send(&self, header: impl Message, payload: Bytes) -> Result<()> {
         for fragment in split_packet(self.database.clone(), (header, payload)) {
-            let sent = self.fragments.send(Ok(fragment)).await;
-            sent.map_err(|_| Error::Unavailable("the client has disconnected".into()))?;
+            self.send_fragment(fragment).await?;
         }
         Ok(())
+    }
+
+    pub async fn send_fragment(&self, fragment: LogFragment) -> Result<()> {
+        let sent = self.fragments.send(Ok(fragment)).await;
+        sent.map_err(|_| Error::Unavailable("the client has disconnected".into()))
     }
 }
 

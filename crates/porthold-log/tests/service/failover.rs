@@ -167,3 +167,40 @@ async fn acknowledges_nothing_while_two_disks_have_failed() {
     timeout(TIMEOUT, append).await.unwrap().unwrap();
     history.check_log(&log, Lsn(0)).await;
 }
+
+#[tokio::test]
+async fn continues_through_a_follower_while_only_the_link_to_the_leader_is_cut() {
+    let mut cluster = TestCluster::start_with_stable_leader().await;
+    let (log, [leader, first, second]) = (cluster.connect("primary"), cluster.list_roles().await);
+    let mut history = History::open(&log).await;
+    let (reader, mut stream) = (cluster.connect("replica-0"), log.subscribe(Lsn(0)));
+    reader.read_status(create_deadline()).await.unwrap();
+    let in_flight = history.send_commits(500);
+    cluster.cut_link(CLIENT, leader);
+    let mut check_progress = async || {
+        for _ in 0..5 {
+            history.write_commits(20).await;
+            let status = reader.read_status(create_deadline()).await.unwrap();
+            assert_eq!((status.end_lsn, status.epoch), (history.get_end_lsn(), Epoch(1)));
+        }
+    };
+    check_progress().await;
+    assert_eq!(in_flight.now_or_never(), Some(Ok(())));
+    // Each follower is lost in turn, so one of them was forwarding.
+    cluster.stop_node(first).await;
+    check_progress().await;
+    cluster.start_node(first).await;
+    cluster.wait_until_running().await;
+    cluster.cut_link(CLIENT, second);
+    check_progress().await;
+
+    cluster.heal_links();
+    let count_forwarded_streams =
+        || [first, second].map(|index| cluster.get_metric(index, "log_forwarded_streams"));
+    let deadline = create_deadline();
+    while count_forwarded_streams() != [0, 0] {
+        assert!(Instant::now() < deadline, "the streams have not returned to the leader");
+        check_progress().await;
+    }
+    history.check_stream(&mut stream, Lsn(0)).await;
+}

@@ -315,7 +315,8 @@ impl Driver<'_> {
                 .values()
                 .filter_map(|peer| peer.disk_low_at)
                 .any(|instant| instant.elapsed() < DISK_REPORT_LIFETIME);
-        let mut view = View { leadership: None, committed, is_overloaded };
+        let leader_id = self.raft.raft.leader_id;
+        let mut view = View { leadership: None, leader_id, committed, is_overloaded };
         let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
         self.leader.take_if(|leader| !is_leader || leader.leadership.term != term);
         // Invariant 9: until it commits in its own term, a leader may not know the log's end.

@@ -1,0 +1,71 @@
+//! Carries the status and write streams of a client that reaches this follower but not the leader.
+//!
+//! The follower only copies messages, so each answer is the leader's own, to a request that was
+//! sent after the client's (invariant 9).
+
+use std::sync::Arc;
+
+use porthold_core::{Error, Result};
+use porthold_net::{Channel, TrafficClass, require_write_access};
+use porthold_protocol::log_codec::FORWARD_HEADER;
+use porthold_protocol::wire::log_client::LogClient as Stub;
+use porthold_protocol::wire::{LogFragment, decode_status};
+use tokio_stream::StreamExt;
+use tokio_stream::adapters::MapWhile;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::replies::{StreamResult, spawn_handler};
+use crate::shared::Shared;
+
+/// Marks a forwarded call of a client with the read-only token, since the follower presents its own.
+const READ_ONLY_HEADER: &str = "porthold-read-only";
+
+/// A client's messages, up to its first error.
+type Messages<T> = MapWhile<Streaming<T>, fn(Result<T, Status>) -> Option<T>>;
+
+pub(super) fn is_forwarding_requested<T>(request: &Request<T>) -> bool {
+    request.metadata().contains_key(FORWARD_HEADER)
+}
+
+/// Returns whether the call's original client has the read-write token.
+pub(super) fn is_trusted<T>(request: &Request<T>) -> bool {
+    require_write_access(request).is_ok() && !request.metadata().contains_key(READ_ONLY_HEADER)
+}
+
+/// Repeats `request` on the leader with `call`, until either side ends it or the leader changes.
+pub(super) fn forward_call<T: Send + 'static, Call>(
+    shared: &Arc<Shared>,
+    class: TrafficClass,
+    request: Request<Streaming<T>>,
+    call: impl FnOnce(Stub<Channel>, Request<Messages<T>>) -> Call + Send + 'static,
+) -> StreamResult
+where
+    Call: Future<Output = Result<Response<Streaming<LogFragment>>, Status>> + Send,
+{
+    let is_read_only = !is_trusted(&request);
+    let messages: Messages<T> = request.into_inner().map_while(Result::ok);
+    let mut request = Request::new(messages);
+    if is_read_only {
+        request.metadata_mut().insert(READ_ONLY_HEADER, 1.into());
+    }
+    spawn_handler(shared, |shared, replies| async move {
+        let describe_change = || Error::Unavailable("the log's leader has changed".into());
+        let mut views = shared.get_consensus()?.view.clone();
+        let view = views.wait_for(|view| shared.peers.contains_key(&view.leader_id)).await;
+        let leader_id = view.map(|view| view.leader_id).map_err(|_| describe_change())?;
+        let stub =
+            Stub::new(shared.transport.connect_as(class, &shared.peers[&leader_id].address)?);
+        let _count = shared.forwarded_streams.clone();
+        let copy_replies = async {
+            let mut fragments = call(stub, request).await.map_err(decode_status)?.into_inner();
+            while let Some(fragment) = fragments.message().await.map_err(decode_status)? {
+                replies.send_fragment(fragment).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            outcome = copy_replies => outcome,
+            _ = views.wait_for(|view| view.leader_id != leader_id) => Err(describe_change()),
+        }
+    })
+}
