@@ -207,6 +207,12 @@ impl Cache {
         self.sweep_frames(0, FramePool::remove_pages);
     }
 
+    /// Halves the limit on fetches in flight if they are queueing, so that the log's records get
+    /// through the same link. Call it about five times a second while replay is late.
+    pub fn throttle_fetches(&self) {
+        self.0.admission.throttle_fetches();
+    }
+
     /// Changes the capacity. When it shrinks, blocks until the excess memory is freed.
     ///
     /// # Errors

@@ -1,4 +1,5 @@
-//! What a compute node tells load balancers: its role, and whether it reaches the services.
+//! What a compute node tells load balancers: its role, whether it reaches the services, and whether
+//! its replay keeps up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ impl HealthMonitor {
             .filter(|confirmation| LastContact::is_instant_recent(confirmation.requested_at));
         let isolation = match confirmation {
             None => Some(IsolationCause::LogUnreachable),
+            Some(_) if compute.is_replay_behind() => Some(IsolationCause::ReplayBehind),
             Some(_) => (!self.check_pages()).then_some(IsolationCause::ShardUnreachable),
         };
         Health { is_primary: confirmation.is_some_and(|last| last.is_writer), isolation }

@@ -1,9 +1,14 @@
 //! What the log last confirmed to a compute, for health checks.
 
+use std::time::Duration;
+
 use porthold_core::lock_spinning;
 use tokio::time::Instant;
 
 use crate::Compute;
+
+/// Replacing a failed relay or log node takes less, and must not take a replica out of service.
+const MIN_BEHIND_TIME: Duration = Duration::from_millis(500);
 
 /// The last status that a compute received from the log's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,5 +30,15 @@ impl Compute {
         let own_epoch = lock_spinning(&self.shared.inbox).find_epoch(None);
         let is_writer = own_epoch.is_some_and(|epoch| monitor.get_last_epoch() <= epoch);
         Some(LogConfirmation { requested_at, is_writer })
+    }
+
+    /// Returns whether replay has lacked a confirmed end of the log for a quarter of
+    /// `max_staleness`, which leaves a load balancer time to react before `Min` reads fail.
+    pub fn is_replay_behind(&self) -> bool {
+        let shared = &*self.shared;
+        let limit = MIN_BEHIND_TIME.max(shared.config.max_staleness / 4);
+        shared.monitor.oldest_unreached_end.lock().is_some_and(|(sent_at, end_lsn)| {
+            end_lsn > shared.cache.visible_lsn() && sent_at.elapsed() > limit
+        })
     }
 }

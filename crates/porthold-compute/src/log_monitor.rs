@@ -17,6 +17,9 @@ use crate::shared::{RETRY_DELAY, Shared};
 /// The deadline of one `read_status` call. Its waiters then join the next round.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Replay that lacks an end this long after asking for it competes with fetches for the link.
+const LATE_REPLAY_TIME: Duration = Duration::from_millis(150);
+
 /// The result of one `read_status` call, shared by those who asked before it was sent.
 type Round = Arc<SetOnce<Result<LogStatus>>>;
 
@@ -30,6 +33,8 @@ pub(crate) struct LogMonitor {
     last_epoch: AtomicU64,
     /// When the last round that succeeded was sent.
     pub confirmed_at: CachePadded<Mutex<Option<Instant>>>,
+    /// The oldest end that replay had not reached at the last round, and when it was requested.
+    pub oldest_unreached_end: Mutex<Option<(Instant, Lsn)>>,
     /// When `MIN` reads become too stale, in nanoseconds since [`Shared::started_at`].
     fresh_until_ns: AtomicU64,
 }
@@ -119,7 +124,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let (monitor, config) = (&shared.monitor, &shared.config);
     // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
     let mut unreached_ends: VecDeque<(Instant, Lsn)> = VecDeque::new();
-    let mut last_sample_at = None;
+    let (mut last_sample_at, mut throttled_at) = (None, Instant::now());
     loop {
         let round = monitor.next_round.lock().take();
         monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
@@ -157,6 +162,15 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 break;
             }
             unreached_ends.pop_front();
+        }
+        let oldest_end = unreached_ends.front().copied();
+        *monitor.oldest_unreached_end.lock() = oldest_end;
+        if oldest_end.is_some_and(|(sent_at, _)| sent_at.elapsed() > LATE_REPLAY_TIME)
+            && throttled_at.elapsed() > LATE_REPLAY_TIME
+            && !shared.is_primary.load(Ordering::Relaxed)
+        {
+            throttled_at = Instant::now();
+            shared.cache.throttle_fetches();
         }
         if let Some(round) = round {
             round.set(result).expect("a round is sent once");

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// What a running node has not reached for [`LastContact::TIMEOUT`].
+/// What a running node has not reached for too long: [`LastContact::TIMEOUT`] for a service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum IsolationCause {
@@ -15,6 +15,8 @@ pub enum IsolationCause {
     LogUnreachable,
     /// A serving copy of some shard.
     ShardUnreachable,
+    /// The log's end: a replica's replay is a quarter of `max_staleness` behind.
+    ReplayBehind,
 }
 
 impl fmt::Display for IsolationCause {
@@ -22,6 +24,9 @@ impl fmt::Display for IsolationCause {
         let peer = match self {
             Self::LogUnreachable => "a majority of the log service",
             Self::ShardUnreachable => "a serving copy of every page shard",
+            Self::ReplayBehind => {
+                return formatter.write_str("behind: replay does not keep up with the log");
+            }
         };
         write!(formatter, "isolated: it has not reached {peer} within {:?}", LastContact::TIMEOUT)
     }

@@ -31,6 +31,8 @@ const MAX_LIMIT: f64 = 8192.0;
 const DECREASE_FACTOR: f64 = 0.8;
 /// Fetches this slow are queueing somewhere, and more of them in flight would only lengthen that queue.
 const CONGESTED_LATENCY_SECONDS: f64 = 0.05;
+/// Faster fetches show that the link has no queue, and so that they are not what delays replay.
+const THROTTLED_LATENCY_SECONDS: f64 = 0.02;
 const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// How long a refusal by the page service counts as overload.
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
@@ -347,6 +349,16 @@ impl Admission {
         }
         state.release(kind);
         retry_delay
+    }
+
+    /// Halves the limit as after a refusal, if fetches are queueing.
+    pub(crate) fn throttle_fetches(&self) {
+        let mut state = self.state.lock();
+        if state.latency_seconds > THROTTLED_LATENCY_SECONDS && state.slot_count as f64 > MIN_LIMIT
+        {
+            state.limit = (state.limit.min(state.slot_count as f64) / 2.0).max(MIN_LIMIT);
+            state.last_overload = Some(Instant::now());
+        }
     }
 
     /// Returns the average latency of fetches, and whether the page service is overloaded.

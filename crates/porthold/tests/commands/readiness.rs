@@ -150,3 +150,15 @@ fn keeps_every_other_node_ready_through_an_election_under_load() {
         result.and(sampler.join()).unwrap();
     });
 }
+
+#[test]
+fn reports_a_replica_whose_replay_is_behind_as_not_ready() {
+    let workspace = Workspace::start_cluster("--replicas 1");
+    let probe = Probe::new(&workspace, "replica-0");
+    workspace.run("fault lag replica-0");
+    workspace.commit_addition("primary", 7, 1);
+    probe.wait_for_codes([200, 503, 503]);
+    probe.assert_contains("PING", &["LOADING", "replay"]);
+    workspace.run("fault lag replica-0 --bytes 0B");
+    probe.wait_for_codes([200, 200, 503]);
+}
