@@ -3,54 +3,98 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use porthold_core::{Error, LogBatch, Lsn, Result};
 use porthold_protocol::relay::MAX_CHUNK_BYTES;
+use tokio::sync::Notify;
 
 /// About 1.5 s of the log at 30,000 commits a second. A child that is further behind reads the log.
 const CAPACITY_BYTES: u64 = 16 << 20;
 /// Bounds the overhead of small batches.
 const MAX_BATCH_COUNT: usize = 4096;
 
-/// Adjacent batches that end at `end_lsn`.
-#[derive(Debug)]
+/// It is closed while the compute has no subscription, as on a primary.
+#[derive(Default)]
 pub(crate) struct RecordBuffer {
+    records: Mutex<Option<Records>>,
+    /// Unlike a `watch` channel, it wakes tasks in a fixed order, which the simulation requires.
+    changed: Notify,
+}
+
+/// Adjacent batches that end at `end_lsn`.
+struct Records {
     batches: VecDeque<LogBatch>,
-    pub end_lsn: Lsn,
+    end_lsn: Lsn,
 }
 
 impl RecordBuffer {
-    pub fn new(start_lsn: Lsn) -> Self {
-        Self { batches: VecDeque::new(), end_lsn: start_lsn }
+    /// Empties the buffer, which then continues from `start_lsn` or is closed.
+    pub fn reset(&self, start_lsn: Option<Lsn>) {
+        *self.records.lock() =
+            start_lsn.map(|end_lsn| Records { batches: VecDeque::new(), end_lsn });
+        self.changed.notify_waiters();
     }
 
-    pub fn append_batch(&mut self, batch: LogBatch) {
-        assert_eq!(batch.start_lsn, self.end_lsn, "a subscription has no gaps");
-        self.end_lsn = batch.end_lsn();
-        self.batches.push_back(batch);
+    pub fn is_open(&self) -> bool {
+        self.records.lock().is_some()
+    }
+
+    /// Adds `batch`, in place of all others if it does not continue them.
+    pub fn append_batch(&self, batch: LogBatch) {
+        let mut guard = self.records.lock();
+        let previous = guard.take().filter(|records| records.end_lsn == batch.start_lsn);
+        let mut batches = previous.map(|records| records.batches).unwrap_or_default();
+        let end_lsn = batch.end_lsn();
+        batches.push_back(batch);
         // A batch above the capacity stays until that many bytes follow it.
-        while self.batches.len() > MAX_BATCH_COUNT
-            || self.end_lsn.0 - self.batches[0].end_lsn().0 >= CAPACITY_BYTES
+        while batches.len() > MAX_BATCH_COUNT
+            || end_lsn.0 - batches[0].end_lsn().0 >= CAPACITY_BYTES
         {
-            self.batches.pop_front();
+            batches.pop_front();
+        }
+        *guard = Some(Records { batches, end_lsn });
+        drop(guard);
+        self.changed.notify_waiters();
+    }
+
+    /// Calls `read`, unless records after `lsn` were dropped or the buffer is closed.
+    fn access_records<T>(&self, lsn: Lsn, read: impl FnOnce(&Records) -> T) -> Result<T> {
+        let guard = self.records.lock();
+        let describe_closed = || Error::Unavailable("the relay does not follow the log".into());
+        let records = guard.as_ref().ok_or_else(describe_closed)?;
+        let horizon = records.batches.front().map_or(records.end_lsn, |batch| batch.start_lsn);
+        if lsn < horizon { Err(Error::TooOld { lsn, horizon }) } else { Ok(read(records)) }
+    }
+
+    /// Returns the end of the records, if a child can continue from `start_lsn`.
+    pub fn get_end_lsn(&self, start_lsn: Lsn) -> Result<Lsn> {
+        self.access_records(start_lsn, |records| records.end_lsn)
+    }
+
+    /// Waits for a record after `lsn`. Cancel safe.
+    pub async fn wait_for_records(&self, lsn: Lsn) -> Result<()> {
+        loop {
+            // Created before the check, so that a change after the check is not missed.
+            let changed = self.changed.notified();
+            if self.get_end_lsn(lsn)? > lsn {
+                return Ok(());
+            }
+            changed.await;
         }
     }
 
-    /// Fails with [`Error::TooOld`] if the records after `lsn` are not all here or still to come.
-    pub fn check_start(&self, lsn: Lsn) -> Result<()> {
-        let horizon = self.batches.front().map_or(self.end_lsn, |batch| batch.start_lsn);
-        if lsn < horizon { Err(Error::TooOld { lsn, horizon }) } else { Ok(()) }
-    }
-
-    /// Returns whole records from `start_lsn`: one part of any length, or several that fit a message.
-    pub fn read_records(&self, start_lsn: Lsn) -> Result<Vec<Bytes>> {
-        self.check_start(start_lsn)?;
-        let first_index = self.batches.partition_point(|batch| batch.end_lsn() <= start_lsn);
+    /// Returns whole records from `start_lsn`: one batch of any length, or several that fit a message.
+    pub fn read_batch(&self, start_lsn: Lsn) -> Result<LogBatch> {
         let limit_lsn = Lsn(start_lsn.0.saturating_add(MAX_CHUNK_BYTES as u64));
-        Ok((self.batches.range(first_index..))
-            .take_while(|batch| batch.start_lsn <= start_lsn || batch.end_lsn() <= limit_lsn)
-            .map(|batch| {
-                batch.bytes.slice(start_lsn.0.saturating_sub(batch.start_lsn.0) as usize..)
-            })
-            .collect())
+        let parts: Vec<Bytes> = self.access_records(start_lsn, |Records { batches, .. }| {
+            (batches.range(batches.partition_point(|batch| batch.end_lsn() <= start_lsn)..))
+                .take_while(|batch| batch.start_lsn <= start_lsn || batch.end_lsn() <= limit_lsn)
+                .map(|batch| {
+                    batch.bytes.slice(start_lsn.0.saturating_sub(batch.start_lsn.0) as usize..)
+                })
+                .collect()
+        })?;
+        let bytes = if let [part] = &*parts { part.clone() } else { parts.concat().into() };
+        Ok(LogBatch { start_lsn, bytes })
     }
 }

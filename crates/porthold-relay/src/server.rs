@@ -7,11 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use porthold_core::{Error, LogBatch, LogPosition, Lsn, Result};
 use porthold_protocol::relay::{MAX_CHUNK_BYTES, RelayMessage};
-use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::Link;
-use crate::buffer::RecordBuffer;
 use crate::link::describe_unexpected;
 use crate::pacer::Pacer;
 use crate::shared::Shared;
@@ -60,10 +58,6 @@ async fn run_with_timeout<T>(operation: impl Future<Output = Result<T>>) -> Resu
     timeout(CHILD_TIMEOUT, operation).await.map_err(describe)?
 }
 
-fn describe_unsubscribed() -> Error {
-    Error::Unavailable("the relay does not follow the log".into())
-}
-
 async fn serve_request(shared: &Shared, link: &mut Link) -> Result<()> {
     let RelayMessage::Subscribe { start_lsn, level, is_fallback } =
         run_with_timeout(link.read_message()).await?
@@ -79,26 +73,18 @@ async fn serve_request(shared: &Shared, link: &mut Link) -> Result<()> {
     // Invariant 12. After a restore, this relay may hold records that the log has lost, of an epoch
     // that is the newest in the child's lineage too. The log then refuses this request.
     shared.read_direct_status(Instant::now() + CHILD_TIMEOUT).await?;
-    let buffer = shared.buffer.lock().clone().filter(|buffer| buffer.has_changed().is_ok());
-    let buffer = buffer.ok_or_else(describe_unsubscribed)?;
-    buffer.borrow().check_start(start_lsn)?;
-    let accepted = RelayMessage::Accepted { end_lsn: buffer.borrow().end_lsn };
+    let accepted = RelayMessage::Accepted { end_lsn: shared.buffer.get_end_lsn(start_lsn)? };
     run_with_timeout(link.send_message(&accepted)).await?;
-    stream_records(shared, link, buffer, start_lsn).await
+    stream_records(shared, link, start_lsn).await
 }
 
-async fn stream_records(
-    shared: &Shared,
-    link: &mut Link,
-    mut buffer: watch::Receiver<RecordBuffer>,
-    mut position: Lsn,
-) -> Result<()> {
+async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> Result<()> {
     let (mut pacer, mut answers) = (Pacer::new(), FuturesOrdered::new());
     loop {
         let wait_for_records = async {
-            let is_open = buffer.wait_for(|buffer| buffer.end_lsn > position).await.is_ok();
+            let outcome = shared.buffer.wait_for_records(position).await;
             pacer.wait_until_ready().await;
-            is_open.then_some(()).ok_or_else(describe_unsubscribed)
+            outcome
         };
         tokio::select! {
             biased;
@@ -113,13 +99,12 @@ async fn stream_records(
             }
             outcome = wait_for_records => {
                 outcome?;
-                let parts = buffer.borrow().read_records(position)?;
-                let bytes = if let [part] = &*parts { part.clone() } else { parts.concat().into() };
+                let batch = shared.buffer.read_batch(position)?;
                 // A backlog is sent without pauses.
-                if bytes.len() < MAX_CHUNK_BYTES / 4 {
+                if batch.bytes.len() < MAX_CHUNK_BYTES / 4 {
                     pacer.record_message();
                 }
-                position = send_batch(shared, link, LogBatch { start_lsn: position, bytes }).await?;
+                position = send_batch(shared, link, batch).await?;
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, LogPosition, LogService, Result};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use crate::buffer::RecordBuffer;
 use crate::status::Waiter;
@@ -20,8 +20,7 @@ pub(crate) struct Shared {
     /// Whether records are buffered. A request sets it, since replicas can be added at any time.
     pub is_relay: AtomicBool,
     pub max_child_count: usize,
-    /// The buffer of the newest subscription. It is closed once that has ended, as on a primary.
-    pub buffer: Mutex<Option<watch::Receiver<RecordBuffer>>>,
+    pub buffer: RecordBuffer,
     /// The relay that supplies the records, if one does.
     pub parent: Mutex<Option<Parent>>,
     /// The highest LSN that this compute has been given, in a record or a status.
@@ -77,8 +76,8 @@ impl Shared {
         let parent_index = self.parent.lock().as_ref().map(|parent| parent.index);
         let parent_number = parent_index
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
-        let is_subscribed = self.buffer.lock().as_ref().is_some_and(|it| it.has_changed().is_ok());
-        let is_on_fallback = is_subscribed && self.tree.level > 0 && parent_index != Some(0);
+        let is_on_fallback =
+            self.buffer.is_open() && self.tree.level > 0 && parent_index != Some(0);
         metrics.insert("relay_level".into(), self.tree.level.into());
         metrics.insert("relay_parent".into(), parent_number.map_or(-1.0, f64::from));
         metrics.insert("relay_is_on_fallback".into(), is_on_fallback.into());

@@ -17,10 +17,8 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use porthold_core::{Error, LogBatch, Lsn, Result};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::buffer::RecordBuffer;
 use crate::shared::Shared;
 use crate::source::Source;
 
@@ -49,7 +47,6 @@ enum Search {
 struct Subscription {
     shared: Arc<Shared>,
     position: Lsn,
-    buffer: watch::Sender<RecordBuffer>,
     /// `None` only during a search.
     source: Option<Source>,
     search: Option<BoxFuture<'static, Search>>,
@@ -73,12 +70,11 @@ pub(crate) fn subscribe(
     shared: Arc<Shared>,
     start_lsn: Lsn,
 ) -> BoxStream<'static, Result<LogBatch>> {
-    let (buffer, receiver) = watch::channel(RecordBuffer::new(start_lsn));
-    *shared.buffer.lock() = Some(receiver);
+    shared.buffer.reset(Some(start_lsn));
+    shared.known_lsn.fetch_max(start_lsn.0, Ordering::SeqCst);
     let now = Instant::now();
     let mut subscription = Subscription {
         position: start_lsn,
-        buffer,
         source: None,
         search: None,
         due_lsns: stream_due_lsns(shared.clone()),
@@ -171,9 +167,9 @@ impl Subscription {
         self.position = batch.end_lsn();
         self.shared.known_lsn.fetch_max(self.position.0, Ordering::SeqCst);
         if self.shared.is_relay.load(Ordering::Relaxed) {
-            self.buffer.send_modify(|buffer| buffer.append_batch(batch.clone()));
+            self.shared.buffer.append_batch(batch.clone());
         } else {
-            self.buffer.send_replace(RecordBuffer::new(self.position));
+            self.shared.buffer.reset(Some(self.position));
         }
         batch
     }
@@ -276,6 +272,7 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
+        self.shared.buffer.reset(None);
         *self.shared.parent.lock() = None;
     }
 }

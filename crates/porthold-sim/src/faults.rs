@@ -37,7 +37,7 @@ define_faults! {
     /// A graceful stop, after which the process is replaced.
     Shutdown => "fault.shutdown",
     Pause => "fault.pause",
-    /// Cuts one or both directions of one or both of a node's links.
+    /// Cuts one or both directions of some of a node's links.
     Partition => "fault.partition",
     Promote => "fault.promote",
     Resign => "fault.resign",
@@ -120,7 +120,7 @@ impl Simulation {
                 schedule(Repair::Resume { node_index });
             }
             Fault::Partition => {
-                for link in [&node.log_link, &node.page_link] {
+                for link in [&node.log_link, &node.page_link, &node.relay_link] {
                     let mut conditions = link.conditions.lock();
                     conditions.drops_requests = context.draw_bool(0.5);
                     conditions.drops_replies = context.draw_bool(0.5);
@@ -246,6 +246,7 @@ impl Simulation {
         if let Some(node) = &self.nodes[node_index] {
             *node.log_link.conditions.lock() = self.link_conditions;
             *node.page_link.conditions.lock() = self.link_conditions;
+            *node.relay_link.conditions.lock() = self.link_conditions;
         }
     }
 

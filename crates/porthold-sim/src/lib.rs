@@ -20,6 +20,7 @@ mod process;
 mod queries;
 mod remote_log;
 mod remote_pages;
+mod remote_relays;
 mod restore;
 mod runner;
 mod sessions;

@@ -17,6 +17,7 @@ use crate::parameters::draw_cache_config;
 use crate::process::Process;
 use crate::remote_log::{RemoteLog, WriterSlot};
 use crate::remote_pages::RemotePages;
+use crate::remote_relays::RelayPort;
 use crate::world::{World, format_node_name};
 
 pub(crate) struct Node {
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     pub world: Arc<World>,
     pub log_link: Arc<Link>,
     pub page_link: Arc<Link>,
+    pub relay_link: Arc<Link>,
+    relay_port: Option<Arc<RelayPort>>,
     pub is_paused: bool,
     writer_slot: WriterSlot,
 }
@@ -40,7 +43,7 @@ impl Node {
         conditions: LinkConditions,
     ) -> Self {
         let (context, node_name) = (&world.context, format_node_name(node_index));
-        let [log_link, page_link] = [(); 2].map(|()| {
+        let [log_link, page_link, relay_link] = [(); 3].map(|()| {
             Arc::new(Link {
                 context: context.clone(),
                 node_name: node_name.clone(),
@@ -64,13 +67,19 @@ impl Node {
         let _guard = runtime.enter();
         let shared_memory =
             world.shared_memory.as_ref().map(|files| files.prepare_file(context, &node_name));
-        let engine = Arc::new(if node_index < world.parameters.compute_count {
+        let is_compute = node_index < world.parameters.compute_count;
+        let relay_port = (is_compute && world.parameters.has_relays).then(|| {
+            RelayPort::open(&world.relay_ports, node_index, log.clone(), relay_link.clone())
+        });
+        let engine = Arc::new(if is_compute {
             let mut config = world.parameters.draw_compute_config(context, node_index);
             trace!(context, "{node_name} starts with {config:?}");
             config.cache.shared_memory = shared_memory;
-            Engine::Compute(
-                Compute::start(config, Arc::new(log), Arc::new(pages)).expect("valid config"),
-            )
+            let log: Arc<dyn LogService> = match &relay_port {
+                Some(port) => Arc::new(port.relay.clone()),
+                None => Arc::new(log),
+            };
+            Engine::Compute(Compute::start(config, log, Arc::new(pages)).expect("valid config"))
         } else {
             let (mut config, status) = (draw_cache_config(context), world.log.get_status());
             trace!(context, "{node_name} starts at lsn={} with {config:?}", status.end_lsn);
@@ -100,7 +109,17 @@ impl Node {
         };
         world.endpoints.lock()[node_index] = Some(endpoint);
         let world = world.clone();
-        Self { process, engine, world, log_link, page_link, is_paused: false, writer_slot }
+        Self {
+            process,
+            engine,
+            world,
+            log_link,
+            page_link,
+            relay_link,
+            relay_port,
+            is_paused: false,
+            writer_slot,
+        }
     }
 
     /// Returns whether the log now receives heartbeats from this node's writer of `epoch`.
@@ -114,6 +133,7 @@ impl Node {
         let _guard = self.process.handle().enter();
         let mut metrics = BTreeMap::new();
         self.engine.collect_metrics(&mut metrics);
+        self.relay_port.iter().for_each(|port| port.relay.collect_metrics(&mut metrics));
         for (name, value) in metrics.into_iter().filter(|(name, _)| name.ends_with("_total")) {
             *coverage.entry(name).or_default() += value as u64;
         }

@@ -30,6 +30,8 @@ pub(crate) struct Parameters {
     pub page_count: u64,
     pub fill_seed: Option<u64>,
     pub has_shared_memory: bool,
+    /// Whether the computes relay the log to each other.
+    pub has_relays: bool,
     /// How far the page copies stay behind the log, besides their faults.
     pub page_lag: Duration,
     pub log_options: LogOptions,
@@ -60,7 +62,8 @@ impl Parameters {
         let pages: Vec<_> = (0..context.choose(&[2, 2, 5, 5, 12, 12, 12, 40, 40, 250]))
             .map(|index| PageId(first_page + index * page_stride))
             .collect();
-        let compute_count = context.draw(1..=3) as usize;
+        let has_relays = context.draw_bool(0.25);
+        let compute_count = context.draw(if has_relays { 3..=6 } else { 1..=3 }) as usize;
         let has_shared_memory = context.draw_bool(0.3);
         let fault_probability = context.choose(&[0.15, 0.5]);
         let mut faults = Fault::ALL.to_vec();
@@ -83,6 +86,7 @@ impl Parameters {
             page_stride,
             fill_seed: context.draw_bool(0.5).then(|| context.draw(0..=u64::MAX)),
             has_shared_memory,
+            has_relays,
             page_lag: context.draw_millis(0..=context.choose(&[0, 0, 30, 200, 5000])),
             log_options: LogOptions {
                 supports_page_changes: context.draw_bool(0.75),

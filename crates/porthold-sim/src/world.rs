@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::engine::Endpoint;
 use crate::parameters::Parameters;
 use crate::remote_pages::{COPY_COUNT, SHARD_COUNT};
+use crate::remote_relays::RelayPorts;
 use crate::shared_memory::SharedMemory;
 
 pub(crate) struct World {
@@ -24,6 +25,8 @@ pub(crate) struct World {
     pub page_copies: Vec<MemoryPages>,
     /// Present if caches survive their processes.
     pub shared_memory: Option<Arc<SharedMemory>>,
+    /// Shared by every history.
+    pub relay_ports: RelayPorts,
     pub checker: Mutex<Checker>,
     /// How clients reach each node, or `None` while its process is down.
     pub endpoints: Mutex<Vec<Option<Endpoint>>>,
@@ -35,6 +38,7 @@ impl World {
         Self {
             page_copies: create_page_copies(&log, &parameters),
             shared_memory: parameters.has_shared_memory.then(|| Arc::new(SharedMemory::new())),
+            relay_ports: RelayPorts::default(),
             checker: Mutex::new(Checker::new(context.clone(), log.clone(), &parameters)),
             endpoints: Mutex::new(vec![None; parameters.node_count]),
             context,
@@ -51,6 +55,7 @@ impl World {
         Self {
             page_copies: create_page_copies(&log, &self.parameters),
             shared_memory: self.shared_memory.clone(),
+            relay_ports: self.relay_ports.clone(),
             checker: Mutex::new(self.checker.lock().restore(log.clone())),
             endpoints: Mutex::new(vec![None; self.parameters.node_count]),
             context: self.context.clone(),

@@ -16,7 +16,7 @@ const EXPECTED_EVENTS: &str = "
     fault.resign log.epoch log.horizon_advanced log.overloaded log.subscription_truncated
     network.abandoned_append network.duplicate_append network.interrupted_commit_ids network.loss
     network.mismatched_image network.partitioned_message network.refusal network.stall
-    network.wrong_hint
+    network.wrong_hint network.damaged_records relay_received_bytes_total
     pin.ok pin.too_old renew_pin.ok unpin.ok promote.ok promote.unknown
     read.ok read.overloaded read.timeout read.too_old read.without_waiting read_page.ok
     shared_memory.damaged_block shared_memory.other_database shared_memory.truncated

@@ -1,6 +1,6 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 10] = [
+pub const SCENARIOS: [(&str, &str); 11] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
@@ -11,6 +11,7 @@ pub const SCENARIOS: [(&str, &str); 10] = [
     ("paused-page-copy", include_str!("../../scenarios/paused-page-copy.toml")),
     ("overload", include_str!("../../scenarios/overload.toml")),
     ("chaos", include_str!("../../scenarios/chaos.toml")),
+    ("chaos-relays", include_str!("../../scenarios/chaos-relays.toml")),
 ];
 
 pub fn find_scenario(name: &str) -> Option<&'static str> {

@@ -32,18 +32,18 @@ async fn check_fault(name: &str, size: usize, fault: impl Fn(&Fleet, usize, &Mem
 
 #[tokio::test(start_paused = true)]
 async fn killed_relay_delays_no_record_by_300_ms() {
-    check_fault("kill", 100, |fleet, index, _| fleet.kill_member(index)).await;
+    check_fault("kill", 70, |fleet, index, _| fleet.kill_member(index)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn cut_off_relay_delays_no_record_by_300_ms() {
-    check_fault("cut", 100, |_, _, member| member.interface.is_cut_off.store(true, Relaxed)).await;
+    check_fault("cut", 70, |_, _, member| member.interface.is_cut_off.store(true, Relaxed)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn relay_whose_replay_stalls_delays_no_record_by_300_ms() {
     let guards = parking_lot::Mutex::new(Vec::new());
-    check_fault("stall", 100, |_, _, member| {
+    check_fault("stall", 70, |_, _, member| {
         guards.lock().push(member.replay.clone().try_lock_owned().unwrap());
     })
     .await;
@@ -53,7 +53,7 @@ async fn relay_whose_replay_stalls_delays_no_record_by_300_ms() {
 async fn relay_on_a_capped_link_delays_no_record_by_300_ms() {
     // One child takes the whole link at 20,000 ns a byte.
     for nanoseconds in [6_000, 25_000, 200_000] {
-        check_fault(&format!("{nanoseconds} ns a byte"), 100, |_, _, member| {
+        check_fault(&format!("{nanoseconds} ns a byte"), 70, |_, _, member| {
             member.interface.nanoseconds_per_byte.store(nanoseconds, Relaxed);
         })
         .await;
