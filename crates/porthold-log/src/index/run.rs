@@ -166,15 +166,17 @@ impl RunBuilder {
         discards: &Discards,
         mut keep_fold: impl FnMut(usize, &[u8]),
     ) -> Result<()> {
-        let mut discard_lsns: Vec<_> = discards.find_lsns(PageId(group[0].0)).collect();
-        discard_lsns.sort_unstable_by(|left, right| right.cmp(left));
+        let page = PageId(group[0].0);
+        let last_discard_lsn = discards.find_last(page, self.end_lsn);
+        let mut previous_lsn = Some(self.after_lsn);
         let mut patch = Patch::default();
         let (mut unfolded_count, mut unfolded_bytes) = (0, 0);
         for (index, (_, change, batch_index)) in group.iter().enumerate() {
             let lsn = Lsn(self.after_lsn.0 + u64::from(change.lsn_offset));
-            while discard_lsns.pop_if(|discard_lsn| *discard_lsn <= lsn).is_some() {
+            if last_discard_lsn > previous_lsn && discards.find_last(page, lsn) > previous_lsn {
                 patch.zero_page();
             }
+            previous_lsn = Some(lsn);
             let batch = &self.batches[*batch_index as usize];
             let start =
                 (self.after_lsn.0 + u64::from(change.patch_offset) - batch.start_lsn.0) as usize;
@@ -202,7 +204,7 @@ impl RunBuilder {
 impl Run {
     /// Returns false only if the run does not change `page`.
     pub fn may_change(&self, page: PageId) -> bool {
-        self.pages.may_contain(page) || self.discards.find_lsns(page).next().is_some()
+        self.pages.may_contain(page) || self.discards.find_last(page, self.through_lsn).is_some()
     }
 
     /// Adds the changes to `page` in `(after_lsn, through_lsn]` to `steps`, newest first. Breaks if
@@ -217,8 +219,7 @@ impl Run {
         through_lsn: Lsn,
         steps: &mut Vec<Step>,
     ) -> ControlFlow<()> {
-        let discard_lsns = self.discards.find_lsns(page);
-        let discard_lsn = discard_lsns.filter(|lsn| after_lsn < *lsn && *lsn <= through_lsn).max();
+        let discard_lsn = self.discards.find_last(page, through_lsn).filter(|lsn| after_lsn < *lsn);
         // The patch of the commit that discards the page applies after the discard.
         let after_lsn = discard_lsn.map_or(after_lsn, |lsn| Lsn(lsn.0 - 1));
         let all = self.pages.find_changes(page).unwrap_or_default();
