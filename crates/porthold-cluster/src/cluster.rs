@@ -248,12 +248,11 @@ impl Cluster {
     ///
     /// # Errors
     ///
-    /// The error of a running log node that cannot be reached.
+    /// [`Error::Invalid`] if every log node is stopped, and otherwise the error of one that runs.
     pub async fn skip_page_nodes(&self) -> Result<()> {
-        for node in self.config.list_nodes(Role::Log) {
-            self.send_command(node, "/command", &json!(AdminCommand::SkipPageNodes)).await?;
-        }
-        Ok(())
+        let nodes = Vec::from_iter(self.config.list_nodes(Role::Log).cloned());
+        self.require_process("skip-page-nodes", &nodes).await?;
+        self.broadcast_command(&nodes, AdminCommand::SkipPageNodes).await
     }
 
     /// Returns how compute `name` would serve a read now.
@@ -284,12 +283,12 @@ impl Cluster {
         body: &Value,
     ) -> Result<()> {
         retry_until(Instant::now() + COMMAND_TIMEOUT, || async {
-            if let Some(processes) = self.list_processes().await {
-                let Some(process) = processes.get(&node.name) else { return Ok(()) };
-                if process.is_paused {
-                    let _ = self.call_admin::<()>(node, path, Some(body), QUEUE_TIMEOUT).await;
-                    return Ok(());
-                }
+            let processes = self.list_processes().await.unwrap_or_default();
+            if processes.get(&node.name).is_some_and(|process| process.is_paused) {
+                let _ = self.call_admin::<()>(node, path, Some(body), QUEUE_TIMEOUT).await;
+                return Ok(());
+            } else if !self.has_process(std::slice::from_ref(node)).await {
+                return Ok(());
             }
             self.call_admin(node, path, Some(body), REPLY_TIMEOUT).await
         })

@@ -144,8 +144,8 @@ impl Cluster {
     /// # Errors
     ///
     /// [`Error::Invalid`] if the fault is invalid, would write filler to a database that is not
-    /// disposable, or would have no effect because its nodes are stopped. Otherwise the first
-    /// node's error.
+    /// disposable, would have no effect because its nodes are stopped, or needs the supervisor of a
+    /// node that has none. Otherwise the first node's error.
     pub async fn apply_fault(
         &self,
         fault: &Fault,
@@ -155,17 +155,9 @@ impl Cluster {
         use FaultAction::*;
         let Fault { action, is_cold, is_forced, bytes, .. } = *fault;
         let nodes = fault.select_permitted_nodes(&self.config)?;
-        if self.layout.is_some() {
-            let processes = self.call_supervisor(Operation::List, &[]).await?;
-            let needs_process =
-                matches!(action, Pause | WipeCache | Isolate | Lag) && bytes != Some(ByteSize(0));
-            if needs_process && !nodes.iter().any(|node| processes.contains_key(&node.name)) {
-                let names: Vec<_> = nodes.iter().map(|node| node.name.as_str()).collect();
-                return Err(Error::Invalid(format!(
-                    "cannot apply {action} to stopped {}",
-                    names.join(", ")
-                )));
-            }
+        self.require_running().await?;
+        if matches!(action, Pause | WipeCache | Isolate | Lag) && bytes != Some(ByteSize(0)) {
+            self.require_process(action, &nodes).await?;
         }
         if fault.is_limited_by_failure_budget() {
             // The supervisor checks the disks, but only a node knows that its own is damaged.
@@ -198,6 +190,10 @@ impl Cluster {
                 };
             }
         };
+        // A node that answers needs no `resume`.
+        if action != Resume {
+            self.refuse_unsupervised_nodes(&nodes).await?;
+        }
         self.call_supervisor(operation, &nodes).await.map(drop)
     }
 

@@ -15,7 +15,7 @@ use crate::files::{sync_parent, try_lock_directory};
 use crate::layout::Layout;
 use crate::retry::POLL_INTERVAL;
 use crate::supervisor_client::{Operation, SUPERVISOR_TIMEOUT};
-use crate::{Cluster, Error, NodeReport, Result};
+use crate::{Cluster, Error, Result};
 
 /// Covers recovery of large log and page directories on a busy machine.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -180,23 +180,14 @@ impl Cluster {
         let layout = self.get_layout()?;
         match self.wait_for_lock(false).await {
             Ok(_lock) => {
-                self.refuse_unsupervised_nodes().await?;
+                // The directory of a cluster file from `porthold init` opens as a local cluster.
+                self.refuse_unsupervised_nodes(&self.config.nodes).await?;
                 // A supervisor that was killed has not cleaned up.
                 layout.free_caches(&self.config)
             }
             // A temporary cluster deletes its directory.
             Err(_) if !layout.0.exists() => Ok(()),
             Err(error) => Err(error),
-        }
-    }
-
-    /// The directory of a cluster file from `porthold init` also opens as a local cluster.
-    async fn refuse_unsupervised_nodes(&self) -> Result<()> {
-        match self.get_status().await.into_iter().find(|report| report.pid.is_some()) {
-            Some(NodeReport { name, .. }) => Err(Error::Invalid(format!(
-                "{name} was not started by `porthold up`; stop its process with SIGTERM"
-            ))),
-            None => Ok(()),
         }
     }
 
@@ -229,6 +220,7 @@ impl Cluster {
         if node.role == Role::Primary || self.get_node_status(&node).await.role == Role::Primary {
             return Err(Error::Invalid(format!("cannot remove {}: it is the primary", node.name)));
         }
+        self.refuse_unsupervised_nodes(std::slice::from_ref(&node)).await?;
         self.call_supervisor(Operation::Remove, std::slice::from_ref(&node)).await?;
         let mut config = ClusterConfig::clone(&self.config);
         config.nodes.retain(|other| other.name != node.name);

@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::retry::{POLL_INTERVAL, retry_until};
-use crate::supervisor_client::ProcessList;
+use crate::supervisor_client::{Operation, ProcessList};
 use crate::{Cluster, Error, Result};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -98,13 +98,12 @@ impl Cluster {
             error: None,
             metrics: BTreeMap::new(),
         };
-        let is_absent = processes.is_some() && process.is_none();
-        // With no supervised process at all, the node may have been started by `porthold node`.
-        if is_absent && processes.is_some_and(|processes| !processes.is_empty()) {
-            return report;
-        } else if process.is_some_and(|process| process.is_paused) {
+        if process.is_some_and(|process| process.is_paused) {
             return NodeReport { state: ProcessState::Paused, ..report };
         }
+        // A node that the supervisor lacks is asked too, since `porthold node` may have started it.
+        let is_absent = processes.is_some() && process.is_none();
+        let deadline = Instant::now() + STATUS_TIMEOUT;
         match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
             Ok(ProcessStatus { pid, is_isolated, isolation, node: status, .. }) => {
                 report.state = match status.state {
@@ -127,12 +126,64 @@ impl Cluster {
                     ..report
                 }
             }
-            Err(_) if is_absent => report,
+            // The port of a stopped node refuses at once. A silent one belongs to a process.
+            Err(_) if is_absent && Instant::now() < deadline => report,
             Err(error) => NodeReport {
                 state: ProcessState::Unreachable,
                 error: Some(error.to_string()),
                 ..report
             },
+        }
+    }
+
+    /// Returns whether any of `nodes` may have a process, whoever started it.
+    pub(crate) async fn has_process(&self, nodes: &[NodeConfig]) -> bool {
+        let Some(processes) = self.list_processes().await else { return true };
+        if nodes.iter().any(|node| processes.contains_key(&node.name)) {
+            return true;
+        }
+        let reports = self.query_nodes(nodes).await;
+        reports.iter().any(|report| report.state != ProcessState::Stopped)
+    }
+
+    /// Fails at once if this is a local cluster with neither a supervisor nor a running node.
+    pub(crate) async fn require_running(&self) -> Result<()> {
+        if self.layout.is_some()
+            && let Err(error) = self.call_supervisor(Operation::List, &[]).await
+            && !self.has_process(&self.config.nodes).await
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Fails if every one of `nodes` is stopped, so that `action` would have no effect.
+    pub(crate) async fn require_process(
+        &self,
+        action: impl fmt::Display,
+        nodes: &[NodeConfig],
+    ) -> Result<()> {
+        if self.has_process(nodes).await {
+            return Ok(());
+        }
+        let names: Vec<_> = nodes.iter().map(|node| node.name.as_str()).collect();
+        Err(Error::Invalid(format!("cannot apply {action} to stopped {}", names.join(", "))))
+    }
+
+    /// Fails if any of `nodes` answers although no supervisor has its process.
+    pub(crate) async fn refuse_unsupervised_nodes(&self, nodes: &[NodeConfig]) -> Result<()> {
+        let Some(processes) = self.list_processes().await else { return Ok(()) };
+        let absent = nodes.iter().filter(|node| !processes.contains_key(&node.name));
+        let reports = join_all(absent.map(|node| self.query_node(node, Some(&processes)))).await;
+        // Another command may have started a node in the meantime.
+        let processes = self.list_processes().await.unwrap_or_default();
+        let is_unsupervised =
+            |report: &NodeReport| report.pid.is_some() && !processes.contains_key(&report.name);
+        match reports.into_iter().find(is_unsupervised) {
+            Some(NodeReport { name, .. }) => Err(Error::Invalid(format!(
+                "{name} was not started by `porthold up`; stop its process with SIGTERM"
+            ))),
+            None => Ok(()),
         }
     }
 

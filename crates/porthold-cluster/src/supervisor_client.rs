@@ -94,15 +94,7 @@ impl Cluster {
         }
     }
 
-    /// Fails at once if this is a local cluster that is down.
-    pub(crate) async fn require_supervisor(&self) -> Result<()> {
-        if self.layout.is_some() {
-            self.call_supervisor(Operation::List, &[]).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns the live processes, or `None` if they are unknown, as for a remote cluster.
+    /// Returns the supervised processes, or `None` if they are unknown, as for a remote cluster.
     pub(crate) async fn list_processes(&self) -> Option<ProcessList> {
         match self.call_supervisor(Operation::List, &[]).await {
             Err(Error::Unavailable(_)) => Some(ProcessList::new()),

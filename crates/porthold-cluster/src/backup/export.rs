@@ -99,7 +99,7 @@ impl Cluster {
         transport: &Transport,
         lsn: Option<Lsn>,
     ) -> Result<(LogClient, Lsn)> {
-        self.require_supervisor().await?;
+        self.require_running().await?;
         let log = LogClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
         let status = log.read_status(Instant::now() + LOG_TIMEOUT).await.map_err(|error| match error {
             porthold_core::Error::Timeout { .. } => Error::Unavailable(format!(

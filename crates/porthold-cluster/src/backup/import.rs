@@ -131,7 +131,7 @@ impl Cluster {
                 "first_page={first_page} does not apply to a backup"
             )));
         }
-        self.require_supervisor().await?;
+        self.require_running().await?;
         self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?;
         let mut pool = CommitPool::new(self);
         match input.manifest {

@@ -256,3 +256,43 @@ fn refuses_a_wrong_directory_a_port_in_use_and_an_open_listener() {
     fs::write(deployment.workspace.locate("cluster.toml"), config.to_toml().unwrap()).unwrap();
     assert_refused(&deployment, &format!("{TARGET} primary"), "must set `credentials`");
 }
+
+/// The directory of the cluster file opens as a local cluster that has no supervisor.
+#[test]
+fn commands_reach_nodes_that_no_supervisor_started() {
+    let mut deployment = Deployment::init("");
+    deployment.workspace.assert_refused("skip-page-nodes --dir .", "stopped log-0, log-1, log-2");
+    deployment.create_database();
+    deployment.commit_addition("first", 5);
+    let workspace = &deployment.workspace;
+    workspace.run("promote --dir . replica-0");
+    workspace.run("skip-page-nodes --dir .");
+    // Only the node itself can give this refusal.
+    workspace.assert_refused("fault --dir . isolate log-0", "--allow-faults");
+    workspace.assert_refused("fault --dir . kill log-0", "not started by `porthold up`");
+    workspace.run("export --dir . backup");
+}
+
+#[test]
+fn commands_reach_a_node_that_runs_beside_supervised_ones() {
+    let workspace = Workspace::start_cluster("--replicas 1 --dir local");
+    workspace.run("fault --dir local kill replica-0");
+    let _replica = workspace.spawn(
+        "node --cluster local/cluster.toml replica-0 --data-dir local/replica-0 --allow-faults",
+    );
+    workspace.wait_until_running("--cluster local/cluster.toml");
+    let get_state = || {
+        let nodes = workspace.list_nodes("--dir local");
+        nodes.into_iter().find(|node| node["name"] == "replica-0").unwrap()["state"].take()
+    };
+    assert_eq!(get_state(), "running");
+    workspace.run("fault --dir local isolate replica-0");
+    assert_eq!(get_state(), "isolated");
+    workspace.run("fault --dir local heal");
+    for command in ["fault kill", "fault pause", "fault restart", "remove-replica"] {
+        let arguments = format!("{command} replica-0 --dir local");
+        workspace.assert_refused(&arguments, "not started by `porthold up`");
+    }
+    workspace.wait_until_running("--dir local");
+    workspace.run("promote --dir local replica-0");
+}
