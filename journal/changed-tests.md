@@ -113,3 +113,29 @@ ignored, and no seed or limit was changed. One edit was weaker. The edits that a
 `tests/independent` was then changed by this reviewer. Its chain of dependent commits resent a conflicted id until it
 committed, and now takes a new id. "A true `CHECK` gives no `CONFLICT`" exempts an id only if one of its attempts may
 have overtaken its predecessor. Three checks were added: two that a conflict is final, and that only an old id expires.
+
+## Review of the other test edits from `23d1ca3` to `130c2d6`
+
+The reviewer wrote none of them, and read each removed or changed line of the test files, inline test modules, checkers and
+fuzz targets. Four tests were deleted, each with a successor below, and none was ignored. Five edits were weaker. The edits
+that are not listed are renames, changed signatures and added cases.
+
+| Edit | Verdict |
+|---|---|
+| `chain.py` exempts an id that may have overtaken its predecessor | **Weaker.** Only its `CONFLICT` is legitimate, but its `ERR` passed too. `ERR` is a violation again |
+| `transfers.py` draws repeats from commits and conflicts together | **Weaker.** A batch adds one commit and all of its conflicts, so fewer repeats checked "a repeat returns the original LSN". Commits have their two repeats again, and conflicts two more |
+| 30% of the simulation's runs with shared memory have only restores, and there are 2,000 seeds, not 1,500 | **Weaker.** The expected number of runs with shared memory and other faults fell from 450 to 420. With 2,200 seeds it is 462 |
+| The simulation's checker lets any attempt leave a conflict record | **Weaker.** A refused id could leave no record before. An id whose attempts all gave `OVERLOADED` or `EXPIRED` again may have none |
+| The capacity tests became tests of `FairQueue` and `Capacity` | **Weaker.** The shares are now exact, but nothing required a prompt refusal, an answer to every request, or that demand stays within the rate. All three are asserted again. The limit of 50 ms holds once overload lasts; before that the queue absorbs a burst for 100 ms, by design |
+| `queues_a_longer_burst_of_commits_than_of_reads` was deleted | As strict. The fairness test requires waits of exactly 30 ms and 4 ms, and a new test a whole burst |
+| The rest of the simulation's checker | Stricter. A reply must equal the log's record, and every record is checked against the model. `Diverged` is allowed only after a restore |
+| The descriptor test reserves 2 descriptors for each read connection, not 1 for each worker's stream | As strict for the new design. But it counted one descriptor for a service's accepted connection, which takes two, and none for workers and log streams. It counts them now |
+| The page client's scripted node and the dispatcher's tests use frames | As strict, with the same replies, seeds and limits. The damaged reply has a flipped bit in its frame |
+| `refuses_connections_past_the_limit_until_one_closes` is refused at its first command, not on connecting | As strict. That is the new rule. It also requires that no commit ran and that the connection closes |
+| The silent TLS client counts as evicted, not as stalled | Stricter. It must also be closed |
+| SQLite's export tests pass `allow_export=1` | As strict. Their refusals use the same connection, and `script_state` covers the default |
+| SQLite's credentials tests share a fixture, and the client without TLS passes `tls=0` | As strict. Without `tls=0` it is now refused before it connects, which has its own test |
+| Command tests pass `--raw` and `--disposable`, and the payment examples use UUIDv7 ids | As strict. One test still pays with a random id |
+| `bound_is_never_too_low_and_is_exact_for_dense_page_numbers`, `refuses_unsorted_pages` and `decodes_page_differences_of_every_length_and_refuses_a_truncated_one` were deleted | As strict. Sets are now exact and cannot be unsorted. `page_set_tests` covers the same page numbers and every truncation, and the list's order and floor have a fixed case |
+| The Shuttle tests count hits, and `full_file_system` fails when it cannot run | Stricter |
+| The test of a corrupt batch builds no running compute | As strict. Its replay was paused before |

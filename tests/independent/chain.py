@@ -136,8 +136,8 @@ def check_pipelines(pipelines, verdict):
             if number > 0 and number - 1 not in commits and reply not in REFUSALS:
                 # The CHECK of this attempt may fail, and a later attempt is then told so.
                 early_ids.add(commit_id)
-            elif commit_id not in early_ids and reply not in REFUSALS:
-                is_justified = reply not in ("CONFLICT", "ERR")
+            elif reply not in REFUSALS:
+                is_justified = reply != "ERR" and (reply != "CONFLICT" or commit_id in early_ids)
                 verdict.require("a true CHECK gives no CONFLICT", is_justified, number, reply)
             if isinstance(reply, int):
                 commits[number] = reply, operations

@@ -57,7 +57,7 @@ def encode_transfer(options, transfer):
 def run_writer(record, options, writer_index, batch_size, home_index):
     """Follows the primary. With `home_index`, new commits go to that compute, primary or not."""
     clients = options.cluster.create_clients()
-    node_index, number, unsettled, settled = 0, writer_index << 40, [], []
+    node_index, number, unsettled, acknowledged, conflicts = 0, writer_index << 40, [], [], []
     send_time = time.monotonic() + random.random() * BATCH_INTERVAL_SECONDS
     for _ in continue_until_settled(lambda: unsettled):
         send_time = max(send_time + BATCH_INTERVAL_SECONDS, time.monotonic() - 0.2)
@@ -67,9 +67,10 @@ def run_writer(record, options, writer_index, batch_size, home_index):
             node_index = node_index if home_index is None else home_index
             batch = [draw_transfer(options, number + index) for index in range(batch_size)]
             number += batch_size
-            if settled and home_index is None:
-                # In a long run, the primary has forgotten the second id.
-                repeats = [random.choice(settled[-500:]), random.choice(settled[:50])]
+            for settled in (acknowledged, conflicts):
+                if settled and home_index is None:
+                    # In a long run, the primary has forgotten the second id.
+                    repeats += [random.choice(settled[-500:]), random.choice(settled[:50])]
         commands = [encode_transfer(options, transfer) for transfer in batch + repeats]
         sent = time.monotonic()
         replies = clients[node_index].send_commands(commands)
@@ -78,9 +79,9 @@ def run_writer(record, options, writer_index, batch_size, home_index):
             is_settled = isinstance(reply, int) or reply in ("CONFLICT", "EXPIRED")
             if not is_settled and (is_resend or reply in (LOST, "UNKNOWN")):
                 unsettled.append(transfer)
-        settled += [t for t, reply in zip(batch, replies) if reply == "CONFLICT"]
+        conflicts += [t for t, reply in zip(batch, replies) if reply == "CONFLICT"]
         if isinstance(replies[0], int):
-            settled.append(batch[0])
+            acknowledged.append(batch[0])
             session_token.value = max(session_token.value, replies[0])
             recent_pages[random.randrange(len(recent_pages))] = batch[0][1]
         elif replies[0] in (LOST, UNSENT, "READONLY", "LOADING", "UNKNOWN", "TIMEOUT"):

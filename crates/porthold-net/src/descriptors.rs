@@ -149,8 +149,12 @@ mod tests {
             for limit in (0..5000).chain([1 << 20, usize::MAX]) {
                 match DescriptorBudget::for_limit(limit, &cluster, role, 8) {
                     Ok(DescriptorBudget { port_connections, admin_connections, data_files }) => {
-                        let shared_count = port_connections + admin_connections + data_files;
-                        assert!(shared_count + 2 * connection_count + FIXED_COUNT < limit);
+                        // A service's connection has a timer as well as a socket.
+                        let port_count = port_connections * if role.is_compute() { 1 } else { 2 };
+                        let shared_count = port_count + admin_connections + data_files;
+                        let fixed_count =
+                            FIXED_COUNT + 8 * COUNT_PER_WORKER + 3 * COUNT_PER_LOG_NODE;
+                        assert!(shared_count + 2 * connection_count + fixed_count <= limit);
                         assert!(port_connections >= 8, "{role} at limit={limit}");
                     }
                     Err(error) => assert!(limit < 512, "{error}"),

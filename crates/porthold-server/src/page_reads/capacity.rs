@@ -92,6 +92,23 @@ mod tests {
     }
 
     #[test]
+    fn limits_commits_and_demand_reads_to_the_rate_and_one_burst() {
+        for priority in [Priority::Commit, Priority::Demand] {
+            let (mut capacity, start) = (Capacity::new(Some(10_000.0)), Instant::now());
+            let mut count_taken = |step| {
+                let take = |_: &i32| {
+                    capacity.blocking_count = 0;
+                    capacity.try_take(priority, start + Duration::from_millis(step))
+                };
+                (0..450).filter(take).count()
+            };
+            assert_eq!(count_taken(0), 200);
+            let taken_count: usize = (1..=1000).map(count_taken).sum();
+            assert!((9999..=10_000).contains(&taken_count), "taken_count={taken_count}");
+        }
+    }
+
+    #[test]
     fn leaves_half_of_the_disk_to_demand_reads() {
         let (mut capacity, now) = (Capacity::new(None), Instant::now());
         let mut count_taken =

@@ -109,22 +109,31 @@ mod tests {
     const STEP: Duration = Duration::from_millis(1);
 
     /// Offers each client's items at every step, to a resource that takes 10. Returns the number
-    /// served for each in the second of two seconds, and the longest wait in it.
+    /// served for each in the second of two seconds, and the longest wait in it. Asserts that every
+    /// item is served or refused within the wait of a burst, and within 50 ms once overload lasts.
     fn serve_clients(clients: &[(Priority, usize)]) -> (Vec<usize>, Duration) {
         let (mut queue, mut now) = (FairQueue::new(), Instant::now());
         let (mut counts, mut max_wait) = (vec![0; clients.len()], Duration::ZERO);
-        for step in 0..2000 {
-            for (client, &(priority, count)) in clients.iter().enumerate() {
+        let mut pending_count = 0;
+        for step in 0..2200 {
+            let wait_limit = if step < 1000 { 101 * STEP } else { 50 * STEP };
+            for (client, &(priority, count)) in clients.iter().enumerate().filter(|_| step < 2000) {
+                pending_count += count;
                 (0..count).for_each(|_| queue.push(client as u64, priority, (client, now), now));
             }
-            queue.remove_overdue(now, drop);
-            for (client, queued_at) in
-                (0..10).filter_map(|_| queue.pop(|_| true)).filter(|_| step >= 1000)
-            {
+            let mut finish_item = |(client, queued_at): (usize, Instant)| {
+                assert!(now - queued_at <= wait_limit, "client={client} step={step}");
+                pending_count -= 1;
+            };
+            queue.remove_overdue(now, &mut finish_item);
+            let served =
+                (0..10).filter_map(|_| queue.pop(|_| true)).inspect(|item| finish_item(*item));
+            for (client, queued_at) in served.filter(|_| (1000..2000).contains(&step)) {
                 (counts[client], max_wait) = (counts[client] + 1, max_wait.max(now - queued_at));
             }
             now += STEP;
         }
+        assert_eq!(pending_count, 0);
         (counts, max_wait)
     }
 

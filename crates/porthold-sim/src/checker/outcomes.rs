@@ -15,6 +15,8 @@ struct TransactionState {
     first_start: CommitStart,
     /// Attempts that are in flight, succeeded or ended with an open outcome.
     live_attempt_count: u32,
+    /// Attempts that were not refused before their evaluation, so that they may record a conflict.
+    admitted_attempt_count: u32,
     /// The node of each attempt that may have a record in that node's append queue.
     queued_node_indexes: Vec<usize>,
     record: Option<OutcomeRecord>,
@@ -151,7 +153,10 @@ impl Checker {
             is_undated(&state.transaction) && self.has_budget_stayed(state.first_start, true);
         require!(context, !is_over_budget, "undated {id:?} is at lsn={lsn}, past the budget");
         let conflict = outcome.conflict.map(|index| index as usize);
-        let is_possible = conflict.is_some() || state.live_attempt_count > 0;
+        let is_possible = match conflict {
+            Some(_) => state.admitted_attempt_count > 0,
+            None => state.live_attempt_count > 0,
+        };
         require!(context, is_possible, "{id:?} was refused but is at lsn={lsn}");
         let changed = self.model.execute(operations, self.end_lsn);
         let expected = changed.as_ref().err().copied();
@@ -186,10 +191,12 @@ impl Checker {
             transaction: transaction.clone(),
             first_start: start,
             live_attempt_count: 0,
+            admitted_attempt_count: 0,
             queued_node_indexes: Vec::new(),
             record: None,
         });
         state.live_attempt_count += 1;
+        state.admitted_attempt_count += 1;
         state.queued_node_indexes.push(node_index);
         start
     }
@@ -211,8 +218,14 @@ impl Checker {
         }
         if !matches!(result, Ok(_) | Err(Error::Unknown(_) | Error::Fenced { .. })) {
             state.live_attempt_count -= 1;
+            state.admitted_attempt_count -= u32::from(matches!(
+                result,
+                Err(Error::Overloaded { .. } | Error::IdBudgetFull | Error::Expired(_))
+            ));
             let is_possible = state.live_attempt_count > 0
-                || record.is_none_or(|record| record.conflict.is_some());
+                || record.is_none_or(|record| {
+                    record.conflict.is_some() && state.admitted_attempt_count > 0
+                });
             require!(context, is_possible, "{id:?} gave {result:?}, but the log has {record:?}");
         }
         let first_lsn = state.first_start.acknowledged_lsn;
