@@ -238,8 +238,7 @@ impl Sequencer {
             }
         }
         if now >= commit.deadline {
-            let (need_lsn, have_lsn) = (self.queue.end_lsn, self.queue.durable_lsn);
-            return Err(Error::Timeout { waiting_on: "sequencer".into(), need_lsn, have_lsn });
+            return Err(Error::from_no_reply("sequencer", self.queue.end_lsn, None));
         }
         if self.writer.is_overloaded()
             || !(commit.has_capacity || self.queue.can_admit(now, commit.deadline))

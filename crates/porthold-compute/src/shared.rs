@@ -90,11 +90,16 @@ impl Shared {
         Error::ReadOnly { primary: writer.and_then(|writer| writer.address) }
     }
 
+    /// Returns the timeout of a wait that is not for replay, and so is not caused by lag.
     pub fn create_timeout_error(&self, waiting_on: &str, need_lsn: Lsn) -> Error {
-        Error::Timeout {
-            waiting_on: waiting_on.into(),
-            need_lsn,
-            have_lsn: self.cache.visible_lsn(),
+        match (waiting_on == "log").then(|| self.monitor.get_last_error()).flatten() {
+            // The log client's own timeout names the nodes' refusals.
+            Some(Error::Timeout { waiting_on, .. }) => {
+                Error::from_no_reply(&waiting_on, need_lsn, None)
+            }
+            error => {
+                Error::from_no_reply(waiting_on, need_lsn, error.map(|error| error.to_string()))
+            }
         }
     }
 

@@ -12,6 +12,7 @@ pub enum Error {
     #[error("TIMEOUT waiting_on={waiting_on} {}", describe_wait(*need_lsn, *have_lsn))]
     Timeout {
         /// The node or stage that did not answer, such as `page-1` or `replay`.
+        /// [`Error::from_no_reply`] may add ` last_refusal="..."`.
         waiting_on: String,
         /// The LSN that the request required.
         need_lsn: Lsn,
@@ -84,6 +85,18 @@ pub enum Error {
     /// The service lacks this optional capability.
     #[error("ERR unsupported: {0}")]
     Unsupported(&'static str),
+}
+
+impl Error {
+    /// Returns the timeout of a request to `waiting_on`, which is not known to be behind `need_lsn`.
+    /// `last_refusal` is why its latest attempts failed, if any did.
+    pub fn from_no_reply(waiting_on: &str, need_lsn: Lsn, last_refusal: Option<String>) -> Self {
+        let waiting_on = match last_refusal {
+            Some(text) => format!("{waiting_on} last_refusal={text:?}"),
+            None => waiting_on.into(),
+        };
+        Self::Timeout { waiting_on, need_lsn, have_lsn: need_lsn }
+    }
 }
 
 /// Names the LSNs only if they are the cause, so that congestion is not taken for lag.

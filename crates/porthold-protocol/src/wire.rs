@@ -42,7 +42,13 @@ pub fn decode_status(status: Status) -> domain::Error {
         (_, Code::Unauthenticated | Code::PermissionDenied) => {
             domain::Error::Unauthorized(status.message().into())
         }
-        (_, code) => domain::Error::Unavailable(format!("gRPC {code:?}: {}", status.message())),
+        (_, code) => {
+            // Only the innermost source names the cause, such as a refused connection.
+            let sources =
+                std::iter::successors(std::error::Error::source(&status), |error| error.source());
+            let cause = sources.last().map_or_else(|| status.message().into(), ToString::to_string);
+            domain::Error::Unavailable(format!("gRPC {code:?}: {cause}"))
+        }
     }
 }
 

@@ -87,7 +87,7 @@ pub(super) async fn fetch_image(
 }
 
 pub(super) fn describe_timeout(shared: &Shared, page: PageId, need_lsn: Lsn) -> Error {
-    let have_lsn = shared.services.pages.get_applied_lsn(page).unwrap_or_default();
+    let have_lsn = shared.services.pages.get_applied_lsn(page).unwrap_or(need_lsn);
     Error::Timeout { waiting_on: "page-service".into(), need_lsn, have_lsn }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{self, Stream};
 use porthold_core::{CommitIdBatch, Deadline, Error, IdAge, Lsn, Result};
 
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
+use super::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes};
 use porthold_protocol::log_codec::{Packet, PacketReader, decode_commit_id_entries};
 use porthold_protocol::wire::LogInterval;
 
@@ -33,7 +33,8 @@ pub(super) fn read_commit_ids(
         if reader.has_batch && reader.after_lsn == through_lsn {
             return Ok(None);
         }
-        Ok(Some((run_until(deadline, through_lsn, reader.read_batch()).await?, reader)))
+        let nodes = reader.nodes.clone();
+        Ok(Some((nodes.run_until(deadline, through_lsn, reader.read_batch()).await?, reader)))
     })
 }
 

@@ -31,7 +31,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, run_until};
+use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes};
 pub(crate) use self::observation::Observation;
 use self::page_sets::PageSetReader;
 use self::writer::Writer;
@@ -210,13 +210,13 @@ impl LogIndex for LogClient {
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CompactChangedPages>> {
         let set = self.page_sets.read_page_set(&self.nodes, after_lsn, through_lsn);
-        Box::pin(run_until(deadline, through_lsn, set))
+        Box::pin(self.nodes.run_until(deadline, through_lsn, set))
     }
 }
 
 impl LogService for LogClient {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        Box::pin(run_until(deadline, Lsn(0), async {
+        Box::pin(self.nodes.run_until(deadline, Lsn(0), async {
             let (waiter, status) = oneshot::channel();
             self.status_waiters.send(waiter).await.ok();
             status.await.map_err(|_| describe_stopped())?
@@ -241,7 +241,7 @@ impl LogService for LogClient {
         identity: WriterIdentity,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
-        Box::pin(run_until(deadline, Lsn(0), async move {
+        Box::pin(self.nodes.run_until(deadline, Lsn(0), async move {
             let writer = Writer::open(self.nodes.clone(), previous_epoch, identity).await?;
             Ok(Box::new(writer) as Box<dyn LogWriter>)
         }))
@@ -262,7 +262,7 @@ impl LogService for LogClient {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
-        Box::pin(run_until(deadline, through_lsn, async move {
+        Box::pin(self.nodes.run_until(deadline, through_lsn, async move {
             let (reply, search) = oneshot::channel();
             self.id_waiters.send(id_search::Waiter { id, through_lsn, reply }).await.ok();
             search.await.map_err(|_| describe_stopped())?

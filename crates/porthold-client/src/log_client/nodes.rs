@@ -1,5 +1,6 @@
 //! Connections to the log nodes, and the choice among them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub(super) struct Nodes {
     pub page_set_bytes: AtomicU64,
     pub page_read_bytes: AtomicU64,
     pub commit_id_bytes: AtomicU64,
+    /// Why each node's last attempt failed, by index, since the last [`Self::race`] that succeeded.
+    refusals: Mutex<BTreeMap<usize, Error>>,
     addresses: Vec<String>,
     transport: Transport,
 }
@@ -61,6 +64,7 @@ impl Nodes {
             spread,
             observation: Arc::new(Observation::new(client)),
             cluster,
+            refusals: Mutex::default(),
             addresses,
             transport,
             expired_commit: Mutex::default(),
@@ -140,7 +144,10 @@ impl Nodes {
             }
             tokio::select! {
                 Some((index, outcome)) = attempts.next() => match outcome {
-                    Ok(Ok(value)) => return Ok(value),
+                    Ok(Ok(value)) => {
+                        self.refusals.lock().clear();
+                        return Ok(value);
+                    }
                     Ok(Err(error @ (Error::Fenced { .. } | Error::Diverged(_)))) => return Err(error),
                     Ok(Err(error)) if is_permanent(&error) => {
                         refusal_count += 1;
@@ -148,11 +155,38 @@ impl Nodes {
                             return Err(error);
                         }
                     }
-                    _ => attempts.push(run_attempt(index, true)),
+                    Ok(Err(error)) => {
+                        self.refusals.lock().insert(index, error);
+                        attempts.push(run_attempt(index, true));
+                    }
+                    Err(_) => {
+                        self.refusals.lock().remove(&index);
+                        attempts.push(run_attempt(index, true));
+                    }
                 },
                 () = sleep(hedge_delay), if started_count < node_count => {}
             }
         }
+    }
+
+    /// Fails with [`Error::Timeout`] unless `operation` finishes by `deadline`. Callers learn
+    /// `need_lsn` from the log, so the cause is never lag.
+    pub async fn run_until<T>(
+        &self,
+        deadline: Deadline,
+        need_lsn: Lsn,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let outcome = timeout_at(deadline, operation).await;
+        outcome.map_err(|_| Error::from_no_reply("log", need_lsn, self.describe_refusals()))?
+    }
+
+    /// Lists every node's refusal, since a follower's would otherwise hide the leader's.
+    fn describe_refusals(&self) -> Option<String> {
+        let refusals = self.refusals.lock();
+        let texts = (self.cluster.list_nodes(Role::Log).enumerate())
+            .filter_map(|(index, node)| Some(format!("{}: {}", node.name, refusals.get(&index)?)));
+        (!refusals.is_empty()).then(|| Vec::from_iter(texts).join("; "))
     }
 }
 
@@ -167,14 +201,4 @@ pub(super) fn is_permanent(error: &Error) -> bool {
 
 pub(super) fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {
     counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-}
-
-/// Fails with [`Error::Timeout`] unless `operation` finishes by `deadline`.
-pub(super) async fn run_until<T>(
-    deadline: Deadline,
-    need_lsn: Lsn,
-    operation: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let timeout = |_| Error::Timeout { waiting_on: "log".into(), need_lsn, have_lsn: Lsn(0) };
-    timeout_at(deadline, operation).await.map_err(timeout)?
 }

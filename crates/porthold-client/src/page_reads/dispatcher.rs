@@ -231,6 +231,7 @@ impl Dispatcher {
         self.router.record_progress(node, None, now);
         let health = &mut self.router.nodes[node];
         (health.unanswered_count, health.unsent_count) = (0, 0);
+        health.disconnect_error = Some(error.clone());
         health.refusal =
             matches!(error, Error::Invalid(_) | Error::Unauthorized(_)).then_some(error);
         for (_, entry) in &mut self.entries {
@@ -300,9 +301,7 @@ impl Dispatcher {
         let Entry { request, holders, failed, last_node, sent_at, .. } = self.entries[index];
         let (nodes, need_lsn) = (&self.router.nodes, request.need_lsn);
         if now >= request.deadline {
-            let node = &nodes[last_node];
-            let (waiting_on, have_lsn) = (node.name.clone(), node.last_applied_lsn);
-            return self.finish(index, Err(Error::Timeout { waiting_on, need_lsn, have_lsn }));
+            return self.finish(index, Err(nodes[last_node].describe_timeout(need_lsn)));
         }
         let hedge_delay = self.router.get_hedge_delay();
         let is_held = |node| holders.contains(node) && self.router.is_suitable(node, need_lsn);

@@ -46,8 +46,8 @@ pub(super) struct NodeHealth {
     pub name: String,
     /// `None` while the node is disconnected, silent or refusing reads.
     pub progress: Option<Progress>,
-    /// The last applied LSN that it ever reported.
-    pub last_applied_lsn: Lsn,
+    /// Why its stream last broke, if it has not served since.
+    pub disconnect_error: Option<Error>,
     pub last_heard: Option<Instant>,
     /// Requests on the current stream that it has not answered, cancelled ones included.
     pub unanswered_count: usize,
@@ -61,6 +61,15 @@ pub(super) struct NodeHealth {
 }
 
 impl NodeHealth {
+    /// Reports lag only for a node that is serving, since the progress of any other is unknown.
+    pub fn describe_timeout(&self, need_lsn: Lsn) -> Error {
+        let Some(Progress { applied_lsn: have_lsn, .. }) = self.progress else {
+            let last_refusal = self.disconnect_error.as_ref().map(Error::to_string);
+            return Error::from_no_reply(&self.name, need_lsn, last_refusal);
+        };
+        Error::Timeout { waiting_on: self.name.clone(), need_lsn, have_lsn }
+    }
+
     pub fn record_late(&mut self) {
         self.strikes = (self.strikes + 2).min(MAX_STRIKES);
     }
@@ -108,8 +117,8 @@ impl Router {
     pub fn record_progress(&mut self, node: usize, progress: Option<Progress>, now: Instant) {
         let health = &mut self.nodes[node];
         health.progress = progress;
-        if let Some(progress) = progress {
-            health.last_applied_lsn = progress.applied_lsn;
+        if progress.is_some() {
+            health.disconnect_error = None;
         }
         let applied_lsn = self.summarize_progress().unwrap_or_default().applied_lsn;
         if now >= self.settling.1 + 2 * HEARTBEAT_INTERVAL {

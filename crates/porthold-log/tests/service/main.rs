@@ -9,6 +9,7 @@ mod page_index;
 mod priorities;
 mod random_faults;
 mod recovery;
+mod refusals;
 mod shard_streams;
 mod truncation;
 mod writing;

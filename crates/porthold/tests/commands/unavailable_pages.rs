@@ -75,6 +75,24 @@ fn changed_page_fails_while_the_page_service_is_behind_and_no_records_apply() {
 }
 
 #[test]
+fn timeout_names_the_refusal_of_a_stopped_service_and_reports_no_lag() {
+    let (workspace, lsn) = start_lagging_cluster("--set max_staleness=1h");
+    let latest_read = format!("PAGE.READ TIMEOUT 300 {CACHED_PAGE} 0 8");
+    let miss = format!("PAGE.READ MIN {lsn} TIMEOUT 300 {CHANGED_PAGE} 0 8");
+    for (service, command) in [("page", miss), ("log", latest_read)] {
+        workspace.run(&format!("fault kill {service}-*"));
+        retry_until_ok(|| {
+            let error = workspace.call("replica-0", &command).unwrap_err();
+            let has_cause = error.starts_with(&format!("TIMEOUT waiting_on={service}"))
+                && error.contains("last_refusal=")
+                && error.contains("Connection refused")
+                && error.contains("cause=no-reply");
+            if has_cause { Ok(()) } else { Err(error) }
+        });
+    }
+}
+
+#[test]
 fn roll_forward_fails_while_the_log_is_down() {
     let (workspace, lsn) = start_lagging_cluster("--set max_staleness=1h");
     workspace.run("fault restart replica-0 --cold");
