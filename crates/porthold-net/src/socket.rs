@@ -84,3 +84,24 @@ impl AsyncWrite for Socket {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::measure_traffic;
+
+    #[tokio::test]
+    async fn counts_the_traffic_of_a_socket_that_has_moved() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut server = Socket::new(listener.accept().await.unwrap().0);
+        server.move_to_current_runtime().unwrap();
+        let earlier_bytes = measure_traffic().received_bytes;
+        client.write_all(&[0; 10_000]).await.unwrap();
+        server.read_exact(&mut [0; 10_000]).await.unwrap();
+        assert!(measure_traffic().received_bytes >= earlier_bytes + 10_000);
+    }
+}

@@ -6,6 +6,7 @@ mod failover;
 mod history;
 mod lost_records;
 mod page_index;
+mod page_sets;
 mod priorities;
 mod random_faults;
 mod recovery;

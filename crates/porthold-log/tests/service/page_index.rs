@@ -186,39 +186,3 @@ async fn reports_per_page_reads_as_unsupported_when_they_are_off() {
     let set = log.read_changed_pages(Lsn(17), history.get_end_lsn(), create_deadline()).await;
     assert_eq!(set.unwrap().pages, [0, 1, 2].map(PageId));
 }
-
-#[tokio::test]
-async fn merges_a_window_once_for_computes_that_start_one_after_another() {
-    let cluster =
-        TestCluster::start_with(|cluster| cluster.options.index_run_bytes = 4 << 10).await;
-    let mut history = History::open(&cluster.connect("primary")).await;
-    for _ in 0..60 {
-        history.write_commits(50).await;
-    }
-    let log = cluster.connect_to_node(0);
-    for index in 0..20 {
-        history.write_commits(3).await;
-        let (after_lsn, mut through_lsn) =
-            (history.commits[100 + index].lsn, history.get_end_lsn());
-        let mut set_count = 0;
-        while through_lsn > after_lsn {
-            let set = log.read_changed_pages(after_lsn, through_lsn, create_deadline()).await;
-            let set = set.unwrap();
-            assert!(set.after_lsn < through_lsn && set.through_lsn == through_lsn);
-            for (page, commit) in (0..).map(PageId).zip(&history.commits) {
-                let is_inside = set.after_lsn < commit.lsn && commit.lsn <= through_lsn;
-                assert!(!is_inside || set.pages.binary_search(&page).is_ok(), "page={page}");
-            }
-            (through_lsn, set_count) = (set.after_lsn, set_count + 1);
-        }
-        assert!(set_count <= 6, "set_count={set_count}");
-    }
-    // Each merge for itself would make 20 times the window.
-    let merged_count = cluster.get_metric(0, "log_merged_pages_total");
-    assert!((2900..3 * 3000).contains(&merged_count), "merged_count={merged_count}");
-
-    // A short interval, as after a warm restart, does not get the window's set.
-    let (after_lsn, through_lsn) = (history.commits[2500].lsn, history.commits[2900].lsn);
-    let set = log.read_changed_pages(after_lsn, through_lsn, create_deadline()).await.unwrap();
-    assert!(set.after_lsn <= after_lsn && set.pages.len() < 800, "{}", set.pages.len());
-}
