@@ -120,7 +120,7 @@ impl Cache {
                 skip_count: 0,
             })),
             admission: CachePadded::new(Admission::new(config.seed, services.pages.clone())),
-            page_set_gate: PageSetGate::new(),
+            page_set_gate: PageSetGate::new(config.start_up_log_reads),
             fetches: CachePadded::new(FetchSlab::new(weak_shared.clone())),
             prefetcher: Prefetcher::default(),
             scans: CachePadded::new(Mutex::new(ScanDetector::new())),

@@ -13,14 +13,13 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::ReadOptions;
 
-/// The loads that may read the log at once while the gate is closed.
-const MAX_LOG_LOADS: usize = 16;
 const REFUSAL: Error = Error::Overloaded { retry_after_ms: 100 };
 
 pub(crate) struct PageSetGate {
     /// The gate is open while there is no [`ClosedGate`].
     guard_count: AtomicUsize,
     opened: Notify,
+    /// One for each load that may read the log while the gate is closed.
     slots: Semaphore,
     /// The lowest position of the page service that a miss has found too low, or `u64::MAX`.
     lowest_applied_lsn: AtomicU64,
@@ -30,11 +29,11 @@ pub(crate) struct PageSetGate {
 pub(crate) struct ClosedGate(Arc<PageSetGate>);
 
 impl PageSetGate {
-    pub(crate) fn new() -> Arc<Self> {
+    pub(crate) fn new(slot_count: u16) -> Arc<Self> {
         Arc::new(Self {
             guard_count: AtomicUsize::new(0),
             opened: Notify::new(),
-            slots: Semaphore::new(MAX_LOG_LOADS),
+            slots: Semaphore::new(slot_count.into()),
             lowest_applied_lsn: AtomicU64::new(u64::MAX),
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use porthold_cache::{Cache, CacheServices, ReadOptions};
+use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions};
 use porthold_core::{
     Error, Lsn, PageId, PageImage, PageRequest, PageService, PatchRedo, Priority, Result,
 };
@@ -21,7 +21,8 @@ fn start_with_held_page_sets() -> (Fixture, Lsn) {
     old.pages.set_applied_limit(old.write_value(7, 1));
     let lsn = old.write_value(7, 2);
     old.log.gates().changed_pages.requests.hold_all();
-    (Fixture::attach(create_config(1024), &old.log, &old.pages), lsn)
+    let config = CacheConfig { start_up_log_reads: 16, ..create_config(1024) };
+    (Fixture::attach(config, &old.log, &old.pages), lsn)
 }
 
 /// Returns pages that are not adjacent, which would start a readahead.
