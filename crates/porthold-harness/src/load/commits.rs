@@ -94,7 +94,7 @@ impl Worker {
         &mut self,
         request: &Request,
         timing: Timing,
-        due_us: u64,
+        mut due_us: u64,
         now_us: u64,
     ) {
         let state = &self.state;
@@ -124,6 +124,8 @@ impl Worker {
             // As a failed commit with an open outcome, it is resent until it gets an LSN.
             (record.since_lsn, record.outcome) = (since_lsn, CommitOutcome::Unsettled);
             record.timing.failure = Some(Failure::Disconnected);
+            // Otherwise the whole backlog would be urgent, and reach the writer as one burst.
+            due_us = now_us;
         }
         let session_index = request.session_index as usize;
         let key = self.commits.insert(Commit {
