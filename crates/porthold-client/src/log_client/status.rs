@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use porthold_core::{Epoch, Error, LogStatus, Lsn, Record, Result, Retention, WriterIdentity};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::leader_route::{Route, RouteMonitor, reach_leader};
@@ -15,12 +16,18 @@ use porthold_protocol::wire::{LogRequest, LogStatusReply};
 
 pub(super) const MAX_WAITERS: usize = 4096;
 
+/// On a congested link, a reply may take this many times as long as the last before its connection
+/// is replaced. The handshakes of new ones would add to the congestion (invariant 14).
+const LATENCY_FACTOR: u32 = 3;
+
 pub(super) type Waiter = oneshot::Sender<Result<LogStatus>>;
 
 struct Connection {
     requests: mpsc::Sender<LogRequest>,
     replies: PacketReader<LogStatusReply>,
     route: RouteMonitor,
+    /// The time that the last reply took.
+    latency: Duration,
 }
 
 /// Answers the waiters in `queue` until it closes.
@@ -29,10 +36,15 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
     let mut waiters = Vec::new();
     // Invariant 9: a waiter gets only the reply to a request that was sent after it arrived.
     while queue.recv_many(&mut waiters, MAX_WAITERS).await > 0 {
+        // A query outlives its waiters, since a connection can take longer than their timeouts.
+        let abandoned = async {
+            join_all(waiters.iter_mut().map(Waiter::closed)).await;
+            sleep(ATTEMPT_TIMEOUT).await;
+        };
         let reply = tokio::select! {
             biased;
             reply = query_leader(&nodes, &mut leader) => reply,
-            _ = join_all(waiters.iter_mut().map(Waiter::closed)) => {
+            () = abandoned => {
                 waiters.clear();
                 continue;
             }
@@ -57,27 +69,32 @@ async fn query_leader(
     nodes: &Arc<Nodes>,
     leader: &mut Option<Connection>,
 ) -> Result<LogStatusReply> {
+    let sent_at = Instant::now();
     if let Some(mut connection) = leader.take()
         && !connection.route.has_shorter_route()
         && connection.requests.try_send(LogRequest::default()).is_ok()
-        && let Ok((reply, _)) = connection.replies.read_packet(SILENCE_TIMEOUT).await
+        && let timeout =
+            (LATENCY_FACTOR * connection.latency).clamp(SILENCE_TIMEOUT, ATTEMPT_TIMEOUT)
+        && let Ok((reply, _)) = connection.replies.read_packet(timeout).await
     {
-        *leader = Some(connection);
+        *leader = Some(Connection { latency: sent_at.elapsed(), ..connection });
         return Ok(reply);
     }
     let attempt = |index, route: Route| async move {
-        let (requests, receiver) = mpsc::channel(1);
+        let (started_at, (requests, receiver)) = (Instant::now(), mpsc::channel(1));
         requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).expect("the channel is new");
         let response = nodes
             .connect(index)?
             .read_status(route.create_request(ReceiverStream::new(receiver)))
             .await;
+        // It excludes the wait for an election, which says nothing about the link.
+        let latency = started_at.elapsed();
         let mut replies = nodes.create_reader(response)?;
         let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;
-        Ok((requests, replies, reply))
+        Ok((requests, replies, reply, latency))
     };
-    let ((requests, replies, reply), route) = reach_leader(nodes, attempt).await?;
-    *leader = Some(Connection { requests, replies, route });
+    let ((requests, replies, reply, latency), route) = reach_leader(nodes, attempt).await?;
+    *leader = Some(Connection { requests, replies, route, latency });
     Ok(reply)
 }
 

@@ -18,7 +18,8 @@ use porthold_protocol::wire::{LogInterval, LogShardRequest};
 /// records starts a connection to another node. The first of the two to send anything is kept.
 const BUSY_SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
 /// Silence is more often an overloaded machine than a lost node, and new connections add to its
-/// load. So each timeout multiplies the next by 4, up to this factor, until none occurs for a while.
+/// load. So each timeout multiplies the next, and `HEDGE_DELAY`, by 4, up to this factor, until none
+/// occurs for a while.
 const MAX_BACKOFF_FACTOR: u32 = 16;
 const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -106,8 +107,9 @@ async fn find_source(
     first_index: usize,
     shard: Option<Shard>,
     position: Lsn,
+    hedge_delay: Duration,
 ) -> Result<Source> {
-    nodes.race(first_index, HEDGE_DELAY, |index| open_source(nodes, index, shard, position)).await
+    nodes.race(first_index, hedge_delay, |index| open_source(nodes, index, shard, position)).await
 }
 
 impl Subscription {
@@ -115,14 +117,17 @@ impl Subscription {
         loop {
             self.return_to_preferred_node().await;
             let (nodes, shard, position) = (&*self.nodes, self.shard, self.position);
-            let Some(source) = &mut self.source else {
-                self.source =
-                    Some(find_source(nodes, nodes.get_preferred_index(), shard, position).await?);
-                continue;
-            };
             if self.timed_out_at.elapsed() > BACKOFF_RESET_INTERVAL {
                 self.backoff_factor = 1;
             }
+            let hedge_delay = HEDGE_DELAY * self.backoff_factor;
+            let Some(source) = &mut self.source else {
+                self.source = Some(
+                    find_source(nodes, nodes.get_preferred_index(), shard, position, hedge_delay)
+                        .await?,
+                );
+                continue;
+            };
             let next_index = source.index + 1;
             let silence_timeout =
                 MAX_SILENCE_TIMEOUT.min(source.silence_timeout * self.backoff_factor);
@@ -130,7 +135,7 @@ impl Subscription {
                 sleep(silence_timeout).await;
                 self.backoff_factor = MAX_BACKOFF_FACTOR.min(self.backoff_factor * 4);
                 self.timed_out_at = Instant::now();
-                Box::pin(find_source(nodes, next_index, shard, position)).await
+                Box::pin(find_source(nodes, next_index, shard, position, hedge_delay)).await
             };
             let fragment = tokio::select! {
                 biased;
@@ -161,7 +166,8 @@ impl Subscription {
                 }
                 Err(error @ Error::Invalid(_)) => return Err(error),
                 Ok(Some(_)) | Err(_) => {
-                    self.source = Some(find_source(nodes, next_index, shard, position).await?);
+                    self.source =
+                        Some(find_source(nodes, next_index, shard, position, hedge_delay).await?);
                 }
             }
         }

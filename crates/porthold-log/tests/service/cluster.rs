@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use porthold_client::LogClient;
@@ -30,6 +31,14 @@ pub const REFUSAL_PERIOD: Duration = Duration::from_millis(1500);
 
 /// The (source, destination) pairs whose connections are stalled.
 type Cuts = BTreeSet<(usize, usize)>;
+
+/// The proxies between clients and nodes.
+#[derive(Default)]
+pub struct ClientLink {
+    /// Added to each read, in both directions.
+    pub delay_ms: AtomicU64,
+    pub connection_count: AtomicU64,
+}
 
 pub fn create_deadline() -> Deadline {
     Instant::now() + TIMEOUT
@@ -73,6 +82,7 @@ pub struct TestCluster {
     proxy_addresses: Vec<Vec<String>>,
     processes: Vec<Option<Process>>,
     cuts: watch::Sender<Cuts>,
+    pub client_link: Arc<ClientLink>,
 }
 
 fn bind_listener() -> TcpListener {
@@ -86,10 +96,14 @@ async fn forward_bytes(
     mut output: impl AsyncWrite + Unpin,
     mut cuts: watch::Receiver<Cuts>,
     pair: (usize, usize),
+    link: &ClientLink,
 ) -> Option<()> {
     let mut buffer = vec![0; 64 << 10];
     loop {
         let length = input.read(&mut buffer).await.unwrap_or(0);
+        if let delay_ms @ 1.. = link.delay_ms.load(Ordering::Relaxed) {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
         cuts.wait_for(|cuts| !cuts.contains(&pair)).await.ok()?;
         output.write_all(buffer.get(..length).filter(|bytes| !bytes.is_empty())?).await.ok()?;
     }
@@ -138,6 +152,7 @@ impl TestCluster {
             proxy_addresses: Vec::new(),
             processes: (0..NODE_COUNT).map(|_| None).collect(),
             cuts: watch::Sender::default(),
+            client_link: Arc::default(),
         };
         for source in 0..=CLIENT {
             let addresses = (0..NODE_COUNT).map(|index| cluster.start_proxy(source, index));
@@ -151,8 +166,11 @@ impl TestCluster {
         let address = listener.local_addr().unwrap().to_string();
         let target = self.listeners[destination].local_addr().unwrap();
         let (cuts, is_running) = (self.cuts.subscribe(), self.is_running[destination].subscribe());
+        let link = if source == CLIENT { self.client_link.clone() } else { Arc::default() };
         tokio::spawn(async move {
             while let Ok((mut inbound, _)) = listener.accept().await {
+                link.connection_count.fetch_add(1, Ordering::Relaxed);
+                let link = link.clone();
                 let (cuts, mut is_running) = (cuts.clone(), is_running.clone());
                 tokio::spawn(async move {
                     is_running.borrow().then_some(())?;
@@ -161,8 +179,8 @@ impl TestCluster {
                     let (inbound, outbound, pair) =
                         (inbound.split(), outbound.split(), (source, destination));
                     tokio::select! {
-                        _ = forward_bytes(inbound.0, outbound.1, cuts.clone(), pair) => None::<()>,
-                        _ = forward_bytes(outbound.0, inbound.1, cuts, pair) => None,
+                        _ = forward_bytes(inbound.0, outbound.1, cuts.clone(), pair, &link) => None::<()>,
+                        _ = forward_bytes(outbound.0, inbound.1, cuts, pair, &link) => None,
                         _ = is_running.wait_for(|is_running| !is_running) => None,
                     }
                 });

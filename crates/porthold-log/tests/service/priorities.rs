@@ -1,7 +1,11 @@
-//! Readers leave the leader to the appends while a follower can serve them.
+//! Readers leave the leader to the appends, and add no load to a congested link.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use porthold_core::{LogIndex, LogService, Lsn, PageChangesRequest, PageId, Priority};
+use tokio::time::Instant;
 
 use crate::cluster::{CLIENT, TestCluster, create_deadline, wait_until};
 use crate::history::History;
@@ -53,4 +57,24 @@ async fn per_page_reads_use_the_leader_only_without_a_follower() {
     assert!(leader_count < READ_COUNT / 6, "the leader served {leader_count} reads");
     followers.iter().for_each(|follower| cluster.cut_link(CLIENT, *follower));
     read_changes().await;
+}
+
+/// Invariant 14: each new connection would send its handshakes through the same queue.
+#[tokio::test]
+async fn status_reads_keep_their_connection_on_a_slow_link() {
+    const READ_COUNT: u64 = 6;
+    let cluster = TestCluster::start_with_stable_leader().await;
+    cluster.client_link.delay_ms.store(200, Ordering::Relaxed);
+    let log = cluster.connect("page-0");
+    // The caller gives up before the connection is established.
+    log.read_status(Instant::now() + Duration::from_millis(250)).await.unwrap_err();
+    log.read_status(create_deadline()).await.unwrap();
+    let count_connections = || cluster.client_link.connection_count.load(Ordering::Relaxed);
+    let earlier_count = count_connections();
+    for _ in 0..READ_COUNT {
+        log.read_status(create_deadline()).await.unwrap();
+    }
+    // One reconnection opens up to two connections to each of the three nodes.
+    let connection_count = count_connections() - earlier_count;
+    assert!(connection_count < 3 * READ_COUNT, "opened {connection_count} connections");
 }
