@@ -198,7 +198,8 @@ impl Subscription {
         }
         self.source = None;
         *self.shared.parent.lock() = None;
-        self.start_search(|index| index != failed_index, Lsn(0));
+        // Only later ones, so that relays which accept and then fail lead to the log in the end.
+        self.start_search(|index| index > failed_index, Lsn(0));
         Ok(())
     }
 

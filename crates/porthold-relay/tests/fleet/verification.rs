@@ -40,15 +40,28 @@ async fn rejects_a_gap() {
     .await;
 }
 
+fn change_epoch_id(mut message: RelayMessage) -> Option<RelayMessage> {
+    if let RelayMessage::Records { end, .. } = &mut message {
+        end.epoch_id = EpochId(!end.epoch_id.0);
+    }
+    Some(message)
+}
+
 #[tokio::test(start_paused = true)]
 async fn rejects_records_of_another_history() {
-    check_rejected(|mut message| {
-        if let RelayMessage::Records { end, .. } = &mut message {
-            end.epoch_id = EpochId(!end.epoch_id.0);
+    check_rejected(change_epoch_id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn does_not_alternate_between_relays_whose_records_it_rejects() {
+    for faulty_count in [2, 3] {
+        let fleet = Fleet::start(15).await;
+        for index in 0..faulty_count {
+            *fleet.get_member(index).interface.filter.lock() = Some(Box::new(change_epoch_id));
         }
-        Some(message)
-    })
-    .await;
+        fleet.write_commits(SECOND).await;
+        assert!(fleet.verify_members(&[]).await < Duration::from_millis(300));
+    }
 }
 
 /// The lost records are of the epoch that is the newest after the restore too.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use porthold_client::LogClient;
 use porthold_cluster::Cluster;
-use porthold_config::ClusterConfig;
-use porthold_core::{Deadline, Error, LogService, WriterIdentity};
+use porthold_config::{ClusterConfig, Role};
+use porthold_core::{Deadline, Error, LogService, Lsn, WriterIdentity};
 use porthold_net::{Credentials, Transport};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -136,6 +136,36 @@ fn enforces_tokens_over_tls_on_every_port() {
     }
     assert!(workspace.run(&format!("export {TARGET} backup")).starts_with("Wrote 1 pages"));
     workspace.run(&format!("promote {TARGET} replica-0"));
+}
+
+#[test]
+fn gives_a_read_only_client_no_more_access_through_a_relay_or_a_follower() {
+    let mut deployment = Deployment::init("--secure");
+    deployment.workspace.run("credentials");
+    let reader = Transport::new(deployment.create_client("reader", &deployment.read_token()));
+    let writer = Transport::new(deployment.load_credentials("cluster.toml"));
+    deployment.create_database();
+    let config = deployment.load_config();
+    let unanswered = TcpListener::bind("127.0.0.1:0").unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let address = &config.find_node("replica-0").unwrap().admin_address;
+        writer.connect_framed(address, config.database).await.unwrap();
+        let refusal = reader.connect_framed(address, config.database).await.map(drop);
+        assert!(matches!(refusal, Err(Error::Unauthorized(_))), "{refusal:?}");
+
+        // One of the nodes that this hides is the leader.
+        for (index, _) in config.nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Log)
+        {
+            let mut config = config.clone();
+            config.nodes[index].address = unanswered.local_addr().unwrap().to_string();
+            let log = LogClient::new(Arc::new(config), reader.clone(), "test").unwrap();
+            // A leader that believed this observation would stop, as after a loss of records.
+            log.report_durable_lsn("page-0", Lsn(1 << 40));
+            log.read_status(Deadline::now() + Duration::from_secs(30)).await.unwrap();
+        }
+    });
+    deployment.commit_addition("first", 5);
+    deployment.workspace.wait_until_running(TARGET);
 }
 
 #[test]
