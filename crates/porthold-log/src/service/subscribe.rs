@@ -25,16 +25,24 @@ const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy)]
 struct WakeupInterval {
     per_subscriber: Duration,
+    /// For each KiB of records that the last wakeup released.
+    per_kibibyte: Duration,
     max: Duration,
 }
 
-/// A message costs about 50 us of processor time, so fan-out takes at most about one core, and a
-/// lone subscriber never waits.
-const PROMPT_WAKEUPS: WakeupInterval =
-    WakeupInterval { per_subscriber: Duration::from_micros(50), max: Duration::from_millis(2) };
+/// A message costs each end up to 50 us of processor time. So fan-out takes at most about one core,
+/// and above 4 MB/s the interval grows to its limit, while a slower log is hardly delayed.
+const PROMPT_WAKEUPS: WakeupInterval = WakeupInterval {
+    per_subscriber: Duration::from_micros(50),
+    per_kibibyte: Duration::from_micros(250),
+    max: Duration::from_millis(2),
+};
 /// For page nodes whose images are rolled forward: 2,000 messages a second, up to 16 subscribers.
-const BATCHED_WAKEUPS: WakeupInterval =
-    WakeupInterval { per_subscriber: Duration::from_micros(500), max: Duration::from_millis(8) };
+const BATCHED_WAKEUPS: WakeupInterval = WakeupInterval {
+    per_subscriber: Duration::from_micros(500),
+    per_kibibyte: Duration::ZERO,
+    max: Duration::from_millis(8),
+};
 
 /// What a subscription carries.
 #[derive(Clone, Copy)]
@@ -72,8 +80,10 @@ async fn release_commits(
     let mut next_wakeup = Instant::now();
     while commits.changed().await.is_ok() {
         poll_fn(|context| timer.poll_until(context, next_wakeup)).await;
-        subscribers.send_replace(*commits.borrow_and_update());
-        let delay = interval.per_subscriber * subscribers.receiver_count() as u32;
+        let end_lsn = *commits.borrow_and_update();
+        let released_bytes = end_lsn.0.saturating_sub(subscribers.send_replace(end_lsn).0);
+        let delay = (interval.per_subscriber * subscribers.receiver_count() as u32)
+            .max(interval.per_kibibyte.mul_f64(released_bytes as f64 / 1024.0));
         next_wakeup = Instant::now() + delay.min(interval.max);
     }
 }
