@@ -77,6 +77,8 @@ struct AdmissionState {
     /// The moving average of successful fetches.
     latency_seconds: f64,
     last_overload: Option<Instant>,
+    /// When the limit was last lowered for replay, and to what. It then at most doubles each second.
+    throttle: Option<(Instant, f64)>,
     retry_tokens: f64,
     wait_count: usize,
     last_wait_progress: Instant,
@@ -171,6 +173,11 @@ impl AdmissionState {
             let increase = if self.is_overloaded(now) { 1.0 / self.limit } else { 0.25 };
             self.limit = (self.limit + increase).min(MAX_LIMIT);
         }
+        if let Some((time, limit)) = self.throttle {
+            let ceiling = limit * (now - time).as_secs_f64().exp2();
+            self.limit = self.limit.min(ceiling);
+            self.throttle.take_if(|_| ceiling > MAX_LIMIT);
+        }
     }
 
     /// Successes raise the limit only while it binds, so a lull must restore it for the next burst.
@@ -202,6 +209,7 @@ impl Admission {
             queued_counts: [0; 3],
             latency_seconds: 0.003,
             last_overload: None,
+            throttle: None,
             retry_tokens: MAX_RETRY_TOKENS,
             wait_count: 0,
             last_wait_progress: Instant::now(),
@@ -353,11 +361,12 @@ impl Admission {
 
     /// Halves the limit as after a refusal, if fetches are queueing.
     pub(crate) fn throttle_fetches(&self) {
-        let mut state = self.state.lock();
-        if state.latency_seconds > THROTTLED_LATENCY_SECONDS && state.slot_count as f64 > MIN_LIMIT
-        {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let is_repeated = state.throttle.is_some_and(|(time, _)| now < time + OVERLOAD_MEMORY);
+        let threshold_seconds = THROTTLED_LATENCY_SECONDS / if is_repeated { 2.0 } else { 1.0 };
+        if state.latency_seconds > threshold_seconds && state.slot_count as f64 >= MIN_LIMIT {
             state.limit = (state.limit.min(state.slot_count as f64) / 2.0).max(MIN_LIMIT);
-            state.last_overload = Some(Instant::now());
+            (state.last_overload, state.throttle) = (Some(now), Some((now, state.limit)));
         }
     }
 
