@@ -13,6 +13,10 @@ use crate::queue_delay::DrainRate;
 
 /// A batch stops accepting records at this size. One record may exceed it.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// A batch of this size is sent however many appends are unacknowledged. Each hop stores a whole
+/// batch before it forwards it, so large ones leave every link but one idle.
+/// See `journal/append-pipelining.md`.
+const STREAMED_BATCH_BYTES: u64 = 16 << 10;
 
 /// Consecutive records that share one append.
 pub(crate) struct Batch {
@@ -134,7 +138,8 @@ impl AppendQueue {
     }
 
     pub fn can_send_batch(&self) -> bool {
-        self.has_unsent_batch() && self.has_free_append()
+        self.has_unsent_batch()
+            && (self.has_free_append() || self.end_lsn.0 - self.sent_lsn.0 >= STREAMED_BATCH_BYTES)
     }
 
     fn has_unsent_batch(&self) -> bool {

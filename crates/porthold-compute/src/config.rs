@@ -59,7 +59,7 @@ pub struct ComputeConfig {
     /// The bytes of unacknowledged records at which new commits get `Overloaded`. So do those that
     /// would wait for the log for half of their timeout.
     pub max_bytes_in_flight: usize,
-    /// The most unacknowledged appends. Commits that arrive beyond it share the next append.
+    /// With this many appends unacknowledged, commits share the next one, up to 16 KiB.
     pub max_appends_in_flight: usize,
     /// The distance from the log's end beyond which a replica skips ahead instead of replaying.
     pub max_replay_lag_bytes: u64,

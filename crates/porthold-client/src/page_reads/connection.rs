@@ -34,6 +34,7 @@ const FULL_FRAME_REQUESTS: usize = 64;
 const MAX_FRAME_REQUESTS: usize = 1024;
 /// A shorter batch interval saves less than its timer costs.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(100);
+const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(1);
 
 pub(super) async fn maintain_connection(
     lane: Arc<Lane>,
@@ -190,12 +191,13 @@ impl<'a> Connection<'a> {
             self.round_trip = (self.round_trip * 15 + sample) / 16;
         }
         (self.unheard_ticks, self.silent_ticks) = (0, 0);
+        let is_distant = self.round_trip >= DISTANT_ROUND_TRIP;
         let is_leader = self.role == Role::Log
             && self.lane.observation.as_ref().is_some_and(|log| log.is_leader(self.index));
         self.lane.update_progress(|dispatcher, now| {
             let health = &mut dispatcher.router.nodes[self.index];
             (health.last_heard, health.refusal) = (Some(now), None);
-            health.is_leader = is_leader;
+            (health.is_leader, health.is_distant) = (is_leader, is_distant);
             dispatcher.handle_progress(self.index, header.progress, now);
             self.replies
                 .drain(..)

@@ -1,5 +1,6 @@
 //! The dispatcher against two simulated nodes, in virtual time.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -27,10 +28,18 @@ struct Outcome {
 /// Submits one request at each step. `respond` gets the node and the step, and returns the delay to
 /// add to the usual 1 to 5 ms, or the error to reply with.
 fn simulate(respond: impl Fn(usize, usize) -> Result<Duration>) -> Outcome {
+    simulate_at_distance(false, respond)
+}
+
+fn simulate_at_distance(
+    is_distant: bool,
+    respond: impl Fn(usize, usize) -> Result<Duration>,
+) -> Outcome {
     let (mut now, mut random) = (Instant::now(), SmallRng::seed_from_u64(1));
     let router = Router::new(["page-0".into(), "page-1".into()].into_iter(), now);
     let mut dispatcher = Dispatcher::new(router, now);
     (0..2).for_each(|node| dispatcher.handle_progress(node, Some(Progress::default()), now));
+    dispatcher.router.nodes.iter_mut().for_each(|node| node.is_distant = is_distant);
     let (mut replies, mut in_flight) = (BTreeMap::new(), Vec::new());
     let (mut latencies, mut errors, mut attempt_counts) = (Vec::new(), Vec::new(), [0; 2]);
     for step in 0.. {
@@ -99,6 +108,23 @@ fn hedges_around_a_paused_node() {
     assert_eq!(outcome.errors, []);
     assert!(outcome.latencies[REQUEST_COUNT - 1] < Duration::from_millis(12));
     assert!(outcome.counters.hedges < 100, "{:?}", outcome.counters);
+}
+
+#[test]
+fn distant_nodes_take_long_even_turns_and_a_paused_one_loses_its_turn() {
+    let (last_node, switch_count) = (Cell::new(0), Cell::new(0));
+    let outcome = simulate_at_distance(true, |node, _| {
+        switch_count.set(switch_count.get() + usize::from(last_node.replace(node) != node));
+        Ok(Duration::ZERO)
+    });
+    assert!(switch_count.get() < REQUEST_COUNT / 50, "switch_count={switch_count:?}");
+    assert!(outcome.attempt_counts[0].abs_diff(outcome.attempt_counts[1]) < REQUEST_COUNT / 50);
+
+    let outcome = simulate_at_distance(true, |node, step| {
+        Ok(Duration::from_secs(60) * u32::from(node == 0 && step > REQUEST_COUNT / 4))
+    });
+    assert_eq!(outcome.errors, []);
+    assert!(outcome.latencies[REQUEST_COUNT - 1] < Duration::from_millis(12));
 }
 
 #[test]

@@ -14,6 +14,8 @@ const MAX_STRIKES: u8 = 8;
 const PROBE_PERIOD: u64 = 256;
 /// Requests join a node's unsent batch up to this size, since a write costs more than a fetch.
 const MAX_SHARED_BATCH: usize = 16;
+/// A distant node gets this many requests in a row, so that they and their replies share packets.
+const TURN_REQUESTS: u32 = 64;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
 
 /// A set of a group's nodes, by index.
@@ -57,6 +59,8 @@ pub(super) struct NodeHealth {
     pub unsent_count: usize,
     /// Whether the node leads the log, and so gets requests only if no follower serves them well.
     pub is_leader: bool,
+    /// Whether its round trip is long enough for frames to be delayed.
+    pub is_distant: bool,
     strikes: u8,
 }
 
@@ -93,6 +97,8 @@ pub(super) struct Router {
     /// The next value of `settled_lsn`, and when it was taken.
     settling: (Lsn, Instant),
     choice_count: u64,
+    /// The node that had the last first attempt, and how many in a row.
+    turn: (usize, u32),
 }
 
 impl Router {
@@ -103,6 +109,7 @@ impl Router {
             settled_lsn: Lsn(0),
             settling: (Lsn(0), now),
             choice_count: 0,
+            turn: (0, TURN_REQUESTS),
         }
     }
 
@@ -149,13 +156,14 @@ impl Router {
     }
 
     /// Returns the suitable node outside `excluded` that has the fewest unanswered requests, which
-    /// spreads load evenly and keeps it off a paused node. A node with a small unsent batch comes
-    /// first, and slow nodes come last.
+    /// spreads load evenly and keeps it off a paused node. A distant node keeps its turn, a
+    /// node with a small unsent batch comes next, and slow nodes come last.
     pub fn choose_node(&mut self, need_lsn: Lsn, excluded: NodeSet) -> Option<usize> {
         self.choice_count += 1;
         let is_probe = self.choice_count.is_multiple_of(PROBE_PERIOD);
         let node_count = self.nodes.len();
-        (0..node_count)
+        let (turn_node, turn_length) = self.turn;
+        let choice = (0..node_count)
             .map(|index| (index + self.choice_count as usize) % node_count)
             .filter(|&node| !excluded.contains(node) && self.is_suitable(node, need_lsn))
             .min_by_key(|&node| {
@@ -166,7 +174,14 @@ impl Router {
                     true => 2,
                 };
                 let has_open_batch = (1..MAX_SHARED_BATCH).contains(&health.unsent_count);
-                (rank, health.is_leader, !has_open_batch, health.unanswered_count)
-            })
+                let has_turn =
+                    health.is_distant && node == turn_node && turn_length < TURN_REQUESTS;
+                (rank, health.is_leader, !has_turn, !has_open_batch, health.unanswered_count)
+            })?;
+        if excluded.is_empty() {
+            self.turn =
+                (choice, if choice == turn_node { turn_length % TURN_REQUESTS + 1 } else { 1 });
+        }
+        Some(choice)
     }
 }

@@ -19,14 +19,16 @@ fn limit_log_rate(primary: &Node, commits_per_second: Arc<AtomicU64>) {
     let log = primary.log.clone();
     log.gates().append.requests.hold_all();
     tokio::spawn(async move {
+        // What an append leaves of a tick's bytes goes to the next one.
+        let mut credit_bytes = 0;
         loop {
             let append = log.gates().append.requests.wait_for_held().await;
-            let mut unsent_bytes = append.message.bytes.len() as u64;
-            while unsent_bytes > 0 {
+            let length = append.message.bytes.len() as u64;
+            while credit_bytes < length {
                 sleep(Duration::from_millis(10)).await;
-                let sent_bytes = commits_per_second.load(Ordering::Relaxed) * RECORD_BYTES / 100;
-                unsent_bytes = unsent_bytes.saturating_sub(sent_bytes);
+                credit_bytes += commits_per_second.load(Ordering::Relaxed) * RECORD_BYTES / 100;
             }
+            credit_bytes -= length;
             append.release();
         }
     });

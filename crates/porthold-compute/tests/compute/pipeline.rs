@@ -49,6 +49,18 @@ async fn hot_page_does_not_wait_for_the_log_and_shares_appends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn records_stream_to_the_log_in_small_appends_while_none_is_acknowledged() {
+    let primary = Cluster::new().start_primary().await;
+    primary.log.gates().append.replies.hold_all();
+    let write = [Operation::Write { page: PageId(1), offset: 0, bytes: vec![7; 4096].into() }];
+    for index in 0..104 {
+        primary.submit_commit(&index.to_string(), &write).await;
+        run_until_idle().await;
+    }
+    assert_eq!(primary.get_metric("appends_total"), 4 + 100 / 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_fetch_delays_no_other_commit_and_misses_no_change() {
     let write_then_discard = [vec![create_write(1, 50)], vec![create_discard(0, 9)]];
     let discard_then_write = [vec![create_discard(0, 9)], vec![create_write(1, 50)]];
