@@ -16,6 +16,8 @@ was saturated. **It was wrong:** a profile of the whole machine showed 6.7 idle 
 
 ## Page sets
 
+The arrays chosen here were later replaced: see `page-sets.md`.
+
 | Option | Cost for 2 GiB of filler | Verdict |
 |---|---|---|
 | Insert into the window index | 2.1 s, from the profile | Kept for small sets, and beyond the budget |
