@@ -70,6 +70,14 @@ impl History {
 
     /// Starts loading what the first lookup of `page` reads.
     pub(crate) fn prefetch_page(&self, page: PageId) {
+        self.prefetch_records(page);
+        if let LastWrittenIndex::Window(window) = &self.index {
+            window.prefetch_bucket(page);
+        }
+    }
+
+    /// Starts loading what [`Self::list_records_after`] usually reads.
+    pub(crate) fn prefetch_records(&self, page: PageId) {
         self.tail.prefetch_head(page);
     }
 

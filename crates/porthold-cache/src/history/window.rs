@@ -233,15 +233,17 @@ impl WindowIndex {
     pub(crate) fn insert_batch(&mut self, changes: impl Iterator<Item = (PageId, Lsn)> + Clone) {
         let floor = self.floor;
         let changes = changes.filter(|&(_, lsn)| lsn > floor);
-        for (page, _) in changes.clone() {
-            let bytes = bytemuck::bytes_of(&self.get_buckets()[self.locate_page(page).0]);
-            bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
-        }
+        changes.clone().for_each(|(page, _)| self.prefetch_bucket(page));
         for (page, lsn) in changes {
             let (index, tag) = self.locate_page(page);
             bytemuck::cast_slice_mut::<_, Bucket>(&mut self.memory)[index]
                 .insert(tag, lsn.0, floor.0);
         }
+    }
+
+    pub(crate) fn prefetch_bucket(&self, page: PageId) {
+        let bytes = bytemuck::bytes_of(&self.get_buckets()[self.locate_page(page).0]);
+        bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
     }
 
     /// Returns an LSN at or above the last inserted change to `page`.

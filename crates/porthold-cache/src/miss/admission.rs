@@ -13,8 +13,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
+use parking_lot::MutexGuard;
 use porthold_core::{Error, PageId, PageService, Priority, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -63,6 +67,8 @@ pub(crate) struct Admission {
     state: Mutex<AdmissionState>,
     pages: Arc<dyn PageService>,
     shard_count: usize,
+    /// Set under the lock when a fetch queues. While it is clear, admitting a read needs no lock.
+    may_have_queue: CachePadded<AtomicBool>,
     waiting_misses: Budget,
     /// The bytes of the tail's records that loads have copied.
     copied_records: Budget,
@@ -219,6 +225,7 @@ impl Admission {
             state,
             pages,
             shard_count,
+            may_have_queue: CachePadded::default(),
             waiting_misses: Budget::default(),
             copied_records: Budget::default(),
         }
@@ -257,8 +264,12 @@ impl Admission {
         pages: impl Iterator<Item = PageId>,
         options: ReadOptions,
     ) -> Result<()> {
+        if !self.may_have_queue.load(Relaxed) {
+            return Ok(());
+        }
         let state = self.state.lock();
-        if state.count_queued(options.priority) == 0 {
+        if state.count_queued(Priority::Prefetch) == 0 {
+            self.may_have_queue.store(false, Relaxed);
             return Ok(());
         }
         let count_ahead =
@@ -272,15 +283,8 @@ impl Admission {
         if delay_seconds > max_delay.as_secs_f64() { Err(REFUSAL) } else { Ok(()) }
     }
 
-    /// Takes a slot if one is free. The caller must pass it to [`Self::complete_fetch`] once.
-    pub(super) fn try_acquire_slot(
-        &self,
-        page: PageId,
-        options: ReadOptions,
-        now: Instant,
-    ) -> Option<Grant> {
-        let shard = self.locate_shard(page);
-        self.state.lock().try_acquire_slot(shard, options.priority, now)
+    pub(super) fn lock_slots(&self) -> LockedSlots<'_> {
+        LockedSlots { admission: self, state: self.state.lock() }
     }
 
     /// Waits for a slot. Returns `None` at the deadline. Cancel safe.
@@ -303,6 +307,7 @@ impl Admission {
             let (sender, receiver) = oneshot::channel();
             state.shards[shard].queues[index].push_back(sender);
             state.queued_counts[index] += 1;
+            self.may_have_queue.store(true, Relaxed);
             receiver
         };
         let kind = PermitKind::Slot { shard };
@@ -324,39 +329,6 @@ impl Admission {
         }
         state.wait_count += 1;
         Ok(Permit::new(self, PermitKind::Wait))
-    }
-
-    /// Releases `grant` and records its fetch's `result`. Returns the delay before a retry, if the
-    /// fetch should be retried.
-    pub(super) fn complete_fetch<T>(
-        &self,
-        Grant { kind, start }: Grant,
-        result: &Result<T>,
-        options: ReadOptions,
-        now: Instant,
-    ) -> Option<Duration> {
-        let mut state = self.state.lock();
-        let mut retry_delay = None;
-        match (kind, result) {
-            (PermitKind::Slot { .. }, Ok(_)) => state.record_success(now - start, now),
-            (PermitKind::Wait, Ok(_)) if now < start + STALL_THRESHOLD => {
-                state.last_wait_progress = now;
-            }
-            // A service refuses prefetches as soon as it has no spare capacity: that is not overload.
-            (PermitKind::Slot { .. }, Err(Error::Overloaded { .. }))
-                if options.priority != Priority::Prefetch =>
-            {
-                state.record_overload(start, now);
-                let delay = Duration::from_micros(state.random.random_range(1000..5000));
-                if state.retry_tokens >= 1.0 && now + delay < options.deadline {
-                    state.retry_tokens -= 1.0;
-                    retry_delay = Some(delay);
-                }
-            }
-            _ => {}
-        }
-        state.release(kind);
-        retry_delay
     }
 
     /// Halves the limit as after a refusal, if fetches are queueing.
@@ -386,6 +358,57 @@ impl Admission {
             ("cache_waiting_misses", self.waiting_misses.get_used_amount() as f64),
         ];
         output.extend(gauges.map(|(name, value)| (name.into(), value)));
+    }
+}
+
+/// One hold of admission's lock, for a batch of fetches.
+pub(super) struct LockedSlots<'a> {
+    admission: &'a Admission,
+    state: MutexGuard<'a, AdmissionState>,
+}
+
+impl LockedSlots<'_> {
+    /// Takes a slot if one is free. The caller must pass it to [`Self::complete_fetch`] once.
+    pub(super) fn try_acquire_slot(
+        &mut self,
+        page: PageId,
+        priority: Priority,
+        now: Instant,
+    ) -> Option<Grant> {
+        self.state.try_acquire_slot(self.admission.locate_shard(page), priority, now)
+    }
+
+    /// Releases `grant` and records its fetch's `result`. Returns the delay before a retry, if the
+    /// fetch should be retried.
+    pub(super) fn complete_fetch<T>(
+        &mut self,
+        Grant { kind, start }: Grant,
+        result: &Result<T>,
+        options: ReadOptions,
+        now: Instant,
+    ) -> Option<Duration> {
+        let state = &mut *self.state;
+        let mut retry_delay = None;
+        match (kind, result) {
+            (PermitKind::Slot { .. }, Ok(_)) => state.record_success(now - start, now),
+            (PermitKind::Wait, Ok(_)) if now < start + STALL_THRESHOLD => {
+                state.last_wait_progress = now;
+            }
+            // A service refuses prefetches as soon as it has no spare capacity: that is not overload.
+            (PermitKind::Slot { .. }, Err(Error::Overloaded { .. }))
+                if options.priority != Priority::Prefetch =>
+            {
+                state.record_overload(start, now);
+                let delay = Duration::from_micros(state.random.random_range(1000..5000));
+                if state.retry_tokens >= 1.0 && now + delay < options.deadline {
+                    state.retry_tokens -= 1.0;
+                    retry_delay = Some(delay);
+                }
+            }
+            _ => {}
+        }
+        state.release(kind);
+        retry_delay
     }
 }
 
@@ -430,13 +453,14 @@ impl<'a> Permit<'a> {
         Self { admission, grant: Some(Grant { kind, start: Instant::now() }) }
     }
 
-    /// As [`Admission::complete_fetch`].
+    /// As [`LockedSlots::complete_fetch`].
     pub(super) fn complete<T>(
         mut self,
         result: &Result<T>,
         options: ReadOptions,
     ) -> Option<Duration> {
-        self.admission.complete_fetch(self.grant.take()?, result, options, Instant::now())
+        let now = Instant::now();
+        self.admission.lock_slots().complete_fetch(self.grant.take()?, result, options, now)
     }
 }
 

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use futures::StreamExt;
+use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use porthold_core::{Lsn, PageId, Result};
-use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::flight::{Load, SharedLoad};
 use super::inbox::{Inbox, Outcome, Selection};
 use super::load::LoadPlan;
 use super::sharing::{JoinOutcome, JoinPolicy, LoadTerms, wait_for_shared_load};
-use super::slab::Fetch;
+use super::slab::{Fetch, FetchList};
 use crate::cache::State;
 use crate::eviction::Placement;
 use crate::metrics::Counter;
@@ -36,6 +36,10 @@ impl Miss<'_> {
         self.output.copy_from_slice(bytes);
         *self.page_lsn = page_lsn;
     }
+}
+
+fn take_miss<'a>(misses: &mut [Option<Miss<'a>>], index: usize) -> Miss<'a> {
+    misses[index].take().expect("a miss has one wait")
 }
 
 /// What one attempt of a miss found under the lock.
@@ -64,14 +68,22 @@ pub(crate) struct MissReader<'a> {
 impl MissReader<'_> {
     /// Serves at most [`MAX_BATCH_MISSES`] `misses`, each of which must be `Some`. Cancel safe.
     pub(crate) async fn read_misses(self, misses: &mut [Option<Miss<'_>>]) -> Result<()> {
+        let (inbox, waits) = self.start_misses(misses);
+        // This makes one allocation, or none if every miss is in the slab.
+        let waits = try_join_all(
+            waits.into_iter().map(|(index, wait)| self.finish_miss(take_miss(misses, index), wait)),
+        );
+        try_join(waits, self.receive_results(inbox, misses)).await.map(drop)
+    }
+
+    /// Serves the `misses` that went to the slab.
+    async fn receive_results(
+        self,
+        mut inbox: Option<Arc<Inbox>>,
+        misses: &mut [Option<Miss<'_>>],
+    ) -> Result<()> {
         // Most reads need no future, and the set allocates.
         let mut waits = None::<FuturesUnordered<_>>;
-        let create_wait = |miss: &mut Option<_>, wait| {
-            self.finish_miss(miss.take().expect("a miss has one wait"), wait)
-        };
-        let mut inbox = self.start_misses(misses, |miss, wait| {
-            waits.get_or_insert_default().push(create_wait(miss, wait));
-        });
         poll_fn(|context| {
             inbox.take_if(|inbox| {
                 inbox.drain_results(context.waker(), |results| {
@@ -84,7 +96,7 @@ impl MissReader<'_> {
                             }
                             Outcome::Unfinished(load, selection) => {
                                 let wait = Wait { load, selection, joined_terms: None };
-                                let wait = create_wait(&mut misses[index], wait);
+                                let wait = self.finish_miss(take_miss(misses, index), wait);
                                 waits.get_or_insert_default().push(wait);
                             }
                         }
@@ -102,31 +114,26 @@ impl MissReader<'_> {
     }
 
     /// Makes the first attempt of each miss. Returns the inbox of those that went to the slab, and
-    /// passes to `push_wait` those that need a future.
-    fn start_misses<'a>(
+    /// the others' waits with their indexes.
+    fn start_misses(
         self,
-        misses: &mut [Option<Miss<'a>>],
-        mut push_wait: impl FnMut(&mut Option<Miss<'a>>, Wait),
-    ) -> Option<Arc<Inbox>> {
+        misses: &mut [Option<Miss<'_>>],
+    ) -> (Option<Arc<Inbox>>, Vec<(usize, Wait)>) {
         let (cache, now) = (self.snapshot.cache, Instant::now());
         let shared = &*cache.0;
         let may_use_slab = shared.fetches.is_supported() && now < self.options.deadline;
-        let (mut fetches, mut waits) = (SmallVec::<[Fetch; 6]>::new(), Vec::new());
+        let (mut fetches, mut waits) = (FetchList::new(), Vec::new());
         let mut state = shared.state.lock();
         // Otherwise each miss would wait for memory in turn.
-        misses.iter().flatten().skip(1).for_each(|miss| state.history.prefetch_page(miss.page));
+        misses.iter().flatten().for_each(|miss| state.history.prefetch_page(miss.page));
         for (miss_index, miss) in misses.iter_mut().enumerate() {
             let miss = miss.as_mut().expect("no miss has begun");
             match self.begin_attempt(&mut state, miss, JoinPolicy::Any, now) {
                 Attempt::Hit => {}
                 Attempt::Joined(wait) => waits.push((miss_index, wait)),
                 Attempt::Started(load, selection) => {
-                    if may_use_slab
-                        && load.plan.is_single_fetch(shared)
-                        && let Some(grant) =
-                            shared.admission.try_acquire_slot(miss.page, self.options, now)
-                    {
-                        fetches.push(Fetch { load, grant, selection, miss_index });
+                    if may_use_slab && load.plan.is_single_fetch(shared) {
+                        fetches.push(Fetch { load, selection, miss_index });
                     } else {
                         waits.push((miss_index, self.start_future(&mut state, load, selection)));
                     }
@@ -134,8 +141,9 @@ impl MissReader<'_> {
             }
         }
         drop(state);
-        waits.into_iter().for_each(|(index, wait)| push_wait(&mut misses[index], wait));
-        (!fetches.is_empty()).then(|| shared.fetches.start_fetches(shared, fetches.drain(..)))
+        let inbox =
+            (!fetches.is_empty()).then(|| shared.fetches.start_fetches(cache, &mut fetches, now));
+        (inbox, waits)
     }
 
     fn start_future(self, state: &mut State, load: Load, selection: Selection) -> Wait {

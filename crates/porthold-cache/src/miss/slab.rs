@@ -2,7 +2,7 @@
 //! replies to a sink, which installs them in batches. See `journal/miss-slab.md`.
 //!
 //! A fetch in the slab keeps its slot until the service ends it, and is installed even if its read
-//! was cancelled. One that must be retried leaves the slab and continues as a future.
+//! was cancelled. One that must queue for a slot or be retried continues as a future.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use porthold_core::{Error, FetchSink, PageImage, Result};
 use slab::Slab;
 use smallvec::SmallVec;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::admission::Grant;
@@ -22,22 +23,24 @@ use crate::cache::{Shared, State};
 use crate::metrics::Counter;
 use crate::sync::Mutex;
 
-/// Images installed for each hold of the state lock. Other threads spin for this long.
-const INSTALL_BATCH_LENGTH: usize = 8;
+/// Replies handled for each hold of a lock. Other threads spin while their images are installed.
+const BATCH_LENGTH: usize = 8;
 
-/// A load that has its slot, and the miss that started it.
+/// A load, and the miss that started it.
 pub(super) struct Fetch {
     pub(super) load: Load,
-    pub(super) grant: Grant,
     pub(super) selection: Selection,
     pub(super) miss_index: usize,
 }
+
+pub(super) type FetchList = SmallVec<[Fetch; 6]>;
 
 struct Entry {
     /// A sequence number in the high half and the slab index in the low half, so that a result which
     /// arrives twice matches no later fetch.
     tag: u64,
     fetch: Fetch,
+    grant: Grant,
     inbox: Weak<Inbox>,
 }
 
@@ -48,10 +51,10 @@ struct Entries {
 }
 
 impl Entries {
-    fn insert(&mut self, fetch: Fetch, inbox: Weak<Inbox>) -> u64 {
+    fn insert(&mut self, fetch: Fetch, grant: Grant, inbox: Weak<Inbox>) -> u64 {
         self.sequence_number = self.sequence_number.wrapping_add(1);
         let tag = u64::from(self.sequence_number) << 32 | self.slab.vacant_key() as u64;
-        self.slab.insert(Entry { tag, fetch, inbox });
+        self.slab.insert(Entry { tag, fetch, grant, inbox });
         tag
     }
 
@@ -62,6 +65,7 @@ impl Entries {
 }
 
 pub(crate) struct FetchSlab {
+    /// Taken after admission's lock.
     entries: Mutex<Entries>,
     sink: Arc<dyn FetchSink>,
     /// Cleared when the page service turns out to have no `start_fetch`.
@@ -82,18 +86,27 @@ impl FetchSlab {
     /// lock, because the sink may run at once.
     pub(super) fn start_fetches(
         &self,
-        shared: &Shared,
-        fetches: impl ExactSizeIterator<Item = Fetch>,
+        cache: &Cache,
+        fetches: &mut FetchList,
+        now: Instant,
     ) -> Arc<Inbox> {
-        let inbox = Arc::new(Inbox::new(fetches.len()));
-        let mut requests = SmallVec::<[_; 8]>::new();
-        let mut entries = self.entries.lock();
-        for fetch in fetches {
+        let (shared, inbox) = (&*cache.0, Arc::new(Inbox::new(fetches.len())));
+        let (mut requests, mut queued) = (SmallVec::<[_; 8]>::new(), Vec::new());
+        let (mut slots, mut entries) = (shared.admission.lock_slots(), self.entries.lock());
+        for fetch in fetches.drain(..) {
             let plan = &fetch.load.plan;
             let (request, range) = (create_request(plan, plan.required_lsn), plan.fragment.clone());
-            requests.push((request, range, entries.insert(fetch, Arc::downgrade(&inbox))));
+            match slots.try_acquire_slot(request.page, request.priority, now) {
+                Some(grant) => requests.push((
+                    request,
+                    range,
+                    entries.insert(fetch, grant, Arc::downgrade(&inbox)),
+                )),
+                None => queued.push(fetch),
+            }
         }
-        drop(entries);
+        drop((entries, slots));
+        queued.into_iter().for_each(|fetch| continue_as_future(cache, fetch, Some(&inbox), None));
         for (request, range, tag) in requests.drain(..) {
             if shared.services.pages.start_fetch(request, range, &self.sink, tag) {
                 shared.metrics.add(Counter::Fetches, 1);
@@ -112,87 +125,122 @@ struct Sink(Weak<Shared>);
 impl FetchSink for Sink {
     fn complete_fetches(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
         let Some(cache) = self.0.upgrade().map(Cache) else { return results.for_each(drop) };
-        let mut results = results.fuse().peekable();
-        while results.peek().is_some() {
-            complete_batch(&cache, results.by_ref().take(INSTALL_BATCH_LENGTH));
+        loop {
+            let mut batch: SmallVec<[_; BATCH_LENGTH]> = results.take(BATCH_LENGTH).collect();
+            let is_last = batch.len() < BATCH_LENGTH;
+            complete_batch(&cache, &mut batch);
+            if is_last {
+                return;
+            }
         }
     }
 }
 
-/// Ends a batch of fetches with one hold of the state lock, or none if all are fragments.
-fn complete_batch(cache: &Cache, results: impl Iterator<Item = (u64, Result<PageImage>)>) {
+/// A load that has its final result.
+struct FinishedLoad {
+    entry: Entry,
+    result: Result<PageImage>,
+    block_sum: Option<u64>,
+    subscriber: Option<oneshot::Sender<SharedLoad>>,
+}
+
+/// Ends a batch of fetches with one hold of each lock. Fragments need no hold of the state lock.
+fn complete_batch(cache: &Cache, results: &mut SmallVec<[(u64, Result<PageImage>); BATCH_LENGTH]>) {
+    if results.is_empty() {
+        return;
+    }
     let (shared, now) = (&*cache.0, Instant::now());
-    let mut loaded = SmallVec::<[_; INSTALL_BATCH_LENGTH]>::new();
-    for (tag, result) in results {
-        let Some(entry) = shared.fetches.entries.lock().remove(tag) else { continue };
-        let Fetch { load, grant, .. } = &entry.fetch;
-        let plan = &load.plan;
-        let retry_delay = shared.admission.complete_fetch(*grant, &result, plan.options, now);
+    let mut replies = SmallVec::<[_; BATCH_LENGTH]>::new();
+    let (mut slots, mut entries) = (shared.admission.lock_slots(), shared.fetches.entries.lock());
+    for (tag, result) in results.drain(..) {
+        if let Some(entry) = entries.remove(tag) {
+            let options = entry.fetch.load.plan.options;
+            let retry_delay = slots.complete_fetch(entry.grant, &result, options, now);
+            replies.push((entry, result, retry_delay));
+        }
+    }
+    drop((entries, slots));
+
+    let mut loads = SmallVec::<[_; BATCH_LENGTH]>::new();
+    for (entry, result, retry_delay) in replies.drain(..) {
+        let load = &entry.fetch.load;
         let outcome = match result {
-            Err(Error::Unsupported(_)) if !shared.fetches.is_supported() => {
-                continue_as_future(cache, entry, None);
-                continue;
+            Err(Error::Unsupported(_)) if !shared.fetches.is_supported() => Err(None),
+            result => {
+                match check_reply(shared, &load.plan, load.plan.required_lsn, result, retry_delay) {
+                    FetchOutcome::Finished(base) => Ok(base),
+                    FetchOutcome::RetryAt(start_at) => Err(Some(start_at)),
+                }
             }
-            result => check_reply(shared, plan, plan.required_lsn, result, retry_delay),
         };
         match outcome {
-            FetchOutcome::RetryAt(start_at) => continue_as_future(cache, entry, Some(start_at)),
-            FetchOutcome::Finished(base) => {
-                let result = base.and_then(|base| plan.finish_fetch(shared, base));
+            Ok(base) => {
+                let result = base.and_then(|base| load.plan.finish_fetch(shared, base));
                 let block_sum =
                     result.as_ref().ok().and_then(|image| load.prepare_install(shared, image));
-                loaded.push((entry, result, block_sum, None));
+                loads.push(FinishedLoad { entry, result, block_sum, subscriber: None });
+            }
+            Err(start_at) => {
+                continue_as_future(cache, entry.fetch, entry.inbox.upgrade().as_deref(), start_at)
             }
         }
     }
-    if loaded.iter().any(|(entry, ..)| !entry.fetch.load.is_fragment()) {
-        let state = &mut *shared.state.lock();
-        for (entry, result, block_sum, subscriber) in &mut loaded {
-            end_flight(cache, state, &entry.fetch.load, result, *block_sum);
-            *subscriber = state.flights.take_subscriber(&entry.fetch.load);
-        }
+    if loads.iter().any(|load| !load.entry.fetch.load.is_fragment()) {
+        end_flights(cache, &mut shared.state.lock(), &mut loads);
     }
-    for (entry, result, _, subscriber) in &mut loaded {
-        if let Some(subscriber) = subscriber.take() {
-            let _ = subscriber.send(create_finished_load(result.clone()));
+    loads.iter_mut().for_each(FinishedLoad::deliver_result);
+}
+
+fn end_flights(cache: &Cache, state: &mut State, loads: &mut [FinishedLoad]) {
+    for page in loads.iter().map(|load| load.entry.fetch.load.plan.page) {
+        state.history.prefetch_records(page);
+        state.pool.prefetch_install(page);
+    }
+    for FinishedLoad { entry, result, block_sum, subscriber } in loads {
+        let load = &entry.fetch.load;
+        match result {
+            Ok(image) => load.install(cache, state, image, *block_sum),
+            Err(_) => state.flights.remove(load),
         }
-        let Some(inbox) = entry.inbox.upgrade() else { continue };
-        let Fetch { selection, miss_index, .. } = &entry.fetch;
-        if let Ok(image) = result
+        *subscriber = state.flights.take_subscriber(load);
+    }
+}
+
+impl FinishedLoad {
+    fn deliver_result(&mut self) {
+        let share_result = || create_finished_load(self.result.clone());
+        if let Some(subscriber) = self.subscriber.take() {
+            let _ = subscriber.send(share_result());
+        }
+        let Some(inbox) = self.entry.inbox.upgrade() else { return };
+        let Fetch { selection, miss_index, .. } = &self.entry.fetch;
+        if let Ok(image) = &self.result
             && let Some(bytes) = selection.select_bytes(image)
         {
             inbox.push_bytes(*miss_index, image.page_lsn, bytes);
         } else {
-            inbox.push_load(*miss_index, create_finished_load(result.clone()), selection.clone());
+            inbox.push_load(*miss_index, share_result(), selection.clone());
         }
-    }
-}
-
-fn end_flight(
-    cache: &Cache,
-    state: &mut State,
-    load: &Load,
-    result: &mut Result<PageImage>,
-    block_sum: Option<u64>,
-) {
-    match result {
-        Ok(image) => load.install(cache, state, image, block_sum),
-        Err(_) => state.flights.remove(load),
     }
 }
 
 /// Hands the load to its waiters as a future. If none is left, that cancels it.
 #[cold]
-fn continue_as_future(cache: &Cache, entry: Entry, start_at: Option<Instant>) {
-    let Fetch { load, selection, miss_index, .. } = entry.fetch;
+fn continue_as_future(
+    cache: &Cache,
+    fetch: Fetch,
+    inbox: Option<&Inbox>,
+    start_at: Option<Instant>,
+) {
+    let Fetch { load, selection, miss_index } = fetch;
     let mut state = cache.0.state.lock();
     let subscriber = state.flights.take_subscriber(&load);
-    let future: SharedLoad = load.into_future(cache, &mut state, start_at);
+    let future = load.into_future(cache, &mut state, start_at);
     drop(state);
     if let Some(subscriber) = subscriber {
         let _ = subscriber.send(future.clone());
     }
-    if let Some(inbox) = entry.inbox.upgrade() {
+    if let Some(inbox) = inbox {
         inbox.push_load(miss_index, future, selection);
     }
 }
