@@ -14,8 +14,8 @@ const BASELINE_PERIOD: Duration = Duration::from_secs(30);
 
 const TARGET_DELAY: Duration = Duration::from_millis(15);
 /// Bytes a second. Bulk traffic never stops, so that its clients see a live node.
-const MIN_LIMIT: f64 = 500_000.0;
-const DECREASE_FACTOR: f64 = 0.7;
+const MIN_LIMIT: f64 = 200_000.0;
+const DECREASE_FACTOR: f64 = 0.8;
 /// The time for a decrease to show in the probes.
 const DECREASE_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit grows by the first factor in each update, and by the second once congestion is this old.

@@ -7,6 +7,8 @@
 mod budget;
 mod controller;
 mod probe;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::time::Duration;
