@@ -104,7 +104,7 @@ impl LogIndex for RelayedLog {
 
 impl LogService for RelayedLog {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        Box::pin(self.0.read_status(deadline))
+        Box::pin(self.0.read_status(deadline, status::MAX_HEDGE_DELAY))
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {

@@ -6,10 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, LogPosition, LogService, Result};
-use tokio::sync::mpsc;
 
 use crate::buffer::RecordBuffer;
-use crate::status::Waiter;
+use crate::status::StatusQueue;
 use crate::{RelayNetwork, TreePosition};
 
 pub(crate) struct Shared {
@@ -32,7 +31,7 @@ pub(crate) struct Shared {
 pub(crate) struct Parent {
     /// The index in the tree's parents.
     pub index: usize,
-    pub status_waiters: mpsc::Sender<Waiter>,
+    pub status_queue: StatusQueue,
 }
 
 #[derive(Default)]

@@ -42,8 +42,8 @@ impl Source {
         let RelayMessage::Accepted { end_lsn } = link.read_message().await? else {
             return Err(describe_unexpected("an acceptance"));
         };
-        let (status_waiters, rounds) = StatusRounds::create();
-        let parent = Some(Parent { index: parent_index, status_waiters });
+        let (status_queue, rounds) = StatusRounds::create();
+        let parent = Some(Parent { index: parent_index, status_queue });
         let reader = RelayReader { shared, link, rounds, position: start_lsn };
         let batches = stream::unfold(reader, |mut reader| async move {
             let batch = reader.read_batch().await;

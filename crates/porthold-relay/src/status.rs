@@ -4,12 +4,14 @@
 //! one arrived. A hop that is slow or lost costs time only, since the log is then asked directly.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use porthold_core::{Deadline, EpochId, LogPosition, LogStatus, Lsn, Result};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use crate::link::describe_unexpected;
 use crate::pacer::Pacer;
@@ -18,6 +20,8 @@ use crate::shared::Shared;
 /// How long the parent has to answer. Upper levels ask the log first, and so answer the lower ones.
 const BASE_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const HEDGE_DELAY_PER_LEVEL: Duration = Duration::from_millis(10);
+/// A tree that is slow but working gets up to this long, or it would pass its load to the leader.
+pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The most unanswered requests on one connection.
 pub(crate) const MAX_ROUND_COUNT: usize = 64;
 /// The most callers that wait for the next request. Further ones ask the log.
@@ -25,20 +29,30 @@ const MAX_WAITER_COUNT: usize = 1024;
 
 /// A status, and the id of the epoch of its end.
 type Answer = (LogStatus, EpochId);
-pub(crate) type Waiter = oneshot::Sender<Answer>;
+type Waiter = oneshot::Sender<Answer>;
+
+/// The callers' end of a [`StatusRounds`].
+#[derive(Clone)]
+pub(crate) struct StatusQueue {
+    waiters: mpsc::Sender<Waiter>,
+    /// The moving average of the parent's answers.
+    latency: Arc<Mutex<Duration>>,
+}
 
 /// The status requests of one connection to a parent. Dropping it sends its waiters to the log.
 pub(crate) struct StatusRounds {
     queue: mpsc::Receiver<Waiter>,
-    /// The waiters of each unanswered request, oldest first.
-    rounds: VecDeque<Vec<Waiter>>,
+    /// The send time and the waiters of each unanswered request, oldest first.
+    rounds: VecDeque<(Instant, Vec<Waiter>)>,
+    latency: Arc<Mutex<Duration>>,
     pacer: Pacer,
 }
 
 impl StatusRounds {
-    pub fn create() -> (mpsc::Sender<Waiter>, Self) {
-        let (sender, queue) = mpsc::channel(MAX_WAITER_COUNT);
-        (sender, Self { queue, rounds: VecDeque::new(), pacer: Pacer::new() })
+    pub fn create() -> (StatusQueue, Self) {
+        let ((waiters, queue), latency) = (mpsc::channel(MAX_WAITER_COUNT), Arc::default());
+        let callers = StatusQueue { waiters, latency: Arc::clone(&latency) };
+        (callers, Self { queue, rounds: VecDeque::new(), latency, pacer: Pacer::new() })
     }
 
     /// Waits for callers, who all share the one request that must then be sent. Cancel safe.
@@ -51,12 +65,15 @@ impl StatusRounds {
             return std::future::pending().await;
         }
         self.pacer.record_message();
-        self.rounds.push_back(waiters);
+        self.rounds.push_back((Instant::now(), waiters));
     }
 
     /// Answers the oldest request. `None` means that the parent could not reach the log.
     pub fn finish_round(&mut self, answer: Option<Answer>) -> Result<()> {
-        let waiters = self.rounds.pop_front().ok_or_else(|| describe_unexpected("no status"))?;
+        let (sent_at, waiters) =
+            self.rounds.pop_front().ok_or_else(|| describe_unexpected("no status"))?;
+        let latency = &mut *self.latency.lock();
+        *latency = (3 * *latency + sent_at.elapsed()) / 4;
         for (waiter, answer) in waiters.into_iter().zip(answer.iter().cycle()) {
             waiter.send(answer.clone()).ok();
         }
@@ -65,19 +82,28 @@ impl StatusRounds {
 }
 
 impl Shared {
-    /// Returns a linearizable status, from the parent if it answers in time.
-    pub async fn read_status(&self, deadline: Deadline) -> Result<LogStatus> {
+    /// Returns a linearizable status, from the parent if it answers in time. That is three times its
+    /// usual latency but at most `max_hedge_delay`, and always at least this level's hedge delay.
+    pub async fn read_status(
+        &self,
+        deadline: Deadline,
+        max_hedge_delay: Duration,
+    ) -> Result<LogStatus> {
         let known_lsn = Lsn(self.known_lsn.load(Ordering::SeqCst));
         let (waiter, answer) = oneshot::channel();
-        let parent = self.parent.lock().as_ref().map(|parent| parent.status_waiters.clone());
-        let status = if parent.is_some_and(|waiters| waiters.try_send(waiter).is_ok()) {
+        let parent = self.parent.lock().as_ref().map(|parent| parent.status_queue.clone());
+        let status = if let Some(queue) =
+            parent.filter(|queue| queue.waiters.try_send(waiter).is_ok())
+        {
+            let min_delay = BASE_HEDGE_DELAY + HEDGE_DELAY_PER_LEVEL * self.tree.level.into();
+            let delay = (3 * *queue.latency.lock()).min(max_hedge_delay).max(min_delay);
             let relayed = async {
                 let (status, epoch_id) = answer.await.ok()?;
                 // Invariant 12: the log that answered must hold all that this compute has seen.
                 let position = LogPosition { epoch_id, lsn: status.end_lsn };
                 (status.end_lsn >= known_lsn && self.log.adopt_position(position)).then_some(status)
             };
-            self.hedge_status(relayed, deadline).await?
+            self.hedge_status(relayed, delay, deadline).await?
         } else {
             self.read_direct_status(deadline).await?
         };
@@ -88,9 +114,9 @@ impl Shared {
     async fn hedge_status(
         &self,
         relayed: impl Future<Output = Option<LogStatus>>,
+        delay: Duration,
         deadline: Deadline,
     ) -> Result<LogStatus> {
-        let delay = BASE_HEDGE_DELAY + HEDGE_DELAY_PER_LEVEL * self.tree.level.into();
         let mut relayed = std::pin::pin!(relayed);
         tokio::select! {
             biased;
@@ -117,7 +143,7 @@ impl Shared {
 
     /// Returns the answer to a child's request.
     pub async fn answer_status(&self, deadline: Deadline) -> Option<Answer> {
-        let status = self.read_status(deadline).await.ok()?;
+        let status = self.read_status(deadline, MAX_HEDGE_DELAY).await.ok()?;
         let epoch_id = self.log.get_lineage().find_epoch_id(status.end_lsn).ok()?;
         Some((status, epoch_id))
     }

@@ -100,7 +100,8 @@ fn stream_due_lsns(shared: Arc<Shared>) -> BoxStream<'static, Lsn> {
         return stream::pending().boxed();
     }
     stream::unfold(shared, |shared| async move {
-        let status = shared.read_status(Instant::now() + STATUS_TIMEOUT).await;
+        // A slow parent must not delay the check that detects it.
+        let status = shared.read_status(Instant::now() + STATUS_TIMEOUT, Duration::ZERO).await;
         sleep(CHECK_INTERVAL).await;
         Some((status.map_or(Lsn(0), |status| status.end_lsn), shared))
     })

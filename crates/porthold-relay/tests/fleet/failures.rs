@@ -169,3 +169,20 @@ async fn log_serves_only_the_roots_of_200_members() {
 async fn log_serves_only_the_roots_of_1000_members() {
     check_status_load(1000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_tree_does_not_pass_its_status_reads_to_the_log() {
+    let fleet = Fleet::start(4).await;
+    fleet.get_member(0).log.gates().status.replies.set_delay(Duration::from_millis(50));
+    fleet.write_commits(SECOND).await;
+    let child = fleet.get_member(3);
+    let initial_count = child.get_metric("relay_direct_status_reads_total");
+    let read_statuses = (0..10).map(|_| async {
+        for _ in 0..10 {
+            child.relay.read_status(Deadline::now() + SECOND).await.unwrap();
+        }
+    });
+    futures::future::join_all(read_statuses).await;
+    // Only the periodic checks of the parent ask the log.
+    assert!(child.get_metric("relay_direct_status_reads_total") - initial_count <= 10.0);
+}
