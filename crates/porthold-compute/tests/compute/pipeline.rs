@@ -54,7 +54,7 @@ async fn records_stream_to_the_log_in_small_appends_while_none_is_acknowledged()
     primary.log.gates().append.replies.hold_all();
     let write = [Operation::Write { page: PageId(1), offset: 0, bytes: vec![7; 4096].into() }];
     for index in 0..104 {
-        primary.submit_commit(&index.to_string(), &write).await;
+        let _ = primary.submit_commit(&index.to_string(), &write).await;
         run_until_idle().await;
     }
     assert_eq!(primary.get_metric("appends_total"), 4 + 100 / 4);
