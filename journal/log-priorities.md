@@ -34,7 +34,7 @@ Replication itself is never paced: a wrong estimate would then stop commits.
 
 `porthold bench payments --cluster` with 3 replicas, 16 shards of two copies and TLS. Each log node has a network namespace, whose
 link `tc tbf` caps each way for 10 s with a queue of 200 ms. The kernel has no `netem`, so the round trip is near 0. One 32-vCPU
-machine, shared with other jobs at a load average of 30 to 80. **These are single runs.**
+machine, shared with other jobs at a load average of 30 to 90. **These are single runs.**
 
 | Build | Offered, cap | Commits in time under the cap | Leader's link, of the cap | New connections a second |
 |---|---|---|---|---|
@@ -43,12 +43,13 @@ machine, shared with other jobs at a load average of 30 to 80. **These are singl
 | And status connections kept, `dev` | The same | 29% by send time; 37% after the first 3 s | 80 to 94% | 207 once, then 2 to 35 |
 | With priorities, release | 30,000/s, 88 Mbit/s | 37% | 79% | 0 to 67 |
 | And status connections kept, and 16 KiB appends, release | The same | 44.6% | 99% | 0 to 135 |
+| And the final constants, release | The same | 45 to 46%, by the choice of seconds | 99% | 0 to 58 |
 
-In the last run the leader's demand was 22.9 MB/s, so the cap was 48% of it. The full rate returned in the first second after
+The leader's demand was 22.9 MB/s, so the cap was 48% of it. The earlier rate returned in the first second after
 the cap. No run had an election. The reserved worker, steering and pacing were not measured apart.
 
-- **The cost.** Commits now outrun what the followers can send to their subscribers. In the last run replicas fell 5 s behind and up
-  to 90% of queries failed, until 1 s after the cap. With shard streams only, one query failed. The followers used 70 to 84% of their links.
+- **The cost.** Commits now outrun what the followers can send to their subscribers. In the last two runs replicas fell 5 s behind and up
+  to 90% and 57% of queries failed, until 1 s after the cap. With shard streams only, one query failed.
 - **A storm of connections.** Under the cap a status took over 300 ms, so each of 32 page nodes opened new connections to every log node,
   and its 500 ms timeout cancelled them before they were established. Handshakes are not paced. A status now may take three
   times as long as the last, and a query outlives its callers.
@@ -56,9 +57,9 @@ the cap. No run had an election. The reserved worker, steering and pacing were n
   forwards it. So the leader's link was idle a fifth of the time. The primary now sends every 16 KiB.
 - **Packets.** At 30,000 commits/s and 600 appends/s the leader sends 3,600 packets a second, acknowledgements included, and an append
   takes two round trips and one fsync. That is far from a machine's 90,000, so nothing was changed.
-- **The constants.** Those runs had a floor of 0.5 MB/s, which is 5% of that cap, and a decrease of 30%. They are now 0.2 MB/s and 20%,
-  for the leader's share and the followers' utilization. Only the model in `controller_tests.rs` has checked that: in two more runs, at
-  a load average of 110 to 120, most commits failed before the cap and with no pacing.
+- **The constants.** The floor was 0.5 MB/s, which is 5% of that cap, and the decrease 30%. With 0.2 MB/s and 20%, the followers used
+  85 to 92% of their links instead of 70 to 84%. Two more runs, at a load average of 110 to 120, are left out: most commits failed before
+  the cap and with no pacing, and the first error was a timeout on the primary's sequencer.
 
 Not measured: a mass restart, a paced rebuild of a page node, and a capped disk.
 
