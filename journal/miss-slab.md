@@ -103,3 +103,7 @@ The last row is the old behavior, and is caught by `fetches_stuck_on_one_shard_d
 
 The new timing made seed 1106 reach a mistake in the checker. A restore lost no record, and before the next append a relay of the new
 history confirmed the end to a compute of the old one. That answer is right in both histories, and the checker now accepts that case.
+
+The first version passed 20,000 seeds. The last, with relays in the simulation, passed all but seed 5089, which fails on a snapshot's
+staleness and not on a page. A restore cut the log back to exactly what one compute had seen. That compute kept serving `MIN` at that
+LSN after it reconnected to a relay, and the checker compared it with the old history's later records. That case is open.
