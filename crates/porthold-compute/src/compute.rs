@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 
 use porthold_cache::{Cache, CacheServices, CacheWriter};
 use porthold_core::{
-    Deadline, Error, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
+    Deadline, DivergenceLatch, Error, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo,
+    Result,
 };
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::ComputeConfig;
 use crate::driver::{StopGuard, run_driver};
 use crate::election::RoleRequest;
+use crate::latched_log::Latched;
 use crate::log_monitor::run_log_monitor;
 use crate::shared::Shared;
 
@@ -123,7 +125,7 @@ impl Compute {
     /// Returns whether the compute has stopped for good: after [`Self::shut_down`], or because its
     /// log was replaced by another history. Start a new one, on new handles to the services.
     pub fn is_stopped(&self) -> bool {
-        self.shared.is_stopped.load(Ordering::Relaxed)
+        self.shared.is_stopped()
     }
 
     /// Returns the configuration that the compute was started with.
@@ -152,7 +154,7 @@ fn spawn_task(
         tokio::select! {
             biased;
             () = task => {}
-            _ = shared.stop_reason.wait() => {}
+            _ = shared.divergence.wait_for_error() => {}
         }
     };
     tokio::spawn(run).abort_handle()
@@ -165,6 +167,8 @@ pub(crate) fn create_shared(
     pages: Arc<dyn PageService>,
 ) -> Result<(Arc<Shared>, CacheWriter)> {
     config.validate()?;
+    let divergence = Arc::<DivergenceLatch>::default();
+    let log = Arc::new(Latched { inner: log, latch: divergence.clone() });
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
     let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
@@ -177,8 +181,8 @@ pub(crate) fn create_shared(
         started_at: Instant::now(),
         ready: Default::default(),
         driver_exit: Default::default(),
-        is_stopped: Default::default(),
-        stop_reason: Default::default(),
+        is_stop_requested: Default::default(),
+        divergence,
         id_search_lsn: Default::default(),
         is_primary: Default::default(),
         is_promoting: Default::default(),

@@ -27,11 +27,14 @@ const IDLE_WAKEUP_COMMITS: usize = 64;
 /// How long commits wait for that acknowledgement. A stalled log must not delay refusals.
 const IDLE_WAKEUP_DELAY: Duration = Duration::from_millis(10);
 
-/// Stops the compute when the driver is aborted or panics.
+/// Stops the compute when the driver is aborted, panics or ends after `Diverged`.
 pub(crate) struct StopGuard(pub Arc<Shared>);
 
 impl Drop for StopGuard {
     fn drop(&mut self) {
+        if let Some(error) = self.0.divergence.get_error() {
+            tracing::error!(%error, "the compute has stopped, and must be restarted");
+        }
         self.0.stop();
         self.0.driver_exit.set(()).expect("a compute has one driver");
     }

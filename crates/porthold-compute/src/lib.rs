@@ -42,6 +42,7 @@ mod confirmation;
 mod driver;
 mod election;
 mod inbox;
+mod latched_log;
 mod latest;
 mod log_monitor;
 mod metrics;

@@ -84,7 +84,7 @@ impl Shared {
                 tokio::select! {
                     biased;
                     result = round.wait() => result.as_ref(),
-                    reason = self.stop_reason.wait() => Err(reason),
+                    reason = self.divergence.wait_for_error() => Err(reason),
                 }
             };
             match timeout_at(deadline, wait).await {
@@ -149,7 +149,6 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 }
             }
             Err(error) => {
-                shared.stop_if_diverged(error);
                 if monitor.last_status.lock().1.replace(error.clone()).is_none() {
                     tracing::warn!(%error, "cannot read the log's status");
                 }

@@ -68,7 +68,6 @@ impl Replayer {
                 self.skip_to_end().await;
             }
             let Err(error) = self.replay_subscription().await else { continue };
-            self.shared.stop_if_diverged(&error);
             let lsn = self.shared.cache.visible_lsn();
             tracing::warn!(%error, %lsn, "replay was interrupted");
             self.shared.counters.replay_errors.fetch_add(1, Ordering::Relaxed);

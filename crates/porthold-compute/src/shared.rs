@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
-use porthold_core::{Epoch, Error, LogService, Lsn, Result, lock_spinning};
+use porthold_core::{DivergenceLatch, Epoch, Error, LogService, Lsn, Result, lock_spinning};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
@@ -33,9 +33,9 @@ pub(crate) struct Shared {
     pub ready: SetOnce<()>,
     /// Set once the driver has dropped its writer and its subscription for good.
     pub driver_exit: SetOnce<()>,
-    pub is_stopped: AtomicBool,
-    /// Why the compute stopped by itself, if it did.
-    pub stop_reason: SetOnce<Error>,
+    pub is_stop_requested: AtomicBool,
+    /// Set by any call to `log` that finds another history. That stops the compute and its tasks.
+    pub divergence: Arc<DivergenceLatch>,
     /// Mirrors `sequencer.is_some()`, for callers that must not block.
     pub is_primary: AtomicBool,
     /// Set from the opening of a writer until it is used or dropped.
@@ -53,8 +53,13 @@ pub(crate) struct Shared {
 
 impl Shared {
     #[inline]
+    pub fn is_stopped(&self) -> bool {
+        self.is_stop_requested.load(Ordering::Relaxed) || self.divergence.get_error().is_some()
+    }
+
+    #[inline]
     pub fn check_ready(&self) -> Result<()> {
-        if self.ready.initialized() && !self.is_stopped.load(Ordering::Relaxed) {
+        if self.ready.initialized() && !self.is_stopped() {
             Ok(())
         } else {
             Err(self.create_loading_error())
@@ -64,11 +69,11 @@ impl Shared {
     #[cold]
     pub fn create_loading_error(&self) -> Error {
         let name = &self.config.identity.name;
-        Error::Unavailable(if let Some(Error::Diverged(reason)) = self.stop_reason.get() {
+        Error::Unavailable(if let Some(Error::Diverged(reason)) = self.divergence.get_error() {
             format!(
                 "{name} has stopped, and must be opened again: the log has another history, as after a restore: {reason}"
             )
-        } else if self.is_stopped.load(Ordering::Relaxed) {
+        } else if self.is_stopped() {
             format!("{name} has stopped")
         } else if let Some(error) = self.monitor.get_last_error() {
             format!("{name} is waiting for the log: {error}")
@@ -187,16 +192,8 @@ impl Shared {
 
     /// Makes every later request fail.
     pub fn stop(&self) {
-        self.is_stopped.store(true, Ordering::Relaxed);
+        self.is_stop_requested.store(true, Ordering::Relaxed);
         self.close_sequencer();
-    }
-
-    /// Stops for good if `error` says that the log has another history (invariant 12).
-    pub fn stop_if_diverged(&self, error: &Error) {
-        if matches!(error, Error::Diverged(_)) && self.stop_reason.set(error.clone()).is_ok() {
-            tracing::error!(%error, "the compute has stopped, and must be restarted");
-            self.stop();
-        }
     }
 
     /// Returns the wall-clock time in milliseconds since the Unix epoch.

@@ -2,6 +2,7 @@
 
 mod affinity;
 mod counters;
+mod divergence;
 mod error;
 mod file_format;
 mod filter;
@@ -19,6 +20,7 @@ mod redo;
 mod shard;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
+pub use divergence::DivergenceLatch;
 pub use error::{Error, Result};
 pub use file_format::FileFormat;
 pub use filter::BloomFilter;

@@ -3,6 +3,7 @@
 mod admission;
 mod commit_ids;
 mod commit_order;
+mod divergence;
 mod failover;
 mod fixture;
 mod fragments;

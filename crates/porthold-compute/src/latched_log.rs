@@ -1,0 +1,137 @@
+//! A compute's only handle to its log. Every result passes through one [`DivergenceLatch`], so
+//! `Diverged` stops the compute even if the caller retries or ignores errors (invariant 12).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use porthold_core::{
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline,
+    DivergenceLatch, Epoch, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus,
+    LogWriter, Lsn, PageChanges, PageChangesRequest, Result, WriterIdentity,
+};
+
+/// A log or a writer whose results are checked by `latch`.
+pub(crate) struct Latched<T> {
+    pub inner: T,
+    pub latch: Arc<DivergenceLatch>,
+}
+
+impl<T: Sync> Latched<T> {
+    fn check_call<'a, R: 'a>(&'a self, call: BoxFuture<'a, Result<R>>) -> BoxFuture<'a, Result<R>> {
+        call.map(|result| self.latch.check_result(result)).boxed()
+    }
+
+    fn check_stream<R: 'static>(
+        &self,
+        stream: BoxStream<'static, Result<R>>,
+    ) -> BoxStream<'static, Result<R>> {
+        let latch = self.latch.clone();
+        stream.map(move |result| latch.check_result(result)).boxed()
+    }
+}
+
+impl LogIndex for Latched<Arc<dyn LogService>> {
+    fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
+        self.check_call(self.inner.read_page_changes(request))
+    }
+
+    fn read_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<ChangedPages>> {
+        self.check_call(self.inner.read_changed_pages(after_lsn, through_lsn, deadline))
+    }
+
+    fn read_compact_changed_pages(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CompactChangedPages>> {
+        self.check_call(self.inner.read_compact_changed_pages(after_lsn, through_lsn, deadline))
+    }
+}
+
+impl LogService for Latched<Arc<dyn LogService>> {
+    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
+        self.check_call(self.inner.read_status(deadline))
+    }
+
+    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
+        self.check_stream(self.inner.subscribe(start_lsn))
+    }
+
+    fn open_writer(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
+        let call = self.check_call(self.inner.open_writer(previous_epoch, identity, deadline));
+        Box::pin(async {
+            Ok(Box::new(Latched { inner: call.await?, latch: self.latch.clone() }) as _)
+        })
+    }
+
+    fn read_commit_ids(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxStream<'static, Result<CommitIdBatch>> {
+        self.check_stream(self.inner.read_commit_ids(after_lsn, through_lsn, deadline))
+    }
+
+    fn find_commit_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
+        self.check_call(self.inner.find_commit_id(id, through_lsn, deadline))
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        self.inner.get_lineage()
+    }
+
+    fn adopt_position(&self, position: LogPosition) -> bool {
+        self.inner.adopt_position(position)
+    }
+
+    fn find_expired_lsn(&self, retention: Duration) -> Lsn {
+        self.inner.find_expired_lsn(retention)
+    }
+
+    fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
+        self.inner.report_durable_lsn(node, lsn);
+    }
+}
+
+impl LogWriter for Latched<Box<dyn LogWriter>> {
+    fn epoch(&self) -> Epoch {
+        self.inner.epoch()
+    }
+
+    fn start_lsn(&self) -> Lsn {
+        self.inner.start_lsn()
+    }
+
+    fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>> {
+        let latch = self.latch.clone();
+        self.inner.append(batch).map(move |result| latch.check_result(result)).boxed()
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.inner.is_overloaded()
+    }
+
+    fn is_id_budget_full(&self) -> bool {
+        self.inner.is_id_budget_full()
+    }
+}

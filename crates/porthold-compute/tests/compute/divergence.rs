@@ -1,0 +1,77 @@
+//! `Diverged` from any call stops the compute, although status requests still succeed, as they can
+//! through a relay (invariant 12).
+
+use porthold_compute::Position;
+use porthold_core::Error;
+
+use crate::fixture::{Cluster, Node, assert_error, create_add, create_deadline, run_until_idle};
+
+fn create_divergence() -> Error {
+    Error::Diverged("injected".into())
+}
+
+async fn assert_stopped(node: &Node) {
+    run_until_idle().await;
+    assert!(node.is_stopped() && !node.get_status().is_primary);
+    let lsn = node.cache().visible_lsn();
+    for position in [Position::Latest, Position::Min(lsn), Position::At(lsn)] {
+        let result = node.read_number(position, 1).await;
+        assert_error!(result, Error::Unavailable(reason) if reason.contains("another history"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stops_after_a_diverged_append() {
+    let primary = Cluster::new().start_primary().await;
+    primary.log.gates().append.replies.fail_next(create_divergence());
+    assert_error!(primary.run_commit("first", &[create_add(1, 1)]).await, Error::Unknown(_));
+    assert_stopped(&primary).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stops_after_a_diverged_id_search() {
+    let primary =
+        Cluster::new().start_primary_with(|config| config.remembered_commit_ids = 4).await;
+    for number in 0..10 {
+        primary.run_commit(&format!("payment-{number}"), &[create_add(1, 1)]).await.unwrap();
+    }
+    primary.log.gates().id_search.requests.fail_next(create_divergence());
+    primary.run_commit("payment-0", &[create_add(1, 1)]).await.unwrap_err();
+    assert_stopped(&primary).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stops_after_a_diverged_promotion() {
+    for fails_id_load in [false, true] {
+        let cluster = Cluster::new();
+        cluster.log.commit_writes(&[(1, 0, &[1])]);
+        let replica = cluster.start_replica().await;
+        match fails_id_load {
+            true => replica.log.gates().commit_ids.requests.fail_next(create_divergence()),
+            false => replica.log.gates().open_writer.requests.fail_next(create_divergence()),
+        }
+        replica.promote(create_deadline()).await.unwrap_err();
+        assert_stopped(&replica).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stops_after_a_diverged_read_of_the_log_index() {
+    for fails_page_set in [false, true] {
+        let cluster = Cluster::new();
+        cluster.pages.set_applied_limit(cluster.log.commit_writes(&[(1, 0, &[1])]));
+        cluster.log.commit_writes(&[(1, 0, &[2])]);
+        let replica = cluster.spawn_node("replica", |_| {});
+        let gates = replica.log.gates();
+        if fails_page_set {
+            gates.changed_pages.requests.fail_next(create_divergence());
+        } else {
+            gates.page_changes.requests.fail_next(create_divergence());
+        }
+        if replica.wait_until_ready(create_deadline()).await.is_ok() {
+            // The page service can answer in place of the log.
+            replica.read_number(Position::Latest, 1).await.ok();
+        }
+        assert_stopped(&replica).await;
+    }
+}
