@@ -61,6 +61,7 @@ impl RelayedLog {
             tree,
             max_child_count: MAX_CHILD_COUNT.min(connection_limit),
             buffer: Default::default(),
+            divergence: Default::default(),
             parent: Default::default(),
             known_lsn: Default::default(),
             counters: Default::default(),

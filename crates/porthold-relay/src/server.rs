@@ -47,7 +47,12 @@ impl Drop for ChildSlot<'_> {
 }
 
 pub(crate) async fn serve_child(shared: &Shared, mut link: Link) {
-    if let Err(error) = serve_request(shared, &mut link).await {
+    let result = tokio::select! {
+        biased;
+        error = shared.divergence.wait_for_error() => Err(error.clone()),
+        result = serve_request(shared, &mut link) => result,
+    };
+    if let Err(error) = result {
         tracing::debug!(%error, "closing a child's connection");
         let _ = run_with_timeout(link.send_message(&RelayMessage::Refused(error))).await;
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use porthold_core::{Deadline, Error, LogPosition, LogService, Result};
+use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Result};
 
 use crate::buffer::RecordBuffer;
 use crate::status::StatusQueue;
@@ -14,6 +14,8 @@ use crate::{RelayNetwork, TreePosition};
 pub(crate) struct Shared {
     /// The compute's own handle, from which alone it learns the log's lineage.
     pub log: Arc<dyn LogService>,
+    /// Ends the subscription and every child's connection, and fails every later status request.
+    pub divergence: DivergenceLatch,
     pub network: Arc<dyn RelayNetwork>,
     pub tree: TreePosition,
     /// Whether records are buffered. A request sets it, since replicas can be added at any time.
@@ -32,6 +34,8 @@ pub(crate) struct Parent {
     /// The index in the tree's parents.
     pub index: usize,
     pub status_queue: StatusQueue,
+    /// Whether the log has answered a request that this compute sent after the parent accepted it.
+    pub is_history_confirmed: Arc<AtomicBool>,
 }
 
 #[derive(Default)]

@@ -43,7 +43,11 @@ impl Source {
             return Err(describe_unexpected("an acceptance"));
         };
         let (status_queue, rounds) = StatusRounds::create();
-        let parent = Some(Parent { index: parent_index, status_queue });
+        let parent = Some(Parent {
+            index: parent_index,
+            status_queue,
+            is_history_confirmed: Arc::default(),
+        });
         let reader = RelayReader { shared, link, rounds, position: start_lsn };
         let batches = stream::unfold(reader, |mut reader| async move {
             let batch = reader.read_batch().await;

@@ -2,6 +2,9 @@
 //!
 //! Invariant 9: each hop answers a request only from an upstream request that it sent after that
 //! one arrived. A hop that is slow or lost costs time only, since the log is then asked directly.
+//!
+//! Invariant 12: an end that two histories share does not tell them apart. So the log confirms the
+//! parent's history after the child connects, and the child's after the parent accepts it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::link::describe_unexpected;
 use crate::pacer::Pacer;
-use crate::shared::Shared;
+use crate::shared::{Parent, Shared};
 
 /// How long the parent has to answer. Upper levels ask the log first, and so answer the lower ones.
 const BASE_HEDGE_DELAY: Duration = Duration::from_millis(20);
@@ -91,9 +94,17 @@ impl Shared {
     ) -> Result<LogStatus> {
         let known_lsn = Lsn(self.known_lsn.load(Ordering::SeqCst));
         let (waiter, answer) = oneshot::channel();
-        let parent = self.parent.lock().as_ref().map(|parent| parent.status_queue.clone());
+        let parent = self.parent.lock().clone();
+        if let Some(Parent { is_history_confirmed, .. }) = &parent
+            && !is_history_confirmed.load(Ordering::SeqCst)
+        {
+            let status = self.read_direct_status(deadline).await?;
+            is_history_confirmed.store(true, Ordering::SeqCst);
+            return Ok(status);
+        }
+        let queue = parent.map(|parent| parent.status_queue);
         let status = if let Some(queue) =
-            parent.filter(|queue| queue.waiters.try_send(waiter).is_ok())
+            queue.filter(|queue| queue.waiters.try_send(waiter).is_ok())
         {
             let min_delay = BASE_HEDGE_DELAY + HEDGE_DELAY_PER_LEVEL * self.tree.level.into();
             let delay = (3 * *queue.latency.lock()).min(max_hedge_delay).max(min_delay);
@@ -108,7 +119,7 @@ impl Shared {
             self.read_direct_status(deadline).await?
         };
         self.known_lsn.fetch_max(status.end_lsn.0, Ordering::SeqCst);
-        Ok(status)
+        self.divergence.check_result(Ok(status))
     }
 
     async fn hedge_status(
@@ -136,7 +147,7 @@ impl Shared {
     /// Asks the log itself, which checks this compute's history and updates its lineage.
     pub async fn read_direct_status(&self, deadline: Deadline) -> Result<LogStatus> {
         self.counters.direct_status_reads.fetch_add(1, Ordering::Relaxed);
-        let status = self.log.read_status(deadline).await?;
+        let status = self.divergence.check_result(self.log.read_status(deadline).await)?;
         self.known_lsn.fetch_max(status.end_lsn.0, Ordering::SeqCst);
         Ok(status)
     }

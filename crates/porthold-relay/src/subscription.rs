@@ -143,9 +143,11 @@ impl Subscription {
             // Records go first, so a check counts only against a source that has nothing to read.
             tokio::select! {
                 biased;
+                error = self.shared.divergence.wait_for_error() => return Err(error.clone()),
                 Some(batch) = OptionFuture::from(self.source.as_mut().map(|it| it.batches.next())) => {
                     let describe_end = || Error::Unavailable("the subscription ended".into());
-                    match batch.unwrap_or_else(|| Err(describe_end())) {
+                    let batch = batch.unwrap_or_else(|| Err(describe_end()));
+                    match self.shared.divergence.check_result(batch) {
                         Ok(batch) if batch.end_lsn() > self.position => {
                             return Ok(self.accept_batch(batch));
                         }

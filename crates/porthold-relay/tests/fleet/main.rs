@@ -2,4 +2,5 @@
 
 mod failures;
 mod fixture;
+mod restores;
 mod verification;
