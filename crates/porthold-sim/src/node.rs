@@ -68,9 +68,8 @@ impl Node {
         let shared_memory =
             world.shared_memory.as_ref().map(|files| files.prepare_file(context, &node_name));
         let is_compute = node_index < world.parameters.compute_count;
-        let relay_port = (is_compute && world.parameters.has_relays).then(|| {
-            RelayPort::open(&world.relay_ports, node_index, log.clone(), relay_link.clone())
-        });
+        let relay_port = (is_compute && world.parameters.has_relays)
+            .then(|| RelayPort::open(world, node_index, log.clone(), relay_link.clone()));
         let engine = Arc::new(if is_compute {
             let mut config = world.parameters.draw_compute_config(context, node_index);
             trace!(context, "{node_name} starts with {config:?}");

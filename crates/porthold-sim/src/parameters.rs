@@ -69,8 +69,8 @@ impl Parameters {
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|_| context.draw_bool(fault_probability));
         faults.extend(has_shared_memory.then_some(Fault::Crash));
-        // A saved cache seldom meets another history unless the run has no other fault.
-        let only_restores = has_shared_memory && context.draw_bool(0.3);
+        // A saved cache or a relay seldom meets another history unless the run has no other fault.
+        let only_restores = (has_shared_memory || has_relays) && context.draw_bool(0.3);
         if only_restores {
             faults = vec![Fault::Restore];
         }

@@ -2,6 +2,7 @@
 //!
 //! They are found by name, so a compute can meet a relay of another history.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 use crate::context::trace;
 use crate::network::{Direction, Link};
 use crate::remote_log::RemoteLog;
-use crate::world::format_node_name;
+use crate::world::{World, format_node_name};
 
 /// The port of each running compute.
 pub(crate) type RelayPorts = Arc<Mutex<BTreeMap<String, Weak<RelayPort>>>>;
@@ -26,25 +27,25 @@ pub(crate) type RelayPorts = Arc<Mutex<BTreeMap<String, Weak<RelayPort>>>>;
 pub(crate) struct RelayPort {
     pub relay: RelayedLog,
     pub link: Arc<Link>,
+    /// The number of restores before the compute started.
+    restore_count: usize,
     runtime: Handle,
 }
 
 impl RelayPort {
     /// Wraps `log` on the current runtime. The computes form a chain, so that a few of them make a
     /// deep tree, and fall back on those further up.
-    pub fn open(
-        ports: &RelayPorts,
-        node_index: usize,
-        log: RemoteLog,
-        link: Arc<Link>,
-    ) -> Arc<Self> {
+    pub fn open(world: &World, node_index: usize, log: RemoteLog, link: Arc<Link>) -> Arc<Self> {
+        let World { relay_ports: ports, restore_count, .. } = world;
+        let restore_count = *restore_count;
         let parents = (0..node_index).rev().take(3).map(format_node_name).collect();
         let is_relay = link.context.draw_bool(0.8);
         let tree = TreePosition { level: node_index as u8, parents, is_relay };
-        let network = Arc::new(RemoteRelays { ports: ports.clone(), link: link.clone() });
+        let network =
+            Arc::new(RemoteRelays { ports: ports.clone(), link: link.clone(), restore_count });
         let connection_limit = link.context.choose(&[1, 12, 12, 12]);
         let relay = RelayedLog::new(Arc::new(log), network, tree, connection_limit);
-        let port = Arc::new(Self { relay, link, runtime: Handle::current() });
+        let port = Arc::new(Self { relay, link, restore_count, runtime: Handle::current() });
         ports.lock().insert(format_node_name(node_index), Arc::downgrade(&port));
         port
     }
@@ -53,6 +54,7 @@ impl RelayPort {
 struct RemoteRelays {
     ports: RelayPorts,
     link: Arc<Link>,
+    restore_count: usize,
 }
 
 impl RelayNetwork for RemoteRelays {
@@ -61,6 +63,11 @@ impl RelayNetwork for RemoteRelays {
             let port = self.ports.lock().get(name).and_then(Weak::upgrade);
             let port = port.ok_or_else(describe_closed)?;
             trace!(self.link.context, "{} connects to relay {name}", self.link.node_name);
+            match port.restore_count.cmp(&self.restore_count) {
+                Ordering::Less => self.link.context.count("restore.relay_of_older_history"),
+                Ordering::Greater => self.link.context.count("restore.relay_of_newer_history"),
+                Ordering::Equal => {}
+            }
             let (child_output, relay_input) = open_channel(&self.link, &port.link);
             let (relay_output, child_input) = open_channel(&port.link, &self.link);
             let accepted = porthold_relay::Link::new(Socket(relay_output, relay_input));

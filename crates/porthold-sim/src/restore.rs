@@ -33,6 +33,12 @@ impl Simulation {
         for node_index in 0..self.nodes.len() {
             let Some(node) = &self.nodes[node_index] else { continue };
             if node.engine.as_compute().is_some() && context.draw_bool(0.3) {
+                // Until the log is reachable, only relays of the new history can answer it.
+                if context.draw_fault("restore.unreachable_log", 0.5) {
+                    node.log_link.conditions.lock().drops_requests = true;
+                    let repair_time = context.now() + context.draw_millis(0..=400);
+                    self.repairs.push((repair_time, Repair::Reconnect { node_index }));
+                }
                 continue;
             }
             self.stop_node(node_index);

@@ -30,8 +30,6 @@ pub(crate) struct CallStart {
     stale_lsn: Lsn,
     /// How long ago this history was replaced, if it was.
     replacement_age: Option<Duration>,
-    /// Whether its replacement lost no record and has added none.
-    is_replacement_identical: bool,
 }
 
 impl CallStart {
@@ -55,8 +53,6 @@ pub(crate) struct Checker {
     horizons: BTreeMap<Lsn, Lsn>,
     outcomes: Outcomes,
     replaced_at: Option<Duration>,
-    /// The log that replaced this one, if it began with every record.
-    complete_replacement: Option<MemoryLog>,
     acknowledged_lsn: Lsn,
     node_lsns: Vec<Lsn>,
     /// The LSN of each acknowledged pin, and the earliest time at which it may expire.
@@ -76,7 +72,6 @@ impl Checker {
             horizons: BTreeMap::from([(Lsn(0), Lsn(0))]),
             outcomes: Outcomes::new(parameters.log_options.commit_id_limit),
             replaced_at: None,
-            complete_replacement: None,
             acknowledged_lsn: Lsn(0),
             node_lsns: vec![Lsn(0); parameters.node_count],
             pins: BTreeMap::new(),
@@ -86,7 +81,6 @@ impl Checker {
     /// Ends this history, and returns the checker of `log`, which is a prefix of it.
     pub fn restore(&mut self, log: MemoryLog) -> Self {
         self.replaced_at = Some(self.context.now());
-        self.complete_replacement = (log.end_lsn() == self.log.end_lsn()).then(|| log.clone());
         let (end_lsn, mut model) = (log.end_lsn(), self.model.clone());
         model.truncate_versions(end_lsn);
         Self {
@@ -107,7 +101,6 @@ impl Checker {
                 .collect(),
             outcomes: self.outcomes.restore(end_lsn),
             replaced_at: None,
-            complete_replacement: None,
             acknowledged_lsn: self.acknowledged_lsn.min(end_lsn),
             node_lsns: self.node_lsns.iter().map(|lsn| end_lsn.min(*lsn)).collect(),
             pins: BTreeMap::new(),
@@ -183,8 +176,6 @@ impl Checker {
             node_lsn: self.node_lsns[node_index],
             stale_lsn: self.get_past_end_lsn(self.max_staleness + 2 * MAX_STEP),
             replacement_age: self.replaced_at.map(|time| self.context.now() - time),
-            is_replacement_identical: (self.complete_replacement.as_ref())
-                .is_some_and(|log| log.end_lsn() == self.log.end_lsn()),
         }
     }
 
@@ -215,11 +206,9 @@ impl Checker {
         if let Some(age) = start.replacement_age {
             let is_allowed =
                 matches!(position, Position::Min(_)) && age <= self.max_staleness + 2 * MAX_STEP;
-            // A relay of the new history may confirm an end that both histories have.
-            let is_common_end = start.is_replacement_identical && lsn == end_lsn;
             require!(
                 context,
-                is_allowed || is_common_end,
+                is_allowed,
                 "invariant 12: {position:?} read {age:?} after a restore"
             );
         }
