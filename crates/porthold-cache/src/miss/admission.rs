@@ -186,6 +186,14 @@ impl AdmissionState {
         }
     }
 
+    fn admit_retry(&mut self, deadline: Instant, now: Instant) -> Option<Duration> {
+        let delay = Duration::from_micros(self.random.random_range(1000..5000));
+        (self.retry_tokens >= 1.0 && now + delay < deadline).then(|| {
+            self.retry_tokens -= 1.0;
+            delay
+        })
+    }
+
     /// Successes raise the limit only while it binds, so a lull must restore it for the next burst.
     fn forget_past_overload(&mut self, now: Instant) {
         if self.limit < INITIAL_LIMIT
@@ -331,6 +339,11 @@ impl Admission {
         Ok(Permit::new(self, PermitKind::Wait))
     }
 
+    /// Returns the delay before a refused log read is sent again, if the retry budget allows that.
+    pub(super) fn admit_retry(&self, deadline: Instant) -> Option<Duration> {
+        self.state.lock().admit_retry(deadline, Instant::now())
+    }
+
     /// Halves the limit as after a refusal, if fetches are queueing.
     pub(crate) fn throttle_fetches(&self) {
         let (now, mut state) = (Instant::now(), self.state.lock());
@@ -399,11 +412,7 @@ impl LockedSlots<'_> {
                 if options.priority != Priority::Prefetch =>
             {
                 state.record_overload(start, now);
-                let delay = Duration::from_micros(state.random.random_range(1000..5000));
-                if state.retry_tokens >= 1.0 && now + delay < options.deadline {
-                    state.retry_tokens -= 1.0;
-                    retry_delay = Some(delay);
-                }
+                retry_delay = state.admit_retry(options.deadline, now);
             }
             _ => {}
         }

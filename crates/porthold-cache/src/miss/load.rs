@@ -280,8 +280,20 @@ impl LoadPlan {
             priority: self.options.priority,
             deadline,
         };
-        shared.metrics.add(Counter::LogReads, 1);
-        match log.read_page_changes(request).await {
+        let result = loop {
+            shared.metrics.add(Counter::LogReads, 1);
+            let result = log.read_page_changes(request).await;
+            // The alternative is a page service that may be minutes behind.
+            if matches!(result, Err(Error::Overloaded { .. }))
+                && request.priority != Priority::Prefetch
+                && let Some(delay) = shared.admission.admit_retry(deadline)
+            {
+                tokio::time::sleep(delay).await;
+            } else {
+                break result;
+            }
+        };
+        match result {
             Ok(changes)
                 if (changes.page, changes.through_lsn) == (page, through_lsn)
                     && changes.after_lsn <= after_lsn

@@ -68,6 +68,19 @@ async fn changed_page_times_out_without_records() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refused_log_read_is_sent_again_within_a_budget() {
+    let (fixture, write_lsn) = create_lagging_fixture(create_config(64));
+    let (gate, lsn) = (&fixture.log.gates().page_changes.requests, fixture.cache.visible_lsn());
+    gate.fail_next(Error::Overloaded { retry_after_ms: 20 });
+    assert_eq!(fixture.read_value(7, lsn).await, Ok((2, write_lsn)));
+    gate.fail_all(Error::Overloaded { retry_after_ms: 20 });
+    for page in 1000..1100 {
+        assert!(fixture.read_value(page, lsn).await.is_err());
+    }
+    assert!((102..150).contains(&fixture.get_metric("cache_log_reads_total")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn cold_start_reads_the_log_only_until_the_page_sets_are_loaded() {
     let (old, write_lsn) = create_lagging_fixture(create_config(64));
     let page_sets = &old.log.gates().changed_pages.requests;

@@ -10,10 +10,14 @@ use tokio::time::Instant;
 
 /// How long an item may wait while none of its priority was refused lately, which absorbs a burst.
 const MAX_BURST_WAIT: Duration = Duration::from_millis(100);
-/// How long it may wait otherwise, by priority. A standing queue adds latency and no throughput, but
-/// a primary sends hundreds of fetches at once after any stall.
-const MAX_OVERLOAD_WAITS: [Duration; 3] =
-    [Duration::from_millis(30), Duration::from_millis(4), Duration::from_millis(30)];
+/// How long it may wait otherwise. A primary sends hundreds of fetches at once after any stall.
+const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(30);
+/// How long a read may wait if the queue is also rarely empty. A standing queue adds latency and no
+/// throughput. Without one, jitter alone would exceed this bound, and refusals would never end.
+const MAX_STANDING_WAIT: Duration = Duration::from_millis(4);
+const MAX_STANDING_EMPTY_SHARE: f64 = 0.25;
+/// The time constant of `empty_share`.
+const EMPTY_WINDOW: Duration = Duration::from_millis(50);
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 /// A longer gap between two calls is a pause of the process, which is not overload.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(5);
@@ -34,6 +38,8 @@ pub(super) struct FairQueue<T> {
     /// The time for which the process has run.
     clock: Duration,
     clock_read_at: Instant,
+    /// The share of recent time in which no item waited.
+    empty_share: f64,
 }
 
 impl<T> FairQueue<T> {
@@ -44,6 +50,7 @@ impl<T> FairQueue<T> {
             classes: PRIORITIES.map(create_class),
             clock: Duration::ZERO,
             clock_read_at: Instant::now(),
+            empty_share: 1.0,
         }
     }
 
@@ -80,9 +87,15 @@ impl<T> FairQueue<T> {
     /// Removes the items that have waited too long. A client within its fair share has none.
     pub fn remove_overdue(&mut self, now: Instant, mut refuse: impl FnMut(T)) {
         self.advance_clock(now);
-        for (class, max_overload_wait) in self.classes.iter_mut().zip(MAX_OVERLOAD_WAITS) {
+        for (class, priority) in self.classes.iter_mut().zip(PRIORITIES) {
             let is_overloaded = class.refused_at.is_some_and(|at| now - at < OVERLOAD_MEMORY);
-            let max_wait = if is_overloaded { max_overload_wait } else { MAX_BURST_WAIT };
+            let max_wait = match priority {
+                _ if !is_overloaded => MAX_BURST_WAIT,
+                Priority::Demand if self.empty_share < MAX_STANDING_EMPTY_SHARE => {
+                    MAX_STANDING_WAIT
+                }
+                _ => MAX_OVERLOAD_WAIT,
+            };
             class.turns.retain(|client| {
                 let queue = class.queues.get_mut(client).expect("a client with a turn has items");
                 while let Some((_, item)) =
@@ -97,7 +110,10 @@ impl<T> FairQueue<T> {
     }
 
     fn advance_clock(&mut self, now: Instant) {
-        self.clock += (now - self.clock_read_at).min(MAX_CLOCK_STEP);
+        let step = (now - self.clock_read_at).min(MAX_CLOCK_STEP);
+        self.clock += step;
+        self.empty_share +=
+            (f64::from(self.is_empty()) - self.empty_share) * step.div_duration_f64(EMPTY_WINDOW);
         self.clock_read_at = self.clock_read_at.max(now);
     }
 }
@@ -143,6 +159,20 @@ mod tests {
         let offered = [(Prefetch, 5), (Demand, 20), (Demand, 6), (Demand, 1), (Commit, 3)];
         assert_eq!(serve_clients(&offered), (vec![0, 3000, 3000, 1000, 3000], 4 * STEP));
         assert_eq!(serve_clients(&[(Commit, 30)]), (vec![10_000], 30 * STEP));
+    }
+
+    #[test]
+    fn refusals_end_with_the_overload_although_arrivals_come_in_bursts() {
+        let (mut queue, mut now, mut last_refusal_step) = (FairQueue::new(), Instant::now(), 0);
+        for step in 0..3000 {
+            // Twice the capacity, and then 40% of it in bursts that take 8 ms to serve.
+            let count = if step < 500 { 20 } else { 80 * usize::from(step % 20 == 0) };
+            (0..count).for_each(|_| queue.push(0, Priority::Demand, (), now));
+            queue.remove_overdue(now, |()| last_refusal_step = step);
+            (0..10).for_each(|_| queue.pop(|_| true).unwrap_or_default());
+            now += STEP;
+        }
+        assert!((499..600).contains(&last_refusal_step), "last_refusal_step={last_refusal_step}");
     }
 
     #[test]
