@@ -140,7 +140,12 @@ impl Worker {
         if self.takeover.is_none() {
             self.sessions[session_index].backlog.push_back(OperationKey::Commit(key));
         }
-        self.send_commit(key, now_us);
+        match due_us
+            .checked_next_multiple_of(self.state.workload.commit_batch_interval.as_micros() as u64)
+        {
+            Some(send_us) => self.timers.push(Reverse((send_us, OperationKey::Commit(key)))),
+            None => self.send_commit(key, now_us),
+        }
     }
 
     /// Sends the commit, parks it until there is a writer, or fails it if its timeout has passed.

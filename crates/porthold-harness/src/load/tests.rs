@@ -182,6 +182,16 @@ async fn a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batched_commit_is_held_and_the_wait_counts_in_its_latency() {
+    let workload = "trace = 'trace.csv'\ncommit_batch_interval = '400ms'";
+    let rows: String = (0..4).map(|index| format!("{index}00000,1,primary,commit,5\n")).collect();
+    let fixture = Fixture::start(workload, &rows).await;
+    assert_eq!(fixture.run_load(async {}).await.measured.commits.verified, 4);
+    let commits: Vec<CommitRecord> = fixture.read_records("commits");
+    assert!(commits.iter().any(|commit| commit.timing.latency_us >= 300_000));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_follow_a_promotion_and_queries_leave_a_stopped_replica() {
     let mut fixture = Fixture::start("generator = 'payments'\nduration = '2s'", "").await;
     let (port, start_lsn) = (fixture.ports.remove(1), fixture.log.end_lsn());

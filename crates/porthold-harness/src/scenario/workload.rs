@@ -19,6 +19,11 @@ pub struct Workload {
     pub connections: u32,
     /// Replaces `connections` for commits: the exact number over all shares and load threads.
     pub primary_connections: Option<u16>,
+    /// Holds commits until the next multiple of this, so that they share packets. It is off because
+    /// few clients do so: turn it on to separate the primary's cost from its link's packet rate.
+    /// See `journal/separate-machines.md`.
+    #[serde(with = "serde_duration")]
+    pub commit_batch_interval: Duration,
     #[serde(with = "serde_duration")]
     pub warmup: Duration,
     /// The generator's running time after the warm-up.
@@ -54,6 +59,7 @@ impl Default for Workload {
             generator: None,
             connections: 512,
             primary_connections: None,
+            commit_batch_interval: Duration::ZERO,
             warmup: Duration::ZERO,
             duration: None,
             timeout: Duration::from_secs(1),
