@@ -69,7 +69,8 @@ async fn changed_page_times_out_without_records() {
 
 #[tokio::test(start_paused = true)]
 async fn refused_log_read_is_sent_again_within_a_budget() {
-    let (fixture, write_lsn) = create_lagging_fixture(create_config(64));
+    let config = CacheConfig { readahead: false, ..create_config(64) };
+    let (fixture, write_lsn) = create_lagging_fixture(config);
     let (gate, lsn) = (&fixture.log.gates().page_changes.requests, fixture.cache.visible_lsn());
     gate.fail_next(Error::Overloaded { retry_after_ms: 20 });
     assert_eq!(fixture.read_value(7, lsn).await, Ok((2, write_lsn)));
@@ -77,7 +78,8 @@ async fn refused_log_read_is_sent_again_within_a_budget() {
     for page in 1000..1100 {
         assert!(fixture.read_value(page, lsn).await.is_err());
     }
-    assert!((102..150).contains(&fixture.get_metric("cache_log_reads_total")));
+    let read_count = fixture.get_metric("cache_log_reads_total");
+    assert!((102..150).contains(&read_count), "read_count={read_count}");
 }
 
 #[tokio::test(start_paused = true)]
