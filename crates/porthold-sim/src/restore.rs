@@ -30,6 +30,9 @@ impl Simulation {
         let lost_lsn = self.world.log.end_lsn();
         self.world = Arc::new(self.world.restore(lsn));
         self.start_sessions();
+        // Until a primary opens an epoch, relays of both histories send the same epoch id.
+        let is_primary_late =
+            self.world.parameters.has_relays && context.draw_fault("restore.late_primary", 0.5);
         for node_index in 0..self.nodes.len() {
             let Some(node) = &self.nodes[node_index] else { continue };
             if node.engine.as_compute().is_some() && context.draw_bool(0.3) {
@@ -43,7 +46,10 @@ impl Simulation {
             }
             self.stop_node(node_index);
             // Node 0 becomes the primary, unless it is late.
-            if node_index > 0 && context.draw_bool(0.8) {
+            if is_primary_late && node_index == 0 {
+                let restart_time = context.now() + context.draw_millis(100..=400);
+                self.repairs.push((restart_time, Repair::Restart { node_index }));
+            } else if !is_primary_late && node_index > 0 && context.draw_bool(0.8) {
                 let repair = Repair::RestartAtLsn { node_index, lsn: lost_lsn };
                 self.repairs.push((context.now() + Duration::from_secs(1), repair));
             } else {
