@@ -6,6 +6,7 @@ mod history;
 mod page_reads;
 mod page_sets;
 mod peer;
+mod presence;
 mod replies;
 mod shard_cache;
 mod subscribe;
@@ -30,11 +31,11 @@ use tonic::{Request, Response, Status, Streaming};
 
 use self::history::{SentEpochs, verify_client};
 pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
+use self::presence::WriterPresence;
 use self::replies::{FragmentStream, Replies, StreamResult, spawn_handler};
 pub(crate) use self::shard_cache::ShardCache;
 use self::subscribe::Content;
 pub(crate) use self::subscribe::wake_subscribers;
-use self::write::WriterPresence;
 use crate::shared::Shared;
 
 struct LogService {
@@ -109,8 +110,8 @@ impl Log for LogService {
                         .committed
                         .state
                         .map(|state| LogState { epochs: Bytes::new(), ..state }),
-                    is_writer_active: writer_state == write::WriterState::Active,
-                    is_writer_silent: writer_state == write::WriterState::Silent,
+                    is_writer_active: writer_state == presence::WriterState::Active,
+                    is_writer_silent: writer_state == presence::WriterState::Silent,
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                     leader_id: shared.id,
                     retention_ms: shared.cluster.settings.retention.as_millis() as u64,

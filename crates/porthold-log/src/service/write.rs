@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use porthold_core::{Epoch, Error, LogBatch, Lsn, Record, Result};
-use porthold_net::KEEPALIVE_TIMEOUT;
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogAcknowledgement, LogFragment, LogWrite, LogWriterClaim};
 use tokio::sync::watch;
@@ -15,111 +13,15 @@ use tokio::time::timeout;
 use tonic::Streaming;
 
 use super::history::SentEpochs;
+use super::presence::{StreamGuard, WriterPresence};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
-/// A writer is inactive after this much silence. It also has this long to find a new leader.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger batch is validated off the runtime's worker threads.
 const MAX_INLINE_BYTES: usize = 2 << 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum WriterState {
-    Active,
-    /// It sends nothing but has not closed its stream: it is stalled, cut off, or its machine is lost.
-    Silent,
-    /// It has closed its stream, or has not connected to this leader.
-    Absent,
-}
-
-/// The streams of the newest writer that has connected to this node.
-#[derive(Debug, Default)]
-pub(super) struct WriterPresence(Mutex<Streams>);
-
-#[derive(Debug, Default)]
-struct Streams {
-    /// The Raft term and the epoch.
-    key: (u64, u64),
-    /// The number of streams so far, which is also the number of the newest.
-    stream_count: u64,
-    /// Whether the writer, and not a keepalive timeout, has closed the newest stream.
-    is_closed: bool,
-    /// How many streams are handling a packet, and so are not reading heartbeats.
-    busy_count: usize,
-    heard_at: Option<Instant>,
-}
-
-impl Streams {
-    fn is_heard_within(&self, duration: Duration) -> bool {
-        self.busy_count > 0 || self.heard_at.is_some_and(|instant| instant.elapsed() < duration)
-    }
-}
-
-/// One open stream.
-struct StreamGuard<'a> {
-    presence: &'a WriterPresence,
-    key: (u64, u64),
-    number: u64,
-    is_busy: bool,
-}
-
-impl WriterPresence {
-    pub fn get_writer_state(&self, view: &View) -> Result<WriterState> {
-        let (leadership, streams) = (view.get_leadership()?, self.0.lock());
-        if streams.key != (leadership.term, view.get_epoch()) {
-            let may_connect =
-                view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT;
-            return Ok(if may_connect { WriterState::Active } else { WriterState::Absent });
-        }
-        Ok(if streams.is_closed {
-            WriterState::Absent
-        } else if streams.is_heard_within(WRITER_TIMEOUT) {
-            WriterState::Active
-        } else {
-            WriterState::Silent
-        })
-    }
-
-    fn add_stream(&self, term: u64, epoch: u64) -> StreamGuard<'_> {
-        let (key, mut streams) = ((term, epoch), self.0.lock());
-        if key > streams.key {
-            *streams = Streams { key, ..Streams::default() };
-        }
-        if key == streams.key {
-            streams.stream_count += 1;
-            streams.is_closed = false;
-            streams.heard_at = Some(Instant::now());
-        }
-        StreamGuard { presence: self, key, number: streams.stream_count, is_busy: false }
-    }
-}
-
-impl StreamGuard<'_> {
-    fn record_activity(&mut self, is_busy: bool) {
-        let mut streams = self.presence.0.lock();
-        if streams.key == self.key {
-            streams.busy_count =
-                streams.busy_count + usize::from(is_busy) - usize::from(self.is_busy);
-            streams.heard_at = Some(Instant::now());
-        }
-        self.is_busy = is_busy;
-    }
-}
-
-impl Drop for StreamGuard<'_> {
-    fn drop(&mut self) {
-        let mut streams = self.presence.0.lock();
-        if streams.key == self.key {
-            if self.number == streams.stream_count {
-                streams.is_closed = streams.is_heard_within(KEEPALIVE_TIMEOUT);
-            }
-            streams.busy_count -= usize::from(self.is_busy);
-        }
-    }
-}
 
 /// A writer whose epoch record is committed, on a leader in `term`.
 #[derive(Clone, Copy)]
@@ -180,7 +82,7 @@ async fn receive_appends(
     shared: &Arc<Shared>,
     Session { term, epoch, epoch_lsn }: Session,
     mut packets: PacketReader<LogWrite>,
-    mut guard: StreamGuard<'_>,
+    guard: StreamGuard<'_>,
 ) -> Result<()> {
     let mut end_lsn = epoch_lsn;
     loop {
