@@ -41,7 +41,7 @@ pub trait Node: Send + Sync + 'static {
     fn get_status(&self) -> NodeStatus;
 
     /// Returns what the node is cut off from, without blocking. It has meaning only while the node
-    /// is [`NodeState::Running`].
+    /// is running.
     fn find_isolation(&self) -> Option<IsolationCause>;
 
     /// Returns what the admin port does with framed connections from other nodes.
