@@ -66,6 +66,9 @@ def run_chain_writer(record, options):
             operations = draw_operations(pages, next_number)
             open_commits.append(("commit", next_number, next(ids), operations))
             next_number += 1
+        if len(open_commits) == PIPELINE_DEPTH and random.random() < 0.1:
+            # The last commit overtakes its predecessor, and its CHECK is true in the next pipeline.
+            open_commits[-2:] = open_commits[:-3:-1]
         requests, commands = [], []
         # The last conflict is sent again, since its CHECK may be true by now.
         for commit in conflicts[-1:] + open_commits:
@@ -88,6 +91,7 @@ def run_chain_writer(record, options):
             for commit, reply in outcomes
             if isinstance(reply, str)
         ]
+        open_commits.sort()
         if outcomes and isinstance(outcomes[0][1], str):
             node_index = (node_index + 1) % len(clients)
         time.sleep(0.02)

@@ -25,6 +25,13 @@ class Cluster:
         self.credentials = path.parent / self.config.get("credentials", "")
         computes = [node for node in self.config["node"] if node["role"] in ("primary", "replica")]
         self.addresses = [node["address"] for node in computes]
+        self.candidate_indexes = [
+            index
+            for index, node in enumerate(computes)
+            if node["role"] == "primary" or node.get("candidate")
+        ]
+        # Multiplies the readers' pauses, so that a larger fleet gives a history of similar size.
+        self.pause_factor = max(1, len(computes) / 4)
 
     def create_clients(self):
         return [Client(self, index) for index in range(len(self.addresses))]
@@ -68,7 +75,10 @@ class Client:
             return {self.read_reply(): self.read_reply() for _ in range(int(text))}
         if kind in (b"$", b"="):
             return self.read_bytes(int(text) + 2)[:-2]
-        return text.split()[0].decode()
+        return self.parse_status(text.decode())
+
+    def parse_status(self, text):
+        return text.split()[0]
 
     def send_commands(self, commands, writes=None):
         """Returns a reply for each command: LOST if none came, or UNSENT without a connection.

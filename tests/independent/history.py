@@ -59,10 +59,10 @@ def join_processes(processes):
     return not any(process.exitcode for process in processes)
 
 
-def load_events(directory):
+def load_events(*directories):
     """Returns each kind's events, without the kind, in order of send time."""
     events = defaultdict(list)
-    for path in directory.glob("*.history"):
+    for path in (path for directory in directories for path in directory.glob("*.history")):
         with open(path, "rb") as file:
             while file.peek(1):
                 kind, *event = pickle.load(file)

@@ -78,6 +78,25 @@ def commit_after_conflict(events):
     replace_all(events, "pipeline", 3, add_conflicts)
 
 
+def replace_outcomes(events, kind, replace_reply):
+    def replace_pairs(pairs):
+        return [(c, replace_reply(r) if isinstance(r, kind) else r) for c, r in pairs]
+
+    replace_all(events, "outcomes", 3, replace_pairs)
+
+
+def repeat_outcome(kind, scope):
+    """Returns a mutation that answers the first id whose outcome has type `kind` differently."""
+
+    def mutate_events(events):
+        batch = next(b for b in events["outcomes"] if any(isinstance(r, kind) for _, r in b[3]))
+        commit = next(commit for commit, reply in batch[3] if isinstance(reply, kind))
+        node, sent = batch[0] + (scope == "across failover"), batch[1] + (scope != "in one pipeline")
+        events["outcomes"].append([node, sent, batch[2], [(commit, 1)]])
+
+    return mutate_events
+
+
 def corrupt_slices(value):
     return lambda reply: [reply[0], *((page_lsn, value) for page_lsn, _ in reply[1:])]
 
@@ -128,6 +147,21 @@ COMMAND_MUTATIONS = {
         e, "commit", lambda _: "CONFLICT"
     ),
     "dependent commits settle in order": lambda e: replace_pipelined(e, "commit", lambda _: 1),
+    **{
+        f"{name} is final {scope}": repeat_outcome(kind, scope)
+        for name, kind in [("an LSN", int), ("a conflict", tuple)]
+        for scope in ["in one pipeline", "in a later request", "across failover"]
+    },
+    "a valid, recent id is checked": lambda e: replace_outcomes(e, tuple, lambda _: "EXPIRED"),
+    "an open id settles": lambda e: replace_outcomes(e, tuple, lambda _: "UNKNOWN"),
+    "outcomes are in real-time order": lambda e: replace_outcomes(e, tuple, lambda r: (r[0], 1)),
+    "a commit's checks are true": lambda e: replace_outcomes(e, tuple, lambda r: r[1]),
+    "a conflict names the first false check": lambda e: replace_outcomes(
+        e, tuple, lambda r: (r[0] + 1, r[1])
+    ),
+    "P1, P2: exact region": lambda e: replace_reads(
+        e, "AT", corrupt_slices(bytes(16)), "region read"
+    ),
     "a held pin is listed": lambda e: replace_pin_replies(e, "SNAPSHOT.LIST", []),
     "a removed pin is not listed": lambda e: replace_pin_replies(
         e, "SNAPSHOT.LIST", [[event[4]] for event in e["pin"] if isinstance(event[4], int)]

@@ -55,7 +55,7 @@ def run_pin_holder(record, options):
 def run_pin_reader(record, options, node_index):
     client = Client(options.cluster, node_index)
     while not is_stopping.value:
-        time.sleep(0.02)
+        time.sleep(0.02 * options.cluster.pause_factor)
         pages = [options.first_page, draw_hot_page(options), draw_page(options)]
         read_pages(record, client, ("LATEST",), pages[:1])
         if lsn := pinned_lsn.value:

@@ -103,7 +103,7 @@ def run_reader(record, options, node_index, mode, _reader_index):
         pages = [draw_hot_page(options), draw_hot_page(options)]
         pages.append(random.choice(recent_pages) or draw_page(options))
         lsn = read_pages(record, client, position or ("MIN", 0), pages)
-        time.sleep(0.02 if lsn is None else 0.002)
+        time.sleep(0.02 if lsn is None else 0.002 * options.cluster.pause_factor)
         if lsn:
             seen_lsns = [*seen_lsns[-1999:], lsn]
             # An LSN one byte short of a record's end excludes that record.
@@ -128,14 +128,15 @@ def run_pipelined_reader(record, options, node_index):
         replies = client.send_commands([command] * 2 * PAIR_COUNT, write_pairs())
         for sent, reply in zip(send_times, replies):
             record("pipelined read", node_index, sent, ("LATEST",), pages, reply)
-        time.sleep(0.01)
+        time.sleep(0.01 * options.cluster.pause_factor)
 
 
-def read_back(record, options, node_index, read_function, pages):
-    """Reads this compute's share of `pages`, from the services and not from its cache."""
+def read_back(record, options, node_index, read_function, pages, clears_cache=True):
+    """Reads this compute's share of `pages`, by default from the services and not its cache."""
     client = Client(options.cluster, node_index)
     deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
-    client.send_command("CACHE.CLEAR")
+    if clears_cache:
+        client.send_command("CACHE.CLEAR")
     pages = pages[node_index :: len(options.cluster.addresses)]
     for start in range(0, len(pages), 256):
         while not read_function(record, client, ("LATEST",), list(pages[start : start + 256])):
