@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use porthold_sim::run_seeds;
 
-const SEED_COUNT: u64 = 2200;
+const SEED_COUNT: u64 = 2940;
 
 /// Events that the seeds must produce, besides every counter of the cache and the compute.
 const EXPECTED_EVENTS: &str = "

@@ -19,11 +19,14 @@ fn limit_log_rate(primary: &Node, commits_per_second: Arc<AtomicU64>) {
     let log = primary.log.clone();
     log.gates().append.requests.hold_all();
     tokio::spawn(async move {
-        // What an append leaves of a tick's bytes goes to the next one.
+        // What an append leaves of a tick's bytes goes to the next one, unless the log is stalled.
         let mut credit_bytes = 0;
         loop {
             let append = log.gates().append.requests.wait_for_held().await;
             let length = append.message.bytes.len() as u64;
+            if commits_per_second.load(Ordering::Relaxed) == 0 {
+                credit_bytes = 0;
+            }
             while credit_bytes < length {
                 sleep(Duration::from_millis(10)).await;
                 credit_bytes += commits_per_second.load(Ordering::Relaxed) * RECORD_BYTES / 100;
