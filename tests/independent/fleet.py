@@ -76,14 +76,15 @@ class Fleet:
         while not self.is_stopping.wait(0.5):
             with suppress(OSError):
                 was_lagging, status = self.is_lagging, json.load(opener.open(url, timeout=1))
-                metrics, previous = status["metrics"], self.statuses.get(name, {}).get("metrics", {})
+                previous = self.statuses.get(name, {}).get("metrics", {})
+                metrics, is_lagging = status["metrics"], was_lagging and self.is_lagging
                 self.statuses[name] = status
                 for key in (key for key in metrics if key.endswith("_total")):
                     difference = metrics[key] - previous.get(key, 0)
                     increase = int(metrics[key] if difference < 0 else difference)
                     self.counters[key] += increase
                     self.counters[f"{key} at level {metrics.get('relay_level', 0):.0f}"] += increase
-                    self.counters[f"{key} under lag"] += increase * (was_lagging and self.is_lagging)
+                    self.counters[f"{key} under lag"] += increase * is_lagging
 
     def find_names(self, is_selected):
         return sorted(name for name, status in self.statuses.copy().items() if is_selected(status))
@@ -116,7 +117,8 @@ class Fleet:
         self.apply_fault("page service", "lag")
         self.is_lagging = True
         self.is_stopping.wait(generator.uniform(2, 5))
-        names = generator.sample(self.list_names("primary", "replica"), generator.choice([3, 8, 21]))
+        names = self.list_names("primary", "replica")
+        names = generator.sample(names, generator.choice([3, 8, len(names)]))
         self.apply_fault("cold, under lag", "restart", *names, "--cold")
         self.is_stopping.wait(generator.uniform(3, 6))
         self.is_lagging = False
@@ -165,7 +167,7 @@ class Fleet:
     def check_history(self, *names):
         print("history:", *names, flush=True)
         paths = [self.directory.parent / name for name in names]
-        return subprocess.run([sys.executable, SCRIPT_DIRECTORY / "check.py", *paths]).returncode == 0
+        return subprocess.call([sys.executable, SCRIPT_DIRECTORY / "check.py", *paths]) == 0
 
     def copy_directories(self, source, destination):
         for node in self.nodes:
@@ -178,7 +180,7 @@ class Fleet:
         return next(node["lsn"] or 0 for node in nodes if node["name"] == name)
 
     def record_restore(self, generator):
-        """Half of the replicas return, with their old caches, once the new log is as long."""
+        """Nine replicas return, with their old caches, once the new log is as long."""
         arguments = "--only-outcomes", "--first-page", "100000000"
         backup = self.directory.parent / "backup"
         with self.record_history("common", *arguments):
@@ -191,6 +193,7 @@ class Fleet:
         lost_lsn = self.get_lsn("log-0")
         self.run_command("fault", "kill", "*")
         self.copy_directories(backup, self.directory)
+        # After a failover, only a candidate becomes the primary.
         early_names = ["primary", "replica-0", "replica-1"]
         early_names += generator.sample(self.list_names("replica")[2:], 9)
         self.run_command("fault", "start", *self.list_names("log", "page"), *early_names)
@@ -227,7 +230,7 @@ finally:
 required = REQUIRED_COUNTERS + ROLL_FORWARD_COUNTERS * ("roll_forward=false" not in options.set)
 failure_lines = fleet.list_failure_lines()
 print("faults:", dict(sorted(fleet.fault_counts.items())))
-print("counters:", {key: fleet.counters[key] for key in required})
+print("counters, none of which may be 0:", {key: fleet.counters[key] for key in required})
 print(f"failure_lines={len(failure_lines)}", *failure_lines[:10], sep="\n")
 histories = ["faults"], ["common", "lost"], ["common", "restored"]
 results = [fleet.check_history(*names) for names in histories]

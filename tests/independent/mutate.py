@@ -91,7 +91,8 @@ def repeat_outcome(kind, scope):
     def mutate_events(events):
         batch = next(b for b in events["outcomes"] if any(isinstance(r, kind) for _, r in b[3]))
         commit = next(commit for commit, reply in batch[3] if isinstance(reply, kind))
-        node, sent = batch[0] + (scope == "across failover"), batch[1] + (scope != "in one pipeline")
+        node = batch[0] + (scope == "across failover")
+        sent = batch[1] + (scope != "in one pipeline")
         events["outcomes"].append([node, sent, batch[2], [(commit, 1)]])
 
     return mutate_events

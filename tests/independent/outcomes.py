@@ -186,7 +186,8 @@ def check_ids(batches, other_commit_count, verdict):
                 kind = "an LSN" if isinstance(outcome, int) else "a conflict"
                 scope = "in one pipeline" if sent == first_sent else "in a later request"
                 scope = scope if node == first_node else "across failover"
-                verdict.require(f"{kind} is final {scope}", reply == outcome, commit, outcome, reply)
+                promise = f"{kind} is final {scope}"
+                verdict.require(promise, reply == outcome, commit, outcome, reply)
             else:
                 outcomes[commit] = reply, node, sent
         seen.append((received, max((r for _, r in attempts if isinstance(r, int)), default=0)))

@@ -26,9 +26,9 @@ def record_settings(record, options):
 def run_filler(_record, options):
     """Overwrites pages before `first_page`, which no check reads, so that the log is truncated."""
     clients, client_index = options.cluster.create_clients(), 0
+    pages = range(options.first_page - options.filler_pages_per_second // 10, options.first_page)
     while not is_stopping.value:
         time.sleep(0.1)
-        pages = range(options.first_page - options.filler_pages_per_second // 10, options.first_page)
         writes = [w for p in pages for w in ("WRITE", p, 0, random.randbytes(chain.PAGE_SIZE))]
         client = clients[options.cluster.candidate_indexes[client_index]]
         if isinstance(client.send_command("TXN.COMMIT", random.randbytes(16), *writes), str):
