@@ -139,3 +139,21 @@ that are not listed are renames, changed signatures and added cases.
 | `bound_is_never_too_low_and_is_exact_for_dense_page_numbers`, `refuses_unsorted_pages` and `decodes_page_differences_of_every_length_and_refuses_a_truncated_one` were deleted | As strict. Sets are now exact and cannot be unsorted. `page_set_tests` covers the same page numbers and every truncation, and the list's order and floor have a fixed case |
 | The Shuttle tests count hits, and `full_file_system` fails when it cannot run | Stricter |
 | The test of a corrupt batch builds no running compute | As strict. Its replay was paused before |
+
+## Review of the test edits from `130c2d6` to `REVIEWED`
+
+The reviewer wrote none of them, and read each removed or changed line of the test files, inline test modules, checkers,
+scenarios and fuzz targets. No test was deleted or ignored: two moved, with the same assertions. Three edits were weaker.
+The edits that are not listed are renames, changed signatures and added cases.
+
+| Edit | Verdict |
+|---|---|
+| The admission tests' log carries a tick's unused bytes over to the next append | **Weaker for a stall.** The original was wrong: it charged a whole 10 ms tick for each append, so with appends of 16 KiB the log was slower than the capacity that the test names. The rates and limits are unchanged. But bytes carried into a stall let up to 99 of its 150 commits through. A stall now cancels them |
+| A quarter of the simulation's runs have relays, and 3 to 6 computes | **Weaker.** With 2,200 seeds, the expected number of runs without relays, among them all with one or two computes, fell to 1,650. With 2,940 seeds it is 2,205 |
+| `9c420a8`: the simulation's checker accepts a read after a restore if both histories are identical and the read is at their end | **Weaker, and already reverted by `e7b6ed1`.** The bytes are right in both histories, so this reviewer first accepted it. But it hid a relay that confirmed the end to a compute of the old history, which `5152b4e` fixed. The checker is as it was |
+| 30% of the simulation's runs with relays have only restores, and restores have two more faults | As strict with 2,940 seeds: 515 runs are expected to have relays and other faults, against 501 before |
+| `45e7f2f`: `chain.py`, `transfers.py`, the simulation's outcomes and seeds, the descriptor test, `FairQueue` and `Capacity` | Stricter, each as the section above says. The descriptor test's `<` became `<=`, on a sum that is now larger. The queue's 200 added steps only drain it, and its shares are measured over the same steps |
+| The bench's check that no LSN occurs twice moved from `Checker::load` to `check_commits` | As strict. Every run calls that once, on a model of all shares' commits. Only a share that checks its queries alone skips it |
+| The thread count test expects 3 for a log node, not 2 | As strict. It is the new default, and still an equality |
+| The dispatcher's simulation takes `is_distant`, and the log's fixture a link delay | As strict. The old tests pass `false` and no delay |
+| The simulation partitions the relay link too, and draws `start_up_log_reads` | Stricter |
