@@ -140,7 +140,7 @@ that are not listed are renames, changed signatures and added cases.
 | The Shuttle tests count hits, and `full_file_system` fails when it cannot run | Stricter |
 | The test of a corrupt batch builds no running compute | As strict. Its replay was paused before |
 
-## Review of the test edits from `130c2d6` to `REVIEWED`
+## Review of the test edits from `130c2d6` to `2c3e1e8`
 
 The reviewer wrote none of them, and read each removed or changed line of the test files, inline test modules, checkers,
 scenarios and fuzz targets. No test was deleted or ignored: two moved, with the same assertions. Three edits were weaker.
