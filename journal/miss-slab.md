@@ -106,4 +106,4 @@ history confirmed the end to a compute of the old one. That answer is right in b
 
 The first version passed 20,000 seeds. The last, with relays in the simulation, passed all but seed 5089, which fails on a snapshot's
 staleness and not on a page. A restore cut the log back to exactly what one compute had seen. That compute kept serving `MIN` at that
-LSN after it reconnected to a relay, and the checker compared it with the old history's later records. That case is open.
+LSN after it reconnected to a relay, and the checker compared it with the old history's later records. `relays-and-restores.md` has the fix.
