@@ -1,8 +1,100 @@
 # Forty replicas on separate machines
 
-The aim was 30,000 commits/s, and 10,000 queries/s on each of 40 replicas, with p99 at or under 10 ms.
-**It was missed, and no run here is valid.** The machines' network could not carry it. No run had a wrong
-read, a lost or duplicate commit, or a session regression. Each figure is from one run.
+The aim is 30,000 commits/s, and 10,000 queries/s on each of 40 replicas. The third attempt carries both rates at full size, and misses
+its latency and recovery targets. The first two did not carry them and blamed the network, wrongly: the causes were whole-page fetches on
+the primary, the log's fan-out, and appends that moved in convoys. No run of any attempt had a wrong answer. Each figure is from one run.
+
+## Third attempt
+
+### Setup
+
+TLS, 390 million pages, fetches of 1 to 5 ms, 4 GiB caches, 16 shards of two copies, and otherwise default settings. Every run has a new database.
+
+| Role | Machines |
+|---|---|
+| Primary; log | 1 with 8 cores; 3 with 6 |
+| Page | 32 with 3 cores |
+| Replica and its load | 40 with 8 cores. `taskset` gives 4 to the replica and 4 to `bench` |
+
+```sh
+porthold init --primary-host P --log-hosts L0,L1,L2 --page-hosts ... --replica-hosts ... --listen 0.0.0.0 \
+  --disposable --shards 16 --fill-seed 1 --cache-size 4GiB --fetch-delay 1ms..5ms
+porthold credentials
+porthold node --cluster cluster.toml NAME --data-dir DIR --allow-faults --create
+porthold bench examples/scenarios/fleet.toml --cluster cluster.toml --share I/40 --coordinator R0:7000 --set load_threads=3
+```
+
+The machines share their hosts. Steal time ranged from 0 to 4 cores on a replica and from 0.05 to 0.9 on the primary, and moved between
+machines within minutes. A plain TCP program moved 33 to 200 MB/s between two idle machines.
+
+Two set-ups measured the load machine and not the product. With 6 cores shared by a replica, its load and the tunnel, query p99 was 80 to 85 ms,
+and followed each machine's steal time. With one load thread, which was saturated, query p50 was 58 ms.
+
+### Five minutes, caught up
+
+Commit `c4ea12b` (before its last rebase), 40 connections to the primary, 60 s of warm-up, 144 million queries checked.
+
+| | Result | Target |
+|---|---|---|
+| Queries | 400,038/s. p50 1.4 ms, **p99 25.1 ms**, p99.9 63 ms. By replica, p99 is 13 to 104 ms with a median of 20 | 25 ms |
+| Failed queries | **2,657**, all `OVERLOADED` and all on one replica, whose machine had about a core of steal time | None |
+| Commits | 30,010/s, none failed. p50 47 ms, **p99 97 ms**, p99.9 142 ms | 75 ms |
+| Snapshot age p99 | 41 ms | |
+| Out of the busiest log node | 32 MB/s | 60 |
+| Into the primary | 0.97 kB for each commit | 1.6 |
+
+The primary's machine is the limit for commits. It handles about 52,000 packets a second, about two thirds of them its clients' requests and
+their acknowledgements, and that takes 80 to 100% of the thread that forwards them. A plain round trip from it then takes 5 to 8 ms
+instead of 2, and one pair of machines moves about 100 kB for each round trip: barely the log's 11 MB/s. With 0.2 to 0.9 core of steal time it
+fell below that in other runs, and up to a third of a second's commits were refused. A commit also waits for the fetches of those before it on
+its connection, so its median is near the tail of a fetch.
+
+### Lag and the mass restart
+
+LAGTEXT
+
+### Capped links and disks
+
+Each for 15 s, on every node of the role, before `f28b819`, which leaves more of a saturated link to replication.
+
+| Cap | Commits that succeed | Queries that fail | After lifting it |
+|---|---|---|---|
+| Log links, 100 Mbit/s | **38%**, with a gap of 2.8 s | **75%** | Commits at the full rate in 1 s. Queries fail for 10 s |
+| Page links, 410 Mbit/s | **7%** | 13% | Both normal in 2 s |
+| Page disks, 1 MiB/s | 85% | 0.01% | No change: the primary's link refused commits before and after too |
+
+Two designs are missing. Under the first cap appends win the link, so commits outrun what the followers can send, and every replica falls more
+than `max_staleness` behind: commits need back-pressure from the subscriptions. The writer's 300 ms silence timeout also made it reconnect
+six times. Under the second, the primary's fragments queue behind the replicas' pages inside the network.
+
+### Destroyed machines
+
+One run, with two candidates, 5 s from each event. The primary's link refused up to a quarter of a second's commits at other times too.
+
+| Destroyed | Failed queries | Query p99.9, worst second | Failed commits |
+|---|---|---|---|
+| A relay of level 0, with four children | 0 | 391 ms | 0.8% |
+| A page node | 0 | 58 ms | 8% |
+| The log leader | 0 | 256 ms | 6% |
+| The primary | 9,359: 296 on one replica, and the rest on one that had been failing for 7 s already | Over 1 s | 34%, with a gap of 1.5 s |
+
+The loss of the log leader also deposed the healthy primary, half a second after the election. The likely cause, from reading the code: the
+writer reached the new leader both directly and through a follower, and dropped the slower stream. The leader took the close of the newest stream for the writer's
+exit. It now tracks each stream (`2c3e1e8`), which has not run on separate machines. Because of that failover, the planned pause hit a replica and not the primary.
+
+### 200 replicas
+
+Five on each of the 40 machines, with 1 GiB caches, 2,000 queries/s each, no lag, and `commit_batch_interval = "4ms"`. **The machines were
+overloaded, so this does not test the target.** Each carried five copies of the log in, up to 145 MB/s out, and five replicas' fetches.
+
+| | Before the restart | From 10 s after a cold restart of all |
+|---|---|---|
+| Commits that succeed | 96% | 99.6% |
+| Queries that fail | 2.7% | 12.5%, falling to 4% at 23 s |
+
+Log nodes sent 23 to 47 MB/s before the restart, and the busiest 110 MB/s over the whole run, as children of restarting relays subscribed to the log.
+
+## Summary of the first two attempts
 
 - Both rates held up to 20 replicas, on a database scaled down so that the primary's cache holds most of its working set.
 - Forty replicas served 400,000 queries/s on the full database, caught up and 2 GiB behind, beside 10,000 commits/s.
