@@ -37,3 +37,20 @@ The cache also retries a refused log read, from the same budget as fetches: a te
 |---|---|---|
 | Before, 6 to 24 s | 9,520 | 136 |
 | Both changes, 7 to 24 s | 831 | 3 |
+
+## Waiters
+
+On a machine with a load average near 290, a test found 4,096 fetches refused in part after their LSN had arrived: released together, they
+took over 100 ms. The limits on waiters had already admitted them, so a worker's queue no longer refuses them.
+
+## Not solved
+
+Refusing is too expensive. After a mass restart under a lag built by the payments, each follower refused 200,000 reads a second and served
+35,000 on 3.9 cores, where it had served 55,000 on 2.4 before. That breaks invariant 14. It has not been profiled. The suspects:
+
+- The cache limits its fetches in flight after a refusal, but not its log reads, so the offered load never falls.
+- The retry's budget is earned by fetches, which succeed, and not by log reads.
+- A worker serves 48 reads in a turn of its event loop, but decodes and refuses any number.
+- A cold cache asks for the hot pages first, whose chains of records are the longest.
+
+The leader served only 1,900 a second meanwhile.

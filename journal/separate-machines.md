@@ -51,7 +51,14 @@ its connection, so its median is near the tail of a fetch.
 
 ### Lag and the mass restart
 
-LAGTEXT
+| Lag of 2 GiB | Before the restart | From 5 s after a cold restart of all 40 | Commits after the restart |
+|---|---|---|---|
+| By filler, first run | 0.4% of queries fail, on machines with up to 3 cores of steal time | **2.4%** fail | None fails |
+| By filler, with the fixes of `read-scheduler.md` | 0.09% fail | **3.1%** fail. From 10 s on, 90% of the failures are on five replicas | 1.6% are refused, on the primary's link |
+| By the payments, for 59 s | None fails. The median second has query p99 36 ms and commit p99 109 ms. A log node sends at most 42 MB/s | **28%** fail, and still 20% after 30 s | None fails |
+
+In the first run, every replica had its page sets 0.7 to 1.7 s after its start. The last row is a collapse of the log's followers, which
+`read-scheduler.md` describes. Filler takes about a minute, at the rate of one connection.
 
 ### Capped links and disks
 

@@ -26,8 +26,8 @@ const PRIORITIES: [Priority; 3] = [Priority::Commit, Priority::Demand, Priority:
 
 /// The items of one priority.
 struct Class<T> {
-    /// Each client's items and when they were queued, oldest first. None is empty.
-    queues: FxHashMap<u64, VecDeque<(Duration, T)>>,
+    /// Each client's items, oldest first, and when those that may be refused were queued. No queue is empty.
+    queues: FxHashMap<u64, VecDeque<(Option<Duration>, T)>>,
     /// The clients of `queues`, in the order of their turns.
     turns: VecDeque<u64>,
     refused_at: Option<Instant>,
@@ -59,13 +59,25 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push(&mut self, client: u64, priority: Priority, item: T, now: Instant) {
+        self.push_item(client, priority, item, true, now);
+    }
+
+    /// The caller must bound the number of items that are not refusable.
+    pub fn push_item(
+        &mut self,
+        client: u64,
+        priority: Priority,
+        item: T,
+        is_refusable: bool,
+        now: Instant,
+    ) {
         self.advance_clock(now);
         let class = &mut self.classes[priority as usize];
         let queue = class.queues.entry(client).or_default();
         if queue.is_empty() {
             class.turns.push_back(client);
         }
-        queue.push_back((self.clock, item));
+        queue.push_back((is_refusable.then_some(self.clock), item));
     }
 
     /// Removes the next client's oldest item of the highest priority that has any, if `try_admit`
@@ -99,7 +111,7 @@ impl<T> FairQueue<T> {
             class.turns.retain(|client| {
                 let queue = class.queues.get_mut(client).expect("a client with a turn has items");
                 while let Some((_, item)) =
-                    queue.pop_front_if(|(at, _)| self.clock - *at > max_wait)
+                    queue.pop_front_if(|(at, _)| at.is_some_and(|at| self.clock - at > max_wait))
                 {
                     class.refused_at = Some(now);
                     refuse(item);
@@ -173,6 +185,18 @@ mod tests {
             now += STEP;
         }
         assert!((499..600).contains(&last_refusal_step), "last_refusal_step={last_refusal_step}");
+    }
+
+    #[test]
+    fn keeps_an_item_that_is_not_refusable() {
+        let (mut queue, mut now, mut refused) = (FairQueue::new(), Instant::now(), Vec::new());
+        queue.push(0, Priority::Demand, 0, now);
+        queue.push_item(0, Priority::Demand, 1, false, now);
+        for _ in 0..1000 {
+            now += STEP;
+            queue.remove_overdue(now, |item| refused.push(item));
+        }
+        assert_eq!((refused, queue.pop(|_| true)), (vec![0], Some(1)));
     }
 
     #[test]

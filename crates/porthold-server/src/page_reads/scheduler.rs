@@ -46,10 +46,6 @@ impl Job {
         };
         waker.into_iter().for_each(Waker::wake);
     }
-
-    fn enqueue(self, queue: &mut FairQueue<Self>, now: Instant) {
-        queue.push(self.replies.client, self.request.priority, self, now);
-    }
 }
 
 /// The reads that wait for storage.
@@ -81,9 +77,13 @@ impl WorkerQueue {
         Self { jobs: Mutex::new(FairQueue::new()), has_jobs: Notify::new() }
     }
 
-    pub fn push_jobs(&self, jobs: impl Iterator<Item = Job>, now: Instant) {
+    /// Reads that have waited for an LSN arrive together, however light the load. The limits on
+    /// waiters have admitted them already, so the worker refuses none.
+    pub fn push_jobs(&self, jobs: impl Iterator<Item = Job>, have_waited: bool, now: Instant) {
         let mut queue = self.jobs.lock();
-        jobs.for_each(|job| job.enqueue(&mut queue, now));
+        for job in jobs {
+            queue.push_item(job.replies.client, job.request.priority, job, !have_waited, now);
+        }
         drop(queue);
         self.has_jobs.notify_one();
     }
@@ -101,7 +101,8 @@ impl WorkerQueue {
                 match outcome {
                     Some(outcome) => job.finish(outcome),
                     None => {
-                        job.enqueue(&mut shared.storage.lock().jobs, now);
+                        let (client, priority) = (job.replies.client, job.request.priority);
+                        shared.storage.lock().jobs.push(client, priority, job, now);
                         is_storage_busy = true;
                     }
                 }

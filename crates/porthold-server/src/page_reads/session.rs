@@ -163,7 +163,7 @@ impl Session {
                 self.start_read(id, request, progress);
             }
         }
-        self.submit_jobs(now);
+        self.submit_jobs(false, now);
         Ok(())
     }
 
@@ -185,9 +185,9 @@ impl Session {
         }
     }
 
-    fn submit_jobs(&mut self, now: Instant) {
+    fn submit_jobs(&mut self, have_waited: bool, now: Instant) {
         if !self.jobs.is_empty() {
-            self.worker.push_jobs(self.jobs.drain(..), now);
+            self.worker.push_jobs(self.jobs.drain(..), have_waited, now);
         }
     }
 
@@ -223,7 +223,7 @@ impl Session {
                 self.shared.waiter_count.fetch_sub(1, Relaxed);
                 self.start_read(id, request, progress);
             }
-            self.submit_jobs(Instant::now());
+            self.submit_jobs(true, Instant::now());
         }
         self.lsn_wait = None;
     }
