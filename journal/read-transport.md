@@ -45,3 +45,13 @@ fetches and an expired interval, so it gets the next fetch at once, and both con
 Priority ends at the socket. With every page node's link capped at half of the demand, the primary's small replies queue behind
 the replicas' pages inside the network, and 4 to 8% of commits succeed (`separate-machines.md`). The pacer of `log-priorities.md` is the
 obvious candidate for replicas' connections.
+
+## The whole round
+
+The same command, alternating, with the slab, relays and streamed appends too. The first pair ran on a host that was short of cores.
+
+| | 23d1ca3 | e6fbf5f |
+|---|---|---|
+| Query p99, ms | 14.17, 6.97, 7.44 | 12.84, 6.59, 6.56 |
+| Commit p99, ms | 32.6, 13.3, 13.3 | 22.3, 11.2, 11.5 |
+| Replica, cores | 3.56, 3.55, 3.64 | 3.39, 3.42, 3.44 |
