@@ -22,7 +22,8 @@ for a full one.
 
 In virtual time (`porthold-compute`, `admission`): 1,000 commits/s of 1 kB with a 1 s timeout, for 30 s, on a log of a given capacity.
 The tests require at least 85%, 45% and 8% to succeed at capacities of 90%, 50% and 10%, at most 4% to end in anything but
-success or `OVERLOADED`, and all to succeed once the capacity is back.
+success or `OVERLOADED`, and all to succeed once the capacity is back. On 23d1ca3, 24% succeed at a capacity of 90% and none is refused,
+and beside an import with a long timeout 3% succeed.
 
 A wrong guess: that a stall shorter than the budget would refuse nothing. A 400 ms stall refused 2% of a 3 s run, and a 200 ms one
 under 1%. The first acknowledgements after a stall are small, and look exactly like a collapse of the capacity. One of 150 ms, the
