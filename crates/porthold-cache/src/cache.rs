@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Deadline, Error, LogIndex, Lsn, PageService, Redo, Result};
+use porthold_core::{Deadline, Error, LogIndex, Lsn, LsnGaps, PageService, Redo, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -43,6 +43,9 @@ pub struct Cache(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub(crate) frames: Arc<FrameTable>,
     pub(crate) horizon: AtomicU64,
+    /// The end of the last of `gaps`, so that newer snapshots take no lock.
+    pub(crate) gaps_end_lsn: AtomicU64,
+    pub(crate) gaps: Mutex<LsnGaps>,
     pub(crate) sample: ReadSample,
     pub(crate) visible_lsn: CachePadded<AtomicU64>,
     pub(crate) publication: CachePadded<Notify>,
@@ -104,6 +107,8 @@ impl Cache {
         let shared = Arc::new_cyclic(|weak_shared| Shared {
             frames: pool.table().clone(),
             horizon: AtomicU64::default(),
+            gaps_end_lsn: AtomicU64::default(),
+            gaps: Mutex::default(),
             sample: ReadSample::new(),
             visible_lsn: CachePadded::default(),
             publication: CachePadded::default(),
@@ -190,11 +195,15 @@ impl Cache {
     ///
     /// # Errors
     ///
-    /// [`Error::TooOld`] below the horizon, and [`Error::Timeout`] if `lsn` is not yet published.
+    /// [`Error::TooOld`] below the horizon or inside a gap of the [lineage](CacheWriter::set_lineage),
+    /// and [`Error::Timeout`] if `lsn` is not yet published.
     #[inline]
     pub fn snapshot_at(&self, lsn: Lsn) -> Result<Snapshot<'_>> {
         if lsn > self.visible_lsn() {
             return Err(self.describe_replay_timeout(lsn));
+        }
+        if lsn.0 <= self.0.gaps_end_lsn.get() {
+            self.0.gaps.lock().check_readable(lsn)?;
         }
         let snapshot = Snapshot { cache: self, lsn };
         snapshot.check_horizon()?;

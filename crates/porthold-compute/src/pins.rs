@@ -15,11 +15,12 @@ impl Compute {
     ///
     /// # Errors
     ///
-    /// [`Error::TooOld`] below the horizon; [`Error::Invalid`] above the log's end, for a `ttl`
-    /// under 1 ms, or past [`MAX_PIN_COUNT`]; otherwise as for [`Self::commit`].
+    /// [`Error::TooOld`] below the horizon or inside a restore's gap; [`Error::Invalid`] above the
+    /// log's end, for a `ttl` under 1 ms, or past [`MAX_PIN_COUNT`]; otherwise as for [`Self::commit`].
     pub async fn pin(&self, lsn: Lsn, ttl: Duration, deadline: Deadline) -> Result<u64> {
         let expires_unix_ms = self.compute_expiry(ttl)?;
         self.update_pins(deadline, |Retention { horizon, pins }, end_lsn| {
+            self.shared.log.get_lineage().gaps().check_readable(lsn)?;
             if lsn < *horizon {
                 return Err(Error::TooOld { lsn, horizon: *horizon });
             } else if lsn > end_lsn {

@@ -176,7 +176,8 @@ impl Replayer {
     fn handle_status(&mut self, status: LogStatus) -> bool {
         self.advance_retention_clock();
         let (visible_lsn, horizon) = (self.shared.cache.visible_lsn(), status.retention.horizon);
-        let lag_bytes = status.end_lsn.0.saturating_sub(visible_lsn.0);
+        let lag_bytes =
+            self.shared.log.get_lineage().gaps().count_log_bytes(visible_lsn, status.end_lsn);
         let must_skip = (lag_bytes > self.shared.config.max_replay_lag_bytes
             || horizon > visible_lsn)
             && !self.shared.is_replay_paused.load(Ordering::Relaxed);

@@ -6,6 +6,7 @@ mod divergence;
 mod error;
 mod file_format;
 mod filter;
+mod gaps;
 mod ids;
 mod initial_page;
 mod lineage;
@@ -24,6 +25,7 @@ pub use divergence::DivergenceLatch;
 pub use error::{Error, Result};
 pub use file_format::FileFormat;
 pub use filter::BloomFilter;
+pub use gaps::{LsnGap, LsnGaps, MAX_ABOVE_LSN, choose_above_lsn};
 pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};
 pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
@@ -40,7 +42,8 @@ pub use page_set::{PageSet, PageSetBuilder};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,
-    encode_commit, encode_epoch, encode_outcome, encode_retention, measure_commit,
+    count_skipped_lsns, encode_commit, encode_epoch, encode_epoch_after_gap, encode_outcome,
+    encode_retention, measure_commit,
 };
 pub use redo::{Change, PageMut, Redo};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use crate::{Error, Lsn, Result};
+use crate::{Error, Lsn, LsnGaps, Result};
 
 /// The random identity of one epoch. The epochs in version 1 files have none, and count as one
 /// epoch from LSN 0 with the id 0.
@@ -31,12 +31,12 @@ pub struct EpochStart {
     pub id: EpochId,
 }
 
-/// The latest epochs of one history, oldest first. Clones share them.
+/// The latest epochs of one history, oldest first, and all of its gaps. Clones share them.
 ///
 /// The last epoch has no end here. So a lineage describes only the LSNs up to the log's end at the
 /// time that it was read, and its user checks that bound.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Lineage(Arc<[EpochStart]>);
+pub struct Lineage(Arc<[EpochStart]>, LsnGaps);
 
 impl Lineage {
     /// Returns the epochs, oldest first.
@@ -44,10 +44,20 @@ impl Lineage {
         &self.0
     }
 
+    /// Returns the LSNs that restores have skipped. Each gap starts an epoch.
+    pub fn gaps(&self) -> &LsnGaps {
+        &self.1
+    }
+
+    /// Returns this lineage with `gaps` in place of its own.
+    pub fn with_gaps(self, gaps: LsnGaps) -> Self {
+        Self(self.0, gaps)
+    }
+
     /// Returns this lineage as it continues with `epoch`, without the epochs that start no earlier.
     pub fn with_epoch(&self, epoch: EpochStart) -> Self {
         let earlier = self.0.iter().take_while(|earlier| earlier.after_lsn < epoch.after_lsn);
-        earlier.copied().chain([epoch]).collect()
+        Self(earlier.copied().chain([epoch]).collect(), self.1.clone())
     }
 
     /// Returns the position of `lsn`, or `None` if it is older than the first epoch.
@@ -83,7 +93,7 @@ impl Lineage {
 impl FromIterator<EpochStart> for Lineage {
     /// Collects epochs that ascend by `after_lsn`.
     fn from_iter<T: IntoIterator<Item = EpochStart>>(epochs: T) -> Self {
-        Self(epochs.into_iter().collect())
+        Self(epochs.into_iter().collect(), LsnGaps::default())
     }
 }
 

@@ -6,13 +6,14 @@
 //! | Commit (1) | 16-byte id, `u64` digest, `u32` discard count, discards (`u64` first, `u64` count), then pages (`u64` page, `u16` length, patch) to the end |
 //! | Commit (4) | As kind 1, with a `u32` [`IdAge`](crate::IdAge) and a `u32` conflicting operation plus 1 (or 0) after the digest. Not both are 0 |
 //! | Epoch (2) | `u64` epoch |
+//! | Epoch (5) | As kind 2, then the `u64` length of the [gap](crate::LsnGap) before the record, which is not 0. The record is alone in its batch |
 //! | Retention (3) | `u64` horizon, then pins (`u64` id, `u64` LSN, `u64` expiry) to the end |
 
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::{
-    Change, CommitId, Epoch, Error, Lsn, Outcome, PageId, PageRange, PatchView, Result,
-    compute_checksum,
+    Change, CommitId, Epoch, Error, Lsn, MAX_ABOVE_LSN, Outcome, PageId, PageRange, PatchView,
+    Result, compute_checksum,
 };
 
 /// The length of a record's header.
@@ -24,6 +25,7 @@ const COMMIT: u8 = 1;
 const EPOCH: u8 = 2;
 const RETENTION: u8 = 3;
 const EXTENDED_COMMIT: u8 = 4;
+const EPOCH_AFTER_GAP: u8 = 5;
 
 /// A snapshot pin, which keeps the retention horizon at or below `lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +135,9 @@ impl<'a> Record<'a> {
                 CommitView::parse(body, kind == EXTENDED_COMMIT).map(Self::Commit)
             }
             EPOCH if body.len() == 8 => Some(Self::Epoch(Epoch(body.get_u64_le()))),
+            EPOCH_AFTER_GAP if body.len() == 16 && count_skipped_lsns(bytes) > 0 => {
+                Some(Self::Epoch(Epoch(body.get_u64_le())))
+            }
             RETENTION if body.len() % 24 == 8 => Some(Self::Retention(Retention {
                 horizon: Lsn(body.get_u64_le()),
                 pins: body.chunks_exact(24).map(decode_pin).collect(),
@@ -224,6 +229,28 @@ pub fn encode_epoch(output: &mut Vec<u8>, epoch: Epoch) -> usize {
     encode_record(output, EPOCH, |output| output.put_u64_le(epoch.0))
 }
 
+/// As [`encode_epoch`], for an epoch that follows a gap of `skipped_count` LSNs.
+pub fn encode_epoch_after_gap(output: &mut Vec<u8>, epoch: Epoch, skipped_count: u64) -> usize {
+    if skipped_count == 0 {
+        return encode_epoch(output, epoch);
+    }
+    encode_record(output, EPOCH_AFTER_GAP, |output| {
+        output.put_u64_le(epoch.0);
+        output.put_u64_le(skipped_count);
+    })
+}
+
+/// Returns the length of the gap before `records`, the bytes of one batch, or 0 if there is none.
+#[inline]
+pub fn count_skipped_lsns(records: &[u8]) -> u64 {
+    match records.split_at_checked(RECORD_HEADER_BYTES) {
+        Some(([.., EPOCH_AFTER_GAP], body)) if body.len() == 16 => {
+            Some((&body[8..]).get_u64_le()).filter(|count| *count <= MAX_ABOVE_LSN.0).unwrap_or(0)
+        }
+        _ => 0,
+    }
+}
+
 /// Appends a retention record to `output` and returns its length.
 pub fn encode_retention(output: &mut Vec<u8>, retention: &Retention) -> usize {
     encode_record(output, RETENTION, |output| {
@@ -236,10 +263,10 @@ pub fn encode_retention(output: &mut Vec<u8>, retention: &Retention) -> usize {
     })
 }
 
-/// Consecutive whole records.
+/// Consecutive whole records, or a [gap](crate::LsnGap) and the one epoch record after it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogBatch {
-    /// The byte offset at which the first record starts.
+    /// The byte offset at which the first record, or the gap, starts.
     pub start_lsn: Lsn,
     /// The encoded records.
     pub bytes: Bytes,
@@ -248,7 +275,7 @@ pub struct LogBatch {
 impl LogBatch {
     /// Returns the LSN of the last record.
     pub fn end_lsn(&self) -> Lsn {
-        Lsn(self.start_lsn.0 + self.bytes.len() as u64)
+        Lsn(self.start_lsn.0 + count_skipped_lsns(&self.bytes) + self.bytes.len() as u64)
     }
 
     /// Returns where each record starts. Unlike [`Self::records`], it verifies nothing.
@@ -264,12 +291,16 @@ impl LogBatch {
 
     /// Returns each record with its LSN. The iterator ends after the first error.
     pub fn records(&self) -> impl Iterator<Item = Result<(Lsn, Record<'_>)>> {
-        let mut offset = 0;
+        let (base_lsn, mut offset) = (self.start_lsn.0 + count_skipped_lsns(&self.bytes), 0);
         std::iter::from_fn(move || {
             let rest = self.bytes.get(offset..).filter(|rest| !rest.is_empty())?;
-            let decoded = Record::decode(rest);
+            let decoded = if offset > 0 && count_skipped_lsns(rest) > 0 {
+                Err(Error::Corrupt("a gap follows other records of its batch".into()))
+            } else {
+                Record::decode(rest)
+            };
             offset += decoded.as_ref().map_or(rest.len(), |(_, length)| *length);
-            Some(decoded.map(|(record, _)| (Lsn(self.start_lsn.0 + offset as u64), record)))
+            Some(decoded.map(|(record, _)| (Lsn(base_lsn + offset as u64), record)))
         })
     }
 }

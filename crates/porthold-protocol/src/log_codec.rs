@@ -6,14 +6,14 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::{self, Stream, StreamExt};
 use porthold_core::{
     CommitIdEntry, CompactChangedPages, DatabaseId, EpochId, EpochStart, Error, Lineage, Lsn,
-    MAX_RECORD_BYTES, PageId, PageRange, PageSet, Result, compute_checksum,
+    LsnGap, LsnGaps, MAX_RECORD_BYTES, PageId, PageRange, PageSet, Result, compute_checksum,
 };
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
-use crate::wire::{LogFragment, LogPageSet, decode_status};
+use crate::wire::{LogFragment, LogGap, LogPageSet, decode_status};
 
 /// A client takes each fragment as a sign of life, so one must arrive soon even on a congested link.
 const MAX_REPLY_CHUNK_BYTES: usize = 64 << 10;
@@ -164,6 +164,16 @@ pub fn decode_epochs(bytes: &[u8]) -> Lineage {
         id: EpochId(fields.get_u64_le()),
     };
     bytes.chunks_exact(16).map(decode_epoch).collect()
+}
+
+/// Decodes the gaps of a lineage or a checkpoint.
+pub fn decode_gaps(gaps: &[LogGap]) -> LsnGaps {
+    let decode_gap = |gap: &LogGap| LsnGap {
+        after_lsn: Lsn(gap.after_lsn),
+        restored_lsn: Lsn(gap.restored_lsn),
+        through_lsn: Lsn(gap.through_lsn),
+    };
+    gaps.iter().map(decode_gap).collect()
 }
 
 /// Encodes a page set.

@@ -128,6 +128,22 @@ impl LogCheckpoint {
         static NO_EPOCHS: Bytes = Bytes::new();
         self.state.as_ref().map_or(&NO_EPOCHS, |state| &state.epochs)
     }
+
+    /// Returns the gaps through this checkpoint, oldest first.
+    pub fn get_gaps(&self) -> &[LogGap] {
+        self.state.as_ref().map_or(&[], |state| &state.gaps)
+    }
+}
+
+impl log_state::Writer {
+    /// Returns the gap before this writer's epoch record, if its claim asked for one.
+    pub fn get_gap(&self) -> Option<LogGap> {
+        let requested = self.claim.as_ref()?.gap.clone()?;
+        let after_lsn = self.previous_end_lsn;
+        let restored_lsn = requested.restored_lsn.max(after_lsn);
+        let through_lsn = requested.through_lsn.max(restored_lsn);
+        Some(LogGap { after_lsn, restored_lsn, through_lsn, ..requested })
+    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use porthold_core::{Error, LogBatch, Lsn, Result};
+use porthold_core::{Error, LogBatch, Lsn, Result, count_skipped_lsns};
 use porthold_protocol::relay::MAX_CHUNK_BYTES;
 use tokio::sync::Notify;
 
@@ -87,8 +87,13 @@ impl RecordBuffer {
     pub fn read_batch(&self, start_lsn: Lsn) -> Result<LogBatch> {
         let limit_lsn = Lsn(start_lsn.0.saturating_add(MAX_CHUNK_BYTES as u64));
         let parts: Vec<Bytes> = self.access_records(start_lsn, |Records { batches, .. }| {
+            // A batch with a gap is never joined to another.
+            let mut has_gap = false;
             (batches.range(batches.partition_point(|batch| batch.end_lsn() <= start_lsn)..))
-                .take_while(|batch| batch.start_lsn <= start_lsn || batch.end_lsn() <= limit_lsn)
+                .take_while(|batch| {
+                    has_gap |= count_skipped_lsns(&batch.bytes) > 0;
+                    batch.start_lsn <= start_lsn || (!has_gap && batch.end_lsn() <= limit_lsn)
+                })
                 .map(|batch| {
                     batch.bytes.slice(start_lsn.0.saturating_sub(batch.start_lsn.0) as usize..)
                 })

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream, StreamExt};
-use porthold_core::{Error, LogBatch, LogPosition, Lsn, MAX_RECORD_BYTES, Result};
+use porthold_core::{
+    Error, LogBatch, LogPosition, Lsn, MAX_RECORD_BYTES, Result, count_skipped_lsns,
+};
 use porthold_protocol::relay::RelayMessage;
 use tokio::time::Instant;
 
@@ -72,11 +74,11 @@ impl RelayReader {
     /// Returns the next batch, after checking its continuity, its checksums and its history.
     async fn read_batch(&mut self) -> Result<LogBatch> {
         let start_lsn = self.position;
-        let (end, mut bytes) = self.read_chunk().await?;
+        let (end, mut bytes) = self.read_chunk(true).await?;
         if self.position < end.lsn {
             let mut joined = BytesMut::from(bytes);
             while self.position < end.lsn {
-                joined.extend_from_slice(&self.read_chunk().await?.1);
+                joined.extend_from_slice(&self.read_chunk(false).await?.1);
             }
             bytes = joined.freeze();
         }
@@ -91,7 +93,7 @@ impl RelayReader {
     }
 
     /// Returns the next part of a batch, and exchanges status messages meanwhile.
-    async fn read_chunk(&mut self) -> Result<(LogPosition, Bytes)> {
+    async fn read_chunk(&mut self, is_first: bool) -> Result<(LogPosition, Bytes)> {
         let (start_lsn, end, chunk) = loop {
             tokio::select! {
                 biased;
@@ -105,14 +107,15 @@ impl RelayReader {
                 },
             }
         };
-        let remaining_bytes = end.lsn.0.saturating_sub(start_lsn.0);
+        let gap_length = if is_first { count_skipped_lsns(&chunk) } else { 0 };
+        let remaining_bytes = end.lsn.0.saturating_sub(start_lsn.0).saturating_sub(gap_length);
         if start_lsn != self.position || remaining_bytes > 2 * MAX_RECORD_BYTES as u64 {
             return Err(Error::Corrupt(format!(
                 "relayed records cover ({start_lsn}, {}], expected a batch from {}",
                 end.lsn, self.position
             )));
         }
-        self.position.0 += chunk.len() as u64;
+        self.position.0 += gap_length + chunk.len() as u64;
         self.shared.counters.received_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         Ok((end, chunk))
     }

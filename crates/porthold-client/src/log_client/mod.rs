@@ -34,7 +34,6 @@ use tokio_util::task::AbortOnDropHandle;
 use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes};
 pub(crate) use self::observation::Observation;
 use self::page_sets::PageSetReader;
-use self::writer::Writer;
 use crate::PageClient;
 use crate::page_reads::{Placement, ReadClient};
 use porthold_net::Delay;
@@ -241,10 +240,7 @@ impl LogService for LogClient {
         identity: WriterIdentity,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
-        Box::pin(self.nodes.run_until(deadline, Lsn(0), async move {
-            let writer = Writer::open(self.nodes.clone(), previous_epoch, identity).await?;
-            Ok(Box::new(writer) as Box<dyn LogWriter>)
-        }))
+        Box::pin(self.open_epoch(previous_epoch, identity, None, deadline))
     }
 
     fn read_commit_ids(

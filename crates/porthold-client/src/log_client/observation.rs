@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use porthold_core::{DatabaseId, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, Result};
 
-use porthold_protocol::log_codec::decode_epochs;
+use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
 use porthold_protocol::wire::{LogLineage, LogObservation};
 
 /// The body is a `u64` LSN and its `u64` epoch id. In version 1 it is the `u64` start of a record
@@ -79,10 +79,10 @@ impl Observation {
         let History { lineage: own, position } = &mut *self.history.write();
         let mut lsn = lsn;
         // An older lineage may lack an epoch that another stream has sent.
-        if let Some(LogLineage { epochs, end_lsn }) = lineage
+        if let Some(LogLineage { epochs, end_lsn, gaps }) = lineage
             && *end_lsn >= position.lsn.0
         {
-            let lineage = decode_epochs(epochs);
+            let lineage = decode_epochs(epochs).with_gaps(decode_gaps(gaps));
             // The node has checked the position of the request, but not one seen since.
             if !own.epochs().is_empty() && !lineage.contains(*position) {
                 return Err(Error::Diverged(format!("it lacks lsn={}", position.lsn)));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt};
-use porthold_core::{Error, LogBatch, Lsn, Result, Shard};
+use porthold_core::{Error, LogBatch, Lsn, Result, Shard, count_skipped_lsns};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -48,7 +48,7 @@ struct Subscription {
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
     stream_intervals(nodes, None, start_lsn).map(|packet| {
         let (start_lsn, LogInterval { after_lsn, through_lsn, .. }, bytes) = packet?;
-        if through_lsn - after_lsn != bytes.len() as u64 {
+        if through_lsn - after_lsn != count_skipped_lsns(&bytes) + bytes.len() as u64 {
             let length = bytes.len();
             return Err(Error::Corrupt(format!("({after_lsn}, {through_lsn}] has {length} bytes")));
         }

@@ -9,18 +9,19 @@ use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use futures::stream::{BoxStream, StreamExt};
 use parking_lot::Mutex;
-use porthold_core::{Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
+use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::LogClient;
 use super::leader_route::{Route, RouteMonitor, reach_leader};
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, is_permanent};
 use super::observation::Observation;
 use porthold_net::{Delay, TrafficClass};
 use porthold_protocol::log_codec::{Packet, PacketReader, split_packets};
-use porthold_protocol::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
+use porthold_protocol::wire::{LogAcknowledgement, LogGap, LogWrite, LogWriterClaim};
 
 /// One packet becomes one Raft entry. Only a single record makes a larger one.
 const MAX_PACKET_BYTES: usize = 1 << 20;
@@ -56,11 +57,44 @@ pub(super) struct Writer {
     _task: AbortOnDropHandle<()>,
 }
 
+impl LogClient {
+    /// As [`LogService::open_writer`](porthold_core::LogService::open_writer), for the import of a
+    /// copy that ends at `restored_lsn`. The epoch starts above `above_lsn`, after a
+    /// [gap](porthold_core::LsnGap). Both LSNs are raised to the log's end.
+    ///
+    /// # Errors
+    ///
+    /// Also [`Error::Invalid`] above [`MAX_ABOVE_LSN`](porthold_core::MAX_ABOVE_LSN).
+    pub async fn open_writer_above(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        Lsn(restored_lsn): Lsn,
+        Lsn(above_lsn): Lsn,
+        deadline: Deadline,
+    ) -> Result<Box<dyn LogWriter>> {
+        let gap = LogGap { restored_lsn, through_lsn: above_lsn, ..LogGap::default() };
+        self.open_epoch(previous_epoch, identity, Some(gap), deadline).await
+    }
+
+    pub(super) async fn open_epoch(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        gap: Option<LogGap>,
+        deadline: Deadline,
+    ) -> Result<Box<dyn LogWriter>> {
+        let writer = Writer::open(self.nodes.clone(), previous_epoch, identity, gap);
+        Ok(Box::new(self.nodes.run_until(deadline, Lsn(0), writer).await?))
+    }
+}
+
 impl Writer {
-    pub async fn open(
+    async fn open(
         nodes: Arc<Nodes>,
         previous_epoch: Epoch,
         WriterIdentity { name, address }: WriterIdentity,
+        gap: Option<LogGap>,
     ) -> Result<Self> {
         let epoch = Epoch(previous_epoch.0.saturating_add(1));
         let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
@@ -70,6 +104,7 @@ impl Writer {
             name,
             address,
             epoch_id: rand::random_range(1..=u64::MAX),
+            gap,
         };
         let (appends, receiver) = mpsc::unbounded_channel();
         let delayed_appends = Delay::new(nodes.cluster.injection.log_append_delay)

@@ -1,7 +1,7 @@
 //! Decides what the leader appends (invariant 8).
 
 use bytes::Bytes;
-use porthold_core::{Epoch, LogBatch, encode_epoch};
+use porthold_core::{Epoch, LogBatch, encode_epoch_after_gap};
 use porthold_protocol::wire::log_state::Writer;
 use porthold_protocol::wire::{LogState, LogWriterClaim};
 use prost::Message;
@@ -31,11 +31,14 @@ impl Sequencer {
         if claim.epoch != self.epoch + 1 {
             return None;
         }
-        let mut record = Vec::new();
-        let previous_end_lsn = self.end_lsn;
         self.epoch = claim.epoch;
-        self.end_lsn += encode_epoch(&mut record, Epoch(claim.epoch)) as u64;
-        let writer = Writer { claim: Some(claim), previous_end_lsn, epoch_lsn: self.end_lsn };
+        let mut writer =
+            Writer { claim: Some(claim), previous_end_lsn: self.end_lsn, epoch_lsn: 0 };
+        let skipped_count = writer.get_gap().map_or(0, |gap| gap.through_lsn - gap.after_lsn);
+        let mut record = Vec::new();
+        let length = encode_epoch_after_gap(&mut record, Epoch(self.epoch), skipped_count);
+        self.end_lsn += skipped_count + length as u64;
+        writer.epoch_lsn = self.end_lsn;
         Some(create_entry(record.into(), &LogState { writer: Some(writer), ..LogState::default() }))
     }
 

@@ -30,6 +30,7 @@ impl SentEpochs {
         Some(LogLineage {
             epochs: self.0.insert(epochs.clone()).clone(),
             end_lsn: committed.end_lsn,
+            gaps: committed.get_gaps().to_vec(),
         })
     }
 }

@@ -106,10 +106,11 @@ impl Log for LogService {
                 let reply = LogStatusReply {
                     end_lsn: view.committed.end_lsn,
                     lineage: sent_epochs.take_update(&view.committed),
-                    state: view
-                        .committed
-                        .state
-                        .map(|state| LogState { epochs: Bytes::new(), ..state }),
+                    state: view.committed.state.map(|state| LogState {
+                        epochs: Bytes::new(),
+                        gaps: Vec::new(),
+                        ..state
+                    }),
                     is_writer_active: writer_state == presence::WriterState::Active,
                     is_writer_silent: writer_state == presence::WriterState::Silent,
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),

@@ -53,8 +53,8 @@ impl ShardCache {
             let length = chunk.through_lsn.0 - chunk.after_lsn.0;
             let plan = storage.plan_committed_read(chunk.after_lsn, length)?;
             assert_eq!(plan.get_interval(), (chunk.after_lsn, chunk.through_lsn));
-            shared.shard_cache.split_bytes.fetch_add(length, Ordering::Relaxed);
-            let is_inline = plan.is_in_memory() && length <= MAX_INLINE_BYTES;
+            shared.shard_cache.split_bytes.fetch_add(plan.payload_bytes, Ordering::Relaxed);
+            let is_inline = plan.is_in_memory() && plan.payload_bytes <= MAX_INLINE_BYTES;
             let split = move || ShardBatch::split_log(&plan.read_batch()?, shard_count);
             if is_inline {
                 shared.check_integrity(split())
@@ -76,8 +76,7 @@ impl ShardCache {
         let next_lsn = chunks.by_lsn.range(offset..).next().map_or(u64::MAX, |(lsn, _)| lsn.0);
         let plan = storage.plan_committed_read(offset, MAX_CHUNK_BYTES.min(next_lsn - offset.0))?;
         let (after_lsn, through_lsn) = plan.get_interval();
-        let size_bytes =
-            through_lsn.0 - after_lsn.0 + BATCH_OVERHEAD_BYTES * u64::from(shard_count);
+        let size_bytes = plan.payload_bytes + BATCH_OVERHEAD_BYTES * u64::from(shard_count);
         chunks.size_bytes += size_bytes;
         while chunks.size_bytes > CAPACITY_BYTES
             && let Some((lsn, evicted_bytes)) = chunks.eviction_queue.pop_front()

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use porthold_core::{Epoch, Error, LogBatch, Lsn, Record, Result};
+use porthold_core::{Epoch, Error, LogBatch, Lsn, MAX_ABOVE_LSN, Record, Result};
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogAcknowledgement, LogFragment, LogWrite, LogWriterClaim};
 use tokio::sync::watch;
@@ -41,6 +41,11 @@ pub(super) async fn serve_writer(
     let (LogWrite { claim, observation, .. }, _) = packets.read_packet(CLAIM_TIMEOUT).await?;
     let observation = shared.record_observation(observation, true);
     let claim = claim.ok_or_else(|| Error::Invalid("the first packet has no claim".into()))?;
+    if let Some(lsn) = claim.gap.as_ref().map(|gap| Lsn(gap.restored_lsn.max(gap.through_lsn)))
+        && lsn > MAX_ABOVE_LSN
+    {
+        return Err(Error::Invalid(format!("above_lsn={lsn} exceeds {MAX_ABOVE_LSN}")));
+    }
     let mut views = shared.get_consensus()?.view.clone();
     let session = open_session(&shared, &mut views, claim, &observation).await?;
     let guard = presence.add_stream(session.term, session.epoch);

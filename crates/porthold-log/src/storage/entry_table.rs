@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result};
+use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result, count_skipped_lsns};
 use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
 use porthold_protocol::wire::log_state::Writer;
 use porthold_protocol::wire::log_summary::TermEnd;
@@ -48,6 +48,8 @@ pub(crate) struct EntryTable {
     rows: VecDeque<Row>,
     /// The effects of the few entries that have any.
     effects: BTreeMap<u64, Bytes>,
+    /// The length of the gap before the record of each entry that has one.
+    gap_lengths: BTreeMap<u64, u64>,
     /// The payloads of the last entries: at least those not yet written.
     payloads: VecDeque<Bytes>,
     payload_bytes: u64,
@@ -66,6 +68,7 @@ impl EntryTable {
             checkpoint,
             rows: VecDeque::new(),
             effects: BTreeMap::new(),
+            gap_lengths: BTreeMap::new(),
             payloads: VecDeque::new(),
             payload_bytes: 0,
             segments: BTreeMap::new(),
@@ -151,7 +154,11 @@ impl EntryTable {
     }
 
     /// Returns the end of the longest prefix of `indexes` within `max_bytes`, or of its first entry.
-    pub fn limit_range(&self, indexes: Range<u64>, max_bytes: u64) -> u64 {
+    /// An entry with a gap is always alone.
+    pub fn limit_range(&self, mut indexes: Range<u64>, max_bytes: u64) -> u64 {
+        if let Some((&index, _)) = self.gap_lengths.range(indexes.clone()).next() {
+            indexes.end = index.max(indexes.start + 1);
+        }
         let limit = self.get_end_lsn(indexes.start - 1).saturating_add(max_bytes);
         if self.get_end_lsn(indexes.end - 1) <= limit {
             return indexes.end;
@@ -165,7 +172,13 @@ impl EntryTable {
         if first.index <= self.checkpoint.index || last.index > self.get_last_index() {
             return 0;
         }
-        self.get_end_lsn(last.index) - self.get_end_lsn(first.index - 1)
+        self.count_payload_bytes(first.index..last.index + 1)
+    }
+
+    /// Returns the payload bytes of the retained entries at `indexes`.
+    pub fn count_payload_bytes(&self, indexes: Range<u64>) -> u64 {
+        let span = self.get_end_lsn(indexes.end - 1) - self.get_end_lsn(indexes.start - 1);
+        span - self.gap_lengths.range(indexes).map(|(_, length)| length).sum::<u64>()
     }
 
     /// Returns entry `index` without its payload.
@@ -181,7 +194,7 @@ impl EntryTable {
         }
         let row = self.get_row(index);
         let prefix_bytes = measure_frame(self.effects.get(&index).map_or(&[], |bytes| bytes), &[]);
-        let start = row.frame_end.0 - (row.end_lsn - self.get_end_lsn(index - 1)) - prefix_bytes;
+        let start = row.frame_end.0 - self.count_payload_bytes(index..index + 1) - prefix_bytes;
         let file = self.segments[&row.frame_end.get_segment()].clone();
         Source::Disk { file, frame: Position(start)..row.frame_end }
     }
@@ -209,6 +222,7 @@ impl EntryTable {
         assert!(frame.index > self.committed.index, "entry {} is committed", frame.index);
         while self.get_last_index() >= frame.index {
             self.effects.remove(&self.get_last_index());
+            self.gap_lengths.remove(&self.get_last_index());
             self.rows.pop_back();
             if let Some(payload) = self.payloads.pop_back() {
                 self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
@@ -217,7 +231,11 @@ impl EntryTable {
         if !frame.effects.is_empty() {
             self.effects.insert(frame.index, Bytes::copy_from_slice(frame.effects));
         }
-        let end_lsn = self.get_end_lsn(frame.index - 1) + frame.payload.len() as u64;
+        let gap_length = count_skipped_lsns(frame.payload);
+        if gap_length > 0 {
+            self.gap_lengths.insert(frame.index, gap_length);
+        }
+        let end_lsn = self.get_end_lsn(frame.index - 1) + gap_length + frame.payload.len() as u64;
         self.cursor = Position(position.0 + measure_frame(frame.effects, frame.payload));
         self.rows.push_back(Row { term: frame.term, end_lsn, frame_end: self.cursor });
     }
@@ -278,6 +296,7 @@ impl EntryTable {
                 self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
             }
             self.effects = self.effects.split_off(&(checkpoint.index + 1));
+            self.gap_lengths = self.gap_lengths.split_off(&(checkpoint.index + 1));
             self.checkpoint = checkpoint;
         }
         let retained = self.segments.split_off(&start.get_segment());
@@ -331,6 +350,7 @@ impl EntryTable {
             let state = checkpoint.state.get_or_insert_default();
             if let Some(writer) = effects.writer {
                 state.epochs = self.add_epoch(state, &writer);
+                state.gaps.extend(writer.get_gap());
                 state.writer = Some(writer);
             }
             if !effects.retention_record.is_empty() {

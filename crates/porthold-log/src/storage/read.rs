@@ -20,6 +20,8 @@ const SCAN_BYTES: u64 = 1 << 20;
 pub(crate) struct ReadPlan {
     start_lsn: Lsn,
     end_lsn: Lsn,
+    /// The length of the interval, less any gap.
+    pub payload_bytes: u64,
     sources: Vec<Source>,
 }
 
@@ -27,8 +29,9 @@ impl ReadPlan {
     fn new(table: &EntryTable, indexes: Range<u64>) -> Self {
         let start_lsn = Lsn(table.get_end_lsn(indexes.start - 1));
         let end_lsn = Lsn(table.get_end_lsn(indexes.end - 1));
+        let payload_bytes = table.count_payload_bytes(indexes.clone());
         let sources = indexes.map(|index| table.locate_payload(index)).collect();
-        Self { start_lsn, end_lsn, sources }
+        Self { start_lsn, end_lsn, payload_bytes, sources }
     }
 
     /// Returns the start of the first entry and the end of the last.

@@ -159,7 +159,7 @@ impl Driver<'_> {
     fn has_capacity(&self) -> bool {
         let table = self.storage.table.read();
         let uncommitted_bytes =
-            table.get_end_lsn(table.get_last_index()) - table.get_committed().end_lsn;
+            table.count_payload_bytes(table.get_committed().index + 1..table.get_last_index() + 1);
         self.unwritten_bytes < MAX_BACKLOG_BYTES
             && (self.leader.is_none() || uncommitted_bytes < MAX_BACKLOG_BYTES)
     }

@@ -1,0 +1,143 @@
+//! The LSNs that deliberate restores have skipped (invariant 15).
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::{Error, Lsn, Result};
+
+/// JavaScript numbers are exact up to 2^53. A restore leaves at least 1 TiB of log below that.
+pub const MAX_ABOVE_LSN: Lsn = Lsn((1 << 53) - (1 << 40));
+/// From 37 to 75 days of log at 30,000 commits a second. At least 127 such gaps fit below 2^53.
+const DEFAULT_GAP_LENGTHS: Range<u64> = 1 << 45..1 << 46;
+
+/// Returns the LSN above which a history continues after the restore of a copy that ends at
+/// `restored_lsn`: `requested`, or else the end of a large gap whose length `random` selects.
+///
+/// # Errors
+///
+/// [`Error::Invalid`] if the result is below `restored_lsn` or above [`MAX_ABOVE_LSN`].
+pub fn choose_above_lsn(restored_lsn: Lsn, requested: Option<Lsn>, random: u64) -> Result<Lsn> {
+    let Range { start, end } = DEFAULT_GAP_LENGTHS;
+    let default_lsn = Lsn(restored_lsn.0.saturating_add(start + random % (end - start)));
+    let above_lsn = requested.unwrap_or(default_lsn);
+    if !(restored_lsn..=MAX_ABOVE_LSN).contains(&above_lsn) {
+        return Err(Error::Invalid(format!(
+            "cannot continue above lsn={above_lsn}: --above must be from {restored_lsn}, the \
+             copy's end, to {MAX_ABOVE_LSN}, so that LSNs stay below 2^53"
+        )));
+    }
+    Ok(above_lsn)
+}
+
+/// The LSNs in `(after_lsn, through_lsn]`, which have no records. A new epoch follows them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LsnGap {
+    /// The log's end before the gap.
+    pub after_lsn: Lsn,
+    /// The end of the restored copy, within the bounds. It exceeds `after_lsn` only for an import,
+    /// which restores the outcomes up to this LSN, but not the versions of pages.
+    pub restored_lsn: Lsn,
+    /// The LSN above which the history continues.
+    pub through_lsn: Lsn,
+}
+
+/// Every gap of one history, oldest first. Clones share them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LsnGaps(Arc<[LsnGap]>);
+
+impl LsnGaps {
+    /// Returns the gaps, oldest first.
+    pub fn as_slice(&self) -> &[LsnGap] {
+        &self.0
+    }
+
+    /// Returns the end of the last gap, or 0.
+    pub fn get_end_lsn(&self) -> Lsn {
+        self.0.last().map_or(Lsn(0), |gap| gap.through_lsn)
+    }
+
+    /// Checks that `lsn` names a version of the pages, as for `AT`, a pin or `CHECKLSN`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] inside a gap.
+    pub fn check_readable(&self, lsn: Lsn) -> Result<()> {
+        self.check_outside(lsn, |gap| gap.after_lsn)
+    }
+
+    /// Checks that no restore has dropped the commits up to `lsn`, as for `SINCE`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] inside a gap and above its [`LsnGap::restored_lsn`].
+    pub fn check_restored(&self, lsn: Lsn) -> Result<()> {
+        self.check_outside(lsn, |gap| gap.restored_lsn)
+    }
+
+    /// Returns the bytes of log in `(after_lsn, through_lsn]`, or 0 if that is empty. Every lag is
+    /// computed with it.
+    pub fn count_log_bytes(&self, after_lsn: Lsn, through_lsn: Lsn) -> u64 {
+        let count_overlap = |gap: &LsnGap| {
+            gap.through_lsn.min(through_lsn).0.saturating_sub(gap.after_lsn.max(after_lsn).0)
+        };
+        let length = through_lsn.0.saturating_sub(after_lsn.0);
+        self.0.iter().map(count_overlap).fold(length, u64::saturating_sub)
+    }
+
+    fn check_outside(&self, lsn: Lsn, get_start: impl Fn(&LsnGap) -> Lsn) -> Result<()> {
+        match self.0.get(self.0.partition_point(|gap| gap.through_lsn < lsn)) {
+            Some(gap) if get_start(gap) < lsn => {
+                Err(Error::TooOld { lsn, horizon: Lsn(gap.through_lsn.0.saturating_add(1)) })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl FromIterator<LsnGap> for LsnGaps {
+    /// Collects gaps that ascend and do not overlap.
+    fn from_iter<T: IntoIterator<Item = LsnGap>>(gaps: T) -> Self {
+        Self(gaps.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checks_and_byte_counts_match_a_list_of_the_skipped_lsns() {
+        let gaps: LsnGaps = [[10, 10, 20], [25, 30, 40], [45, 45, 45]]
+            .map(|bounds| bounds.map(Lsn))
+            .map(|[after_lsn, restored_lsn, through_lsn]| LsnGap {
+                after_lsn,
+                restored_lsn,
+                through_lsn,
+            })
+            .into_iter()
+            .collect();
+        let is_skipped = |lsn: &u64| matches!(lsn, 11..=20 | 26..=40);
+        for lsn in 0..50 {
+            assert_eq!(gaps.check_readable(Lsn(lsn)).is_err(), is_skipped(&lsn), "lsn={lsn}");
+            let is_lost = matches!(lsn, 11..=20 | 31..=40);
+            assert_eq!(gaps.check_restored(Lsn(lsn)).is_err(), is_lost, "lsn={lsn}");
+            for end in 0..50 {
+                let expected = (lsn + 1..=end).filter(|lsn| !is_skipped(lsn)).count() as u64;
+                assert_eq!(gaps.count_log_bytes(Lsn(lsn), Lsn(end)), expected, "({lsn}, {end}]");
+            }
+        }
+    }
+
+    #[test]
+    fn above_lsn_is_between_the_copy_and_the_limit() {
+        let choose = |restored, requested: Option<u64>, random| {
+            choose_above_lsn(Lsn(restored), requested.map(Lsn), random).ok().map(|lsn| lsn.0)
+        };
+        assert_eq!(choose(7, None, 0), Some(7 + (1 << 45)));
+        assert_eq!(choose(7, None, u64::MAX), Some(6 + (1 << 46)));
+        assert_eq!(choose(7, Some(7), 0), Some(7));
+        assert_eq!(choose(7, Some(6), 0), None);
+        assert_eq!(choose(7, Some(1 << 53), 0), None);
+        assert_eq!(choose(MAX_ABOVE_LSN.0, None, 0), None);
+    }
+}
