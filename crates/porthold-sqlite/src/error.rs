@@ -38,6 +38,8 @@ pub(crate) enum VfsError {
         "this statement did not run, because the commit of an earlier one with RETURNING failed: {reason}"
     )]
     EarlierCommit { code: std::ffi::c_int, reason: String },
+    #[error("this statement was rolled back with the transaction of an earlier script that failed")]
+    PendingRollback,
     #[error(transparent)]
     Cluster(#[from] porthold_core::Error),
 }

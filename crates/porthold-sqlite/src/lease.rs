@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 /// Less than the second of silence after which the log reports a writer as inactive, and for which
 /// a new log leader waits for it.
-const LEASE_DURATION: Duration = Duration::from_millis(800);
+pub(crate) const LEASE_DURATION: Duration = Duration::from_millis(800);
 
 pub(crate) struct Lease {
     is_required: AtomicBool,
@@ -38,7 +38,7 @@ impl Lease {
         (now.as_nanos() as u64 >= self.valid_until_ns.load(Ordering::Acquire)).then_some(now)
     }
 
-    /// Records that every commit acknowledged by `requested_at`, from [`Self::check_expiry`], is visible.
+    /// Records that the process was the primary after `requested_at`, from [`Self::check_expiry`].
     pub fn renew(&self, requested_at: Duration) {
         let valid_until_ns = (requested_at + LEASE_DURATION).as_nanos() as u64;
         self.valid_until_ns.fetch_max(valid_until_ns, Ordering::Release);

@@ -106,10 +106,12 @@ impl Store {
         if let Position::Min(_) = position
             && let Some(requested_at) = self.lease.check_expiry()
         {
-            if !self.block_on(self.compute().confirm_primary(Deadline::now() + timeout))? {
+            // Only the primary's own commits are visible as soon as they are acknowledged.
+            if self.block_on(self.compute().confirm_primary(Deadline::now() + timeout))? {
+                self.lease.renew(requested_at);
+            } else {
                 self.take_snapshot(Position::Latest, timeout)?;
             }
-            self.lease.renew(requested_at);
         }
         self.take_snapshot(position, timeout)
     }

@@ -55,10 +55,9 @@ declare_api! {
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
-    55 exec / sqlite3_exec
-        (*mut sqlite3, *const c_char, *const c_void, *mut c_void, *mut *mut c_char) -> c_int;
     57 finalize / sqlite3_finalize (*mut sqlite3_stmt) -> c_int;
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
+    64 interrupt / sqlite3_interrupt (*mut sqlite3);
     65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
     77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
@@ -95,6 +94,7 @@ declare_api! {
     167 log / sqlite3_log (c_int, *const c_char, ...);
     170 stmt_status / sqlite3_stmt_status (*mut sqlite3_stmt, c_int, c_int) -> c_int;
     180 db_filename / sqlite3_db_filename (*mut sqlite3, *const c_char) -> *const c_char;
+    182 db_release_memory / sqlite3_db_release_memory (*mut sqlite3) -> c_int;
     183 errstr / sqlite3_errstr (c_int) -> *const c_char;
     184 stmt_busy / sqlite3_stmt_busy (*mut sqlite3_stmt) -> c_int;
     185 stmt_readonly / sqlite3_stmt_readonly (*mut sqlite3_stmt) -> c_int;
@@ -102,6 +102,7 @@ declare_api! {
     192 auto_extension / sqlite3_auto_extension (EntryPoint) -> c_int;
     204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
     205 value_free / sqlite3_value_free (*mut sqlite3_value);
+    212 db_cacheflush / sqlite3_db_cacheflush (*mut sqlite3) -> c_int;
     216 set_last_insert_rowid / sqlite3_set_last_insert_rowid (*mut sqlite3, i64);
     245 uri_key / sqlite3_uri_key (*const c_char, c_int) -> *const c_char;
     252 txn_state / sqlite3_txn_state (*mut sqlite3, *const c_char) -> c_int;

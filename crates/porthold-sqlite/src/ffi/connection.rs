@@ -48,10 +48,20 @@ impl RawConnection {
         self.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER)
     }
 
-    /// Runs SQL that returns no rows of interest, and returns its result code.
-    pub fn execute_sql(self, sql: &CStr) -> c_int {
-        // SAFETY: see `new`. The callback and the message are optional.
-        unsafe { (get_api().exec)(self.0, sql.as_ptr(), null_mut(), null_mut(), null_mut()) }
+    /// Makes every statement fail, until none is running.
+    pub fn interrupt_statements(self) {
+        // SAFETY: see `new`.
+        unsafe { (get_api().interrupt)(self.0) }
+    }
+
+    /// Makes SQLite write its changed pages and drop its cached ones. After a failed write, it
+    /// fails the next statement and rolls back.
+    pub fn flush_page_cache(self) {
+        // SAFETY: see `new`.
+        unsafe {
+            (get_api().db_cacheflush)(self.0);
+            (get_api().db_release_memory)(self.0);
+        }
     }
 
     pub fn is_autocommit(self) -> bool {

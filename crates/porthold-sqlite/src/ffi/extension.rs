@@ -74,8 +74,9 @@ unsafe extern "C" fn prepare_connection(
             Some(Err(error)) => Some(error.to_string()),
             Some(Ok(file)) => {
                 let result = file.complete_open();
-                // Any positive size makes SQLite borrow cached pages through `xFetch`.
-                connection.execute_sql(c"PRAGMA mmap_size=1073741824");
+                // Any positive size makes SQLite borrow cached pages through `xFetch`. If the
+                // pragma fails, it copies them.
+                let _ = connection.query_rows(c"PRAGMA mmap_size=1073741824", |_| {});
                 result.err().map(|error| error.to_string())
             }
             None => reject_mistaken_file(connection),

@@ -124,6 +124,7 @@ unsafe fn run_method(
     };
     // This also ends an open transaction: SQLite calls `xFetch` before it looks in its own cache.
     let result = check_process().and_then(|()| Ok(file.session.store.check_running()?));
+    let result = result.and_then(|()| file.check_pending_rollback());
     let Err(error) = result.and_then(|()| method(file)) else { return SQLITE_OK };
     let code = report_error(&error, get_code(&error));
     file.record_failure(error, code);

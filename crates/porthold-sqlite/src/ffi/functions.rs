@@ -124,6 +124,16 @@ impl Call<'_> {
             .ok_or_else(|| VfsError::Refused(format!("the {name} is NULL or empty")))
     }
 
+    /// Returns the `token` of a commit. If the calling statement is interrupted, its next step would
+    /// fail with `SQLITE_INTERRUPT`, which means "not committed", and drivers then discard the row.
+    pub fn report_commit(&self, token: Lsn) -> Result<Lsn> {
+        self.connection.check_interrupt().map(|()| token).map_err(|_| {
+            let text =
+                format!("the statement was cancelled too late, and committed with token={token}");
+            porthold_core::Error::Unknown(text).into()
+        })
+    }
+
     pub fn get_visible_lsn(&self) -> Lsn {
         self.database.compute().cache().visible_lsn()
     }
@@ -155,7 +165,7 @@ fn import_database(call: &Call<'_>) -> Result<Lsn> {
     check_write_permission(call)?;
     check_file_permission(call, path)?;
     import_file(call, path)?;
-    Ok(call.get_visible_lsn())
+    call.report_commit(call.get_visible_lsn())
 }
 
 fn export_database(call: &Call<'_>) -> Result<Lsn> {

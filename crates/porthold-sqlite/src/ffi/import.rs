@@ -2,18 +2,22 @@
 
 use std::ffi::{CStr, c_int};
 
-use rusqlite::ffi::{SQLITE_DONE, SQLITE_FULL, SQLITE_IOERR, SQLITE_OPEN_READONLY, SQLITE_PERM};
+use rusqlite::ffi::{
+    SQLITE_DONE, SQLITE_FULL, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_OPEN_READONLY, SQLITE_PERM,
+};
 
 use super::api::get_api;
-use super::connection::OwnedConnection;
+use super::connection::{OwnedConnection, create_sql_error};
 use super::functions::Call;
 use super::report::get_last_error;
-use crate::error::{VfsError, VfsResult};
+use crate::{Error, Result};
 
 /// Replaces an empty database with the file at `path`, in one transaction.
-pub(super) fn import_file(call: &Call<'_>, path: &CStr) -> VfsResult<()> {
+pub(super) fn import_file(call: &Call<'_>, path: &CStr) -> Result<()> {
     let api = get_api();
-    let refuse = |reason: String| VfsError::Refused(format!("cannot import {path:?}: {reason}"));
+    let refuse = |reason: String| {
+        Error::from(porthold_core::Error::Invalid(format!("cannot import {path:?}: {reason}")))
+    };
     let source = OwnedConnection::open(path, SQLITE_OPEN_READONLY)
         .map_err(|error| refuse(error.to_string()))?;
     if !call.connection.is_autocommit() {
@@ -31,9 +35,13 @@ pub(super) fn import_file(call: &Call<'_>, path: &CStr) -> VfsResult<()> {
         set_requires_empty_file(call, true);
         let code = (api.backup_step)(backup, -1);
         set_requires_empty_file(call, false);
+        // It rolls back an incomplete copy, and returns `code` again.
         (api.backup_finish)(backup);
         match (code, code & 0xff) {
             (SQLITE_DONE, _) => Ok(()),
+            (SQLITE_IOERR_FSYNC, _) => {
+                Err(create_sql_error(code, get_last_error().unwrap_or_default()).into())
+            }
             (_, SQLITE_IOERR | SQLITE_PERM | SQLITE_FULL)
                 if let Some(reason) = get_last_error() =>
             {

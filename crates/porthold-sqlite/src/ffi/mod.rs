@@ -18,6 +18,7 @@ mod refusals;
 mod report;
 mod script;
 mod statement;
+mod transaction;
 mod vfs;
 
 pub(crate) use fork::{ForkGuard, check_process, is_forked};

@@ -44,6 +44,9 @@ pub(super) struct OpenFile {
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
     /// the next statement fails with it too.
     unreported_failure: Option<VfsError>,
+    /// Whether a failed script's transaction could not be rolled back. Every file method then fails,
+    /// which makes SQLite roll back.
+    pub is_rollback_pending: bool,
     /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
@@ -79,6 +82,7 @@ impl OpenFile {
             is_commit_allowed: None,
             returns_rows_early: false,
             unreported_failure: None,
+            is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
         })
@@ -130,6 +134,22 @@ impl OpenFile {
         self.unreported_failure.take().map_or(Ok(()), Err)
     }
 
+    /// Fails while the transaction of a failed script is open.
+    #[inline]
+    pub fn check_pending_rollback(&mut self) -> VfsResult<()> {
+        if !self.is_rollback_pending {
+            return Ok(());
+        }
+        // A transaction that has no lock on the file ends with no call of `release_lock`.
+        if self.session.get_snapshot_lsn().is_none() {
+            self.is_rollback_pending = false;
+            if self.get_connection().is_autocommit() {
+                return Ok(());
+            }
+        }
+        Err(VfsError::PendingRollback)
+    }
+
     pub fn acquire_shared_lock(&mut self) -> VfsResult<()> {
         self.check_earlier_commit()?;
         self.check_locking_mode()?;
@@ -158,7 +178,7 @@ impl OpenFile {
     /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
-        self.returns_rows_early = false;
+        (self.returns_rows_early, self.is_rollback_pending) = (false, false);
         if keeps_snapshot { self.session.end_write() } else { self.session.end_read() }
     }
 

@@ -90,6 +90,20 @@ impl QueueConnection {
         execute_statements(script, arguments, |rest| self.prepare_cached(rest))
     }
 
+    pub fn commit_transaction(&self) -> Result<()> {
+        self.raw.get_commit_outcome(self.execute_script(c"COMMIT", &[]))
+    }
+
+    /// Ends the open transaction, if there is one, and returns whether none is open.
+    #[must_use]
+    pub fn roll_back_transaction(&self) -> bool {
+        if !self.is_autocommit() {
+            // The connection's state tells whether it took effect, and its result does not.
+            let _ = self.execute_script(c"ROLLBACK", &[]);
+        }
+        self.raw.force_rollback()
+    }
+
     /// Reads it once for each hold of the write lock, so the queue itself must not change the schema.
     pub fn read_schema_version(&self) -> rusqlite::Result<Option<i64>> {
         let commit_lsn = self.with_session(|session| session.get_commit_lsn());

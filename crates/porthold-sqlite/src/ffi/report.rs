@@ -7,7 +7,9 @@ use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use porthold_core::Error;
-use rusqlite::ffi::{ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL};
+use rusqlite::ffi::{
+    ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL, SQLITE_IOERR_WRITE,
+};
 
 use super::api::get_api;
 use crate::error::VfsError;
@@ -66,6 +68,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::Miss(_) => return code,
         VfsError::TooLarge(_) => SQLITE_FULL,
         VfsError::EarlierCommit { code, .. } => *code,
+        VfsError::PendingRollback => SQLITE_IOERR_WRITE,
         VfsError::Refused(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {

@@ -131,6 +131,12 @@ pub(super) struct Instruction {
 }
 
 impl RawConnection {
+    /// Fails if the running statements are interrupted, which a failed allocation also causes.
+    /// `sqlite3_is_interrupted` would need SQLite 3.41.
+    pub fn check_interrupt(self) -> rusqlite::Result<()> {
+        self.query_rows(c" ", |_| {})
+    }
+
     /// Runs the first statement of `sql`.
     pub fn query_rows(self, sql: &CStr, read_row: impl FnMut(&Row)) -> rusqlite::Result<()> {
         // SAFETY: the statement is dropped here.

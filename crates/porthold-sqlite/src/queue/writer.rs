@@ -1,6 +1,5 @@
 //! The thread that runs queued transactions in SQLite.
 
-use std::ffi::CStr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -234,10 +233,8 @@ impl Writer<'_> {
             (pipeline.may_fetch, pipeline.has_discarded_changes) = (may_fetch, false);
         });
         let result = self.run_transaction(&mut job);
-        if !self.connection.is_autocommit() {
-            // A failure here has ended the transaction as well, and the VFS has dropped its changes.
-            let _ = self.execute_statement(c"ROLLBACK");
-        }
+        let has_ended = self.connection.roll_back_transaction();
+        assert!(has_ended, "the queue cannot continue: SQLite has no memory to roll back");
         let failure = self.with_pipeline(|pipeline| {
             pipeline.may_commit = false;
             pipeline.failure.take()
@@ -245,14 +242,14 @@ impl Writer<'_> {
         match (failure, result) {
             (Some(VfsError::Miss(page)), _) => return self.restart_job(job, page),
             (Some(failure), _) => job.work.set_error(failure.into()),
-            (None, Err(error)) => job.work.set_error(error.into()),
+            (None, Err(error)) => job.work.set_error(error),
             (None, Ok(())) => {}
         }
         hold.jobs.push(job);
     }
 
-    fn run_transaction(&self, job: &mut Job) -> rusqlite::Result<()> {
-        self.execute_statement(c"BEGIN")?;
+    fn run_transaction(&self, job: &mut Job) -> crate::Result<()> {
+        self.connection.execute_script(c"BEGIN", &[])?;
         let has_succeeded = job.work.run_function(self.connection);
         // The function may have ignored the error of a failed read.
         let may_commit = self.with_pipeline(|pipeline| {
@@ -263,7 +260,7 @@ impl Writer<'_> {
             pipeline.may_commit = has_succeeded && pipeline.failure.is_none();
             pipeline.may_commit
         });
-        if may_commit { self.execute_statement(c"COMMIT") } else { Ok(()) }
+        if may_commit { self.connection.commit_transaction() } else { Ok(()) }
     }
 
     /// Has `job` queued again once `page` is cached. The queue goes on meanwhile.
@@ -271,10 +268,6 @@ impl Writer<'_> {
         job.restart_count += 1;
         self.counters.restarts.fetch_add(1, Ordering::Relaxed);
         assert!(self.misses.send((job, page)).is_ok(), "the fetcher outlives the writer");
-    }
-
-    fn execute_statement(&self, sql: &CStr) -> rusqlite::Result<()> {
-        self.connection.execute_script(sql, &[])
     }
 
     fn with_pipeline<T>(&self, access: impl FnOnce(&mut Pipeline) -> T + Send) -> T {

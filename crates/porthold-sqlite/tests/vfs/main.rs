@@ -3,6 +3,7 @@
 mod differential;
 mod files;
 mod fixture;
+mod interrupts;
 mod queue;
 mod refusals;
 mod script_state;

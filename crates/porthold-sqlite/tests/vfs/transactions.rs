@@ -158,6 +158,24 @@ fn primary_that_has_not_heard_from_the_log_reads_no_old_value() {
 }
 
 #[test]
+fn replaced_primary_reads_every_commit_of_its_successor() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let reader = old.create_accounts(10);
+    let successor = cluster.start_primary().connect();
+    // The lease expires.
+    thread::sleep(Duration::from_secs(1));
+    let short_timeout = old.try_connect("&timeout_ms=2000").unwrap();
+    assert_eq!(get_total(&reader), 1_000);
+    old.database.compute().set_replay_paused(true);
+    successor.execute_batch(DEPOSIT).unwrap();
+    successor.execute_batch(DEPOSIT).unwrap();
+    assert_fails(&short_timeout, "SELECT * FROM accounts", SQLITE_IOERR_LOCK);
+    old.database.compute().set_replay_paused(false);
+    assert_eq!(get_total(&reader), 1_002);
+}
+
+#[test]
 fn next_write_builds_on_a_commit_whose_outcome_was_unknown() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();

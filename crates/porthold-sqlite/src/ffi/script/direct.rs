@@ -12,6 +12,7 @@ use crate::ffi::connection::{RawConnection, create_sql_error};
 use crate::ffi::functions::Call;
 use crate::ffi::report::add_vfs_reason;
 use crate::ffi::statement::{OwnedValue, Statement, execute_statements};
+use crate::ffi::transaction::AbortStatement;
 
 /// The pragmas whose effect commits or rolls back with the transaction.
 const TRANSACTIONAL_PRAGMAS: [&str; 3] = ["USER_VERSION", "APPLICATION_ID", "DEFER_FOREIGN_KEYS"];
@@ -28,37 +29,64 @@ pub(super) fn execute_directly(
     // The snapshot must follow any commit whose outcome was unknown.
     store.begin_chain(timeout)?;
     call.with_file(|file| file.session.reserved_guard = Some(guard));
-    let result = run_transaction(call.connection, script, arguments).map_err(add_vfs_reason);
-    if !call.connection.is_autocommit() {
-        call.connection.execute_sql(c"ROLLBACK");
-    }
+    let mut abort_statement = None;
+    let result = run_transaction(call.connection, script, arguments, &mut abort_statement);
+    roll_back_transaction(call, abort_statement);
     call.with_file(|file| file.session.reserved_guard = None);
     result?;
     Ok(call.get_visible_lsn())
 }
 
+/// Keeps `abort_statement` ready, since nothing can be compiled after a failed allocation.
 fn run_transaction(
     connection: RawConnection,
     script: &CStr,
     arguments: &[OwnedValue],
-) -> rusqlite::Result<()> {
-    // An authorizer can turn `BEGIN` and `COMMIT` into statements that do nothing.
-    let check_state = |is_open: bool, text: &str| match connection.is_autocommit() != is_open {
-        true => Ok(()),
-        false => Err(create_sql_error(SQLITE_ERROR, text)),
+    abort_statement: &mut Option<AbortStatement>,
+) -> Result<()> {
+    let mut prepare_statement = |sql: &CStr| {
+        // SAFETY: the statements are dropped during the call, on this thread.
+        unsafe {
+            // The previous statement may have expired it, as `CREATE INDEX` does.
+            *abort_statement = Some(AbortStatement::prepare(connection)?);
+            Statement::prepare(connection, sql)
+        }
     };
-    let check_open =
-        || check_state(true, "a script must not end its transaction, as ROLLBACK does");
-    connection.query_rows(c"BEGIN", |_| {})?;
-    execute_statements(script, arguments, |rest| {
+    // An authorizer can also turn `BEGIN` into a statement that does nothing.
+    let check_open = || match connection.is_autocommit() {
+        false => Ok(()),
+        true => {
+            let text = "a script must not end its transaction, as ROLLBACK does";
+            Err(create_sql_error(SQLITE_ERROR, text))
+        }
+    };
+    prepare_statement(c"BEGIN")?.execute(&[], |_| {})?;
+    let result = execute_statements(script, arguments, |rest| {
         check_open()?;
         check_statement_kind(rest.to_bytes())?;
-        // SAFETY: the statement is dropped during the call, on this thread.
-        unsafe { Statement::prepare(connection, rest) }.map(Rc::new)
-    })?;
+        prepare_statement(rest).map(Rc::new)
+    });
+    result.map_err(add_vfs_reason)?;
     check_open()?;
-    connection.query_rows(c"COMMIT", |_| {})?;
-    check_state(false, "the connection's authorizer ignores COMMIT")
+    let result = prepare_statement(c"COMMIT")?.execute(&[], |_| {});
+    connection.get_commit_outcome(result.map_err(add_vfs_reason))
+}
+
+/// Ends the script's transaction, if it is still open.
+fn roll_back_transaction(call: &Call<'_>, abort_statement: Option<AbortStatement>) {
+    let connection = call.connection;
+    if connection.is_autocommit() {
+        return;
+    }
+    // The connection's state tells whether it took effect, and its result does not.
+    let _ = connection.query_rows(c"ROLLBACK", |_| {});
+    if let Some(statement) = abort_statement {
+        statement.abort_transaction();
+    }
+    if !connection.force_rollback() {
+        call.with_file(|file| file.is_rollback_pending = true);
+        connection.flush_page_cache();
+    }
 }
 
 /// Refuses a statement whose effect would not commit or roll back with the others.

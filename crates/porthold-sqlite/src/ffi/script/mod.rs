@@ -6,6 +6,7 @@
 //! runs on the caller's connection, with a commit of its own (`direct`). So the queue's connection
 //! runs nothing that changes its own state. See journal/sqlite-script-isolation.md.
 
+mod cancellation;
 mod direct;
 mod keyword;
 mod program;
@@ -47,11 +48,11 @@ pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
             }
         };
         match queue.execute_script(call, script, copy_arguments()?, schema_version)? {
-            Some(token) => return Ok(token),
+            Some(token) => return call.report_commit(token),
             None => call.with_file(|file| file.verified_scripts.clear()),
         }
     }
-    execute_directly(call, script, &copy_arguments()?)
+    call.report_commit(execute_directly(call, script, &copy_arguments()?)?)
 }
 
 /// Says whether a script would share a commit, and if not, why.

@@ -14,6 +14,7 @@ use super::keyword::split_keyword;
 use crate::ffi::connection::{RawConnection, create_sql_error};
 use crate::ffi::report::add_vfs_reason;
 use crate::ffi::statement::Instruction;
+use crate::ffi::transaction::is_interruption;
 
 /// Checking a longer script would take longer than a commit of its own.
 const MAX_SCRIPT_BYTES: usize = 64 << 10;
@@ -62,7 +63,8 @@ impl From<rusqlite::Error> for Failure {
 }
 
 impl Program {
-    /// Compiles `script` without running any of it. The outer error is the cluster's, or a refusal.
+    /// Compiles `script` without running any of it. The outer error is the cluster's, an
+    /// interruption or a refusal.
     pub fn compile(
         connection: RawConnection,
         script: &CStr,
@@ -71,6 +73,7 @@ impl Program {
             Ok(program) => Ok(Ok(program)),
             Err(Failure::Mismatch(reason)) => Ok(Err(Mismatch(reason))),
             Err(Failure::Refused(reason)) => Err(create_sql_error(SQLITE_ERROR, reason)),
+            Err(Failure::Sql(error)) if is_interruption(&error) => Err(error),
             Err(Failure::Sql(error)) => match error.sqlite_error_code() {
                 Some(ErrorCode::SystemIoFailure) => Err(add_vfs_reason(error)),
                 _ => Ok(Err(Mismatch(error.to_string()))),

@@ -2,21 +2,27 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::Lsn;
 use rusqlite::ffi::{
     SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH,
 };
+use tokio::time::timeout;
 
+use super::cancellation::Cancellation;
 use super::program::{Mismatch, Program};
 use crate::ffi::QueueConnection;
 use crate::ffi::functions::Call;
 use crate::ffi::statement::OwnedValue;
 use crate::{Result, WriterQueue};
 
+/// SQLite has no callback for an interrupt, so a waiting caller checks this often.
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DIGEST_SLOT_COUNT: usize = 1024;
 /// The caller's connection has applied the other limits, as it compiled the script.
 const RUN_TIME_LIMITS: [c_int; 3] =
@@ -102,6 +108,9 @@ impl SharedQueue {
         let last_rowid = call.connection.get_last_rowid();
         let limits =
             RUN_TIME_LIMITS.map(|category| (category, call.connection.get_limit(category)));
+        call.connection.check_interrupt()?;
+        let cancellation = Arc::new(Cancellation::default());
+        let job_cancellation = cancellation.clone();
         let transaction = self.queue.submit_job(call.options.timeout, move |connection| {
             connection.set_foreign_keys(enforces_foreign_keys);
             if schema_version.is_some() && connection.read_schema_version()? != schema_version {
@@ -111,11 +120,23 @@ impl SharedQueue {
             let replace_limit = |(category, value)| (category, raw.replace_limit(category, value));
             let own_limits = limits.map(replace_limit);
             raw.set_last_rowid(last_rowid);
-            let result = connection.execute_script(&script, &arguments);
+            let result =
+                job_cancellation.run_script(raw, || connection.execute_script(&script, &arguments));
             let _ = own_limits.map(replace_limit);
             result.map(|()| Some(raw.get_last_rowid()))
         });
-        let committed = call.database.store().block_on(transaction)?;
+        let committed = call.database.store().block_on(async {
+            let mut transaction = pin!(transaction);
+            loop {
+                if let Ok(result) = timeout(INTERRUPT_POLL_INTERVAL, &mut transaction).await {
+                    return result;
+                } else if let Err(error) = call.connection.check_interrupt()
+                    && cancellation.cancel_script()
+                {
+                    return Err(error.into());
+                }
+            }
+        })?;
         Ok(committed.value.map(|last_rowid| {
             call.connection.set_last_rowid(last_rowid);
             committed.token

@@ -1,0 +1,82 @@
+//! Fails each of a script's allocations in turn. It replaces SQLite's allocator, so it has its own process.
+#![allow(unsafe_code, reason = "SQLite's allocator has only a C interface")]
+
+#[expect(dead_code, reason = "this test uses part of the fixture")]
+#[path = "vfs/fixture.rs"]
+mod fixture;
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
+
+use rusqlite::ffi::*;
+
+use crate::fixture::*;
+
+static ALLOCATE: OnceLock<unsafe extern "C" fn(c_int) -> *mut c_void> = OnceLock::new();
+
+thread_local! {
+    /// How many more allocations of this thread succeed.
+    static REMAINING_COUNT: Cell<u64> = const { Cell::new(u64::MAX) };
+}
+
+unsafe extern "C" fn allocate_memory(size: c_int) -> *mut c_void {
+    match REMAINING_COUNT.replace(REMAINING_COUNT.get().saturating_sub(1)) {
+        0 => std::ptr::null_mut(),
+        // SAFETY: it is SQLite's own allocator.
+        _ => unsafe { ALLOCATE.get().unwrap()(size) },
+    }
+}
+
+fn install_allocator() {
+    // SAFETY: SQLite is not initialized yet, and it copies the methods.
+    unsafe {
+        let mut methods: sqlite3_mem_methods = std::mem::zeroed();
+        assert_eq!(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &raw mut methods), SQLITE_OK);
+        ALLOCATE.set(methods.xMalloc.replace(allocate_memory).unwrap()).unwrap();
+        assert_eq!(sqlite3_config(SQLITE_CONFIG_MALLOC, &raw const methods), SQLITE_OK);
+        assert_eq!(sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0), SQLITE_OK);
+    }
+}
+
+#[test]
+fn failed_allocation_neither_splits_a_script_nor_loses_the_next_write() {
+    install_allocator();
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = (primary.create_accounts(10), primary.connect());
+    let get_payer_balance =
+        || query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0");
+    for (statement, expires_statements) in [
+        ("SAVEPOINT first", false),
+        ("SELECT 1", false),
+        ("CREATE INDEX balances ON accounts (balance); DROP INDEX balances", true),
+    ] {
+        let script = format!(
+            "UPDATE accounts SET balance = balance - 1 WHERE id = 0; {statement}; {DEPOSIT}"
+        );
+        for index in 0.. {
+            let (total, balance) = (get_total(&connection), get_payer_balance());
+            let mut call = connection.prepare("SELECT porthold_execute(?)").unwrap();
+            REMAINING_COUNT.set(index);
+            let result = call.query_row([&script], |_| Ok(()));
+            let unused_count = REMAINING_COUNT.replace(u64::MAX);
+            let context = format!("index={index} {statement} {result:?}");
+            if !connection.is_autocommit() {
+                assert!(expires_statements, "{context}");
+                assert_fails(&connection, DEPOSIT, SQLITE_IOERR_WRITE);
+            }
+            connection.execute_batch(DEPOSIT).unwrap();
+            assert_eq!(get_total(&reader), total + 1, "{context}");
+            let code = result.as_ref().err().and_then(rusqlite::Error::sqlite_extended_error_code);
+            if code != Some(SQLITE_IOERR_FSYNC) {
+                assert_eq!(balance - get_payer_balance(), i64::from(result.is_ok()), "{context}");
+            }
+            if unused_count > 0 {
+                assert!(result.is_ok() && index > 10, "{context}");
+                break;
+            }
+        }
+    }
+    check_integrity(&reader);
+}
