@@ -17,7 +17,7 @@ const HIT_STEP: u32 = 251;
 porthold_core::define_counters! {
     /// Slices read.
     Reads => "cache_reads_total",
-    /// Slices that were not resident at their LSN.
+    /// Slices that were not resident at their LSN, those of refused reads included.
     Misses => "cache_misses_total",
     /// Misses that waited for another read's fetch.
     SharedMisses => "cache_shared_misses_total",
@@ -68,6 +68,19 @@ pub(crate) struct Metrics {
     /// lost only when two running threads share a stripe.
     stripes: Box<[CachePadded<[AtomicU64; COUNTER_NAMES.len()]>; STRIPE_COUNT]>,
     estimated_misses: [AtomicU64; SIZE_FACTORS.len()],
+}
+
+/// The misses of one read that have not started. Each counts itself when it starts, and dropping this
+/// counts the rest, so that a refused or cancelled read does not count as hits.
+pub(crate) struct UnstartedMisses<'a> {
+    pub(crate) metrics: &'a Metrics,
+    pub(crate) count: usize,
+}
+
+impl Drop for UnstartedMisses<'_> {
+    fn drop(&mut self) {
+        self.metrics.add(Counter::Misses, self.count);
+    }
 }
 
 #[inline(always)]

@@ -5,7 +5,7 @@ use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
 use smallvec::SmallVec;
 
 use crate::eviction::Placement;
-use crate::metrics::Counter;
+use crate::metrics::{Counter, UnstartedMisses};
 use crate::miss::{MAX_BATCH_MISSES, MAX_CONCURRENT_MISSES, Miss, MissReader};
 use crate::{Cache, PageGuard};
 
@@ -185,6 +185,7 @@ impl<'a> Snapshot<'a> {
             return Ok(());
         }
 
+        let mut unstarted = UnstartedMisses { metrics: &shared.metrics, count: misses.len() };
         // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
         let pages = misses.iter().flatten().map(|miss| miss.page);
         let _reservation = shared
@@ -196,12 +197,16 @@ impl<'a> Snapshot<'a> {
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
         let reader = MissReader { snapshot: self, placement, options };
         if misses.len() <= MAX_BATCH_MISSES {
+            unstarted.count = 0;
             return reader.read_misses(&mut misses).await;
         }
         let batches = stream::iter(misses.chunks_mut(MAX_BATCH_MISSES).map(Ok));
         let batch_limit = MAX_CONCURRENT_MISSES / MAX_BATCH_MISSES;
-        Box::pin(batches.try_for_each_concurrent(batch_limit, |batch| reader.read_misses(batch)))
-            .await
+        Box::pin(batches.try_for_each_concurrent(batch_limit, |batch| {
+            unstarted.count -= batch.len();
+            reader.read_misses(batch)
+        }))
+        .await
     }
 
     /// Reports the `pages` of one read that left the hit path. If they continue a scan, reads ahead

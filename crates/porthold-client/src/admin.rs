@@ -30,6 +30,8 @@ pub struct ProcessStatus {
     pub is_isolated: bool,
     /// What the node is cut off from, if it is running and has noticed that itself.
     pub isolation: Option<IsolationCause>,
+    /// Why the node has failed, if it keeps the reason.
+    pub failure: Option<String>,
     /// The role's status, with the process's metrics added.
     #[serde(flatten)]
     pub node: NodeStatus,

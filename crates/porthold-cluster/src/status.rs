@@ -49,7 +49,7 @@ impl fmt::Display for ProcessState {
 pub struct NodeReport {
     /// The node's name.
     pub name: String,
-    /// The current role if the node answered, and otherwise its initial role.
+    /// The current role. A compute that did not answer is a replica.
     pub role: Role,
     /// The client port of a compute, or the gRPC port of a service.
     pub address: String,
@@ -61,7 +61,7 @@ pub struct NodeReport {
     pub state: ProcessState,
     /// A compute's visible LSN, a log node's durable LSN or a page node's applied LSN.
     pub lsn: Option<Lsn>,
-    /// Why the node did not answer, or what it has found itself cut off from.
+    /// Why the node did not answer or has failed, or what it has found itself cut off from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
     /// The metrics of the role and the process, by Prometheus name without the prefix.
@@ -82,14 +82,21 @@ impl Cluster {
 
     pub(crate) async fn query_nodes(&self, nodes: &[NodeConfig]) -> Vec<NodeReport> {
         let processes = self.list_processes().await;
-        join_all(nodes.iter().map(|node| self.query_node(node, processes.as_ref()))).await
+        let mut reports =
+            join_all(nodes.iter().map(|node| self.query_node(node, processes.as_ref()))).await;
+        // A fenced primary that has not noticed yet is behind its successor.
+        let mut primaries =
+            Vec::from_iter(reports.iter_mut().filter(|report| report.role == Role::Primary));
+        primaries.sort_by_key(|report| report.lsn);
+        primaries.into_iter().rev().skip(1).for_each(|report| report.role = Role::Replica);
+        reports
     }
 
     async fn query_node(&self, node: &NodeConfig, processes: Option<&ProcessList>) -> NodeReport {
         let process = processes.and_then(|processes| processes.get(&node.name));
         let mut report = NodeReport {
             name: node.name.clone(),
-            role: node.role,
+            role: if node.role.is_compute() { Role::Replica } else { node.role },
             address: node.address.clone(),
             admin_address: node.admin_address.clone(),
             pid: process.map(|process| process.pid),
@@ -105,7 +112,7 @@ impl Cluster {
         let is_absent = processes.is_some() && process.is_none();
         let deadline = Instant::now() + STATUS_TIMEOUT;
         match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
-            Ok(ProcessStatus { pid, is_isolated, isolation, node: status, .. }) => {
+            Ok(ProcessStatus { pid, is_isolated, isolation, failure, node: status, .. }) => {
                 report.state = match status.state {
                     NodeState::Failed => ProcessState::Failed,
                     _ if is_isolated => ProcessState::Isolated,
@@ -117,7 +124,8 @@ impl Cluster {
                     NodeState::Running if isolation.is_some() => ProcessState::Isolated,
                     NodeState::Running => ProcessState::Running,
                 };
-                report.error = isolation.map(|cause| format!("{} is {cause}", report.name));
+                report.error =
+                    failure.or(isolation.map(|cause| format!("{} is {cause}", report.name)));
                 NodeReport {
                     pid: Some(pid),
                     role: status.role,
@@ -195,15 +203,13 @@ impl Cluster {
     pub async fn find_primary(&self) -> Result<NodeConfig> {
         let computes = self.list_computes();
         let reports = self.query_nodes(&computes).await;
-        // A fenced primary that has not noticed yet is behind its successor.
         (computes.into_iter().zip(reports))
-            .filter(|(_, report)| {
+            .find(|(_, report)| {
                 // A writer that reaches the log but not some shard still accepts commits and pins.
                 let lacks_shard = report.state == ProcessState::Isolated && report.error.is_some();
                 report.role == Role::Primary
                     && (report.state == ProcessState::Running || lacks_shard)
             })
-            .max_by_key(|(_, report)| report.lsn)
             .map(|(node, _)| node)
             .ok_or_else(|| Error::Unavailable("no running compute is the primary".into()))
     }
@@ -240,13 +246,14 @@ impl Cluster {
             let mut reports = self.query_nodes(&pending).await;
             reports.retain(|report| report.state != ProcessState::Running);
             pending.retain(|node| reports.iter().any(|report| report.name == node.name));
-            for NodeReport { name, state, .. } in &reports {
+            for NodeReport { name, state, error, .. } in &reports {
                 match (state, &self.layout) {
                     (ProcessState::Stopped, Some(layout)) => {
                         return Err(Error::Failed(layout.describe_exit(name)));
                     }
                     (ProcessState::Failed, _) => {
-                        return Err(Error::Failed(format!("{name} has failed; see its log")));
+                        let default = format!("{name} has failed; see its log");
+                        return Err(Error::Failed(error.clone().unwrap_or(default)));
                     }
                     _ => {}
                 }

@@ -68,11 +68,7 @@ impl Handshake {
                 let message = arguments.next();
                 arguments.expect_end()?;
                 // As in Redis, so that a script can wait for PONG before it reads.
-                if !port.compute.get_status().is_ready {
-                    return Err(Error::Unavailable(
-                        "the node has not reached the log's end".into(),
-                    ));
-                }
+                port.compute.check_ready()?;
                 if let Some(cause) = port.check_health().isolation {
                     return Err(Error::Unavailable(format!("the node is {cause}")));
                 }
@@ -227,7 +223,8 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
     );
     add_section("Clients", &[("connected_clients", &port.count_connections())]);
     // ioredis holds back its commands while `loading` is 1.
-    add_section("Persistence", &[("loading", &u8::from(!status.is_ready))]);
+    let is_loading = !status.is_ready && !port.compute.is_stopped();
+    add_section("Persistence", &[("loading", &u8::from(is_loading))]);
     let health = port.check_health();
     let reaches_log = health.isolation != Some(IsolationCause::LogUnreachable);
     let writer = status.log.writer.as_ref().filter(|_| reaches_log);

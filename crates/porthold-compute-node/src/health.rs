@@ -51,7 +51,7 @@ impl HealthMonitor {
     }
 
     pub(crate) fn check_health(&self, compute: &Compute) -> Health {
-        let confirmation = (compute.get_log_confirmation())
+        let confirmation = (compute.get_log_confirmation().filter(|_| !compute.is_stopped()))
             .filter(|confirmation| LastContact::is_instant_recent(confirmation.requested_at));
         let isolation = match confirmation {
             None => Some(IsolationCause::LogUnreachable),

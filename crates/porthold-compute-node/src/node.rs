@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -11,7 +12,7 @@ use porthold_config::Role;
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_net::{FramedService, IsolationCause};
 use porthold_protocol::{
-    AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
+    AdminCommand, CallError, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
 };
 use porthold_relay::RelayedLog;
 use porthold_server::{Node, NodeContext};
@@ -38,6 +39,8 @@ struct ComputeNode {
     port: ClientPort,
     health: Arc<HealthMonitor>,
     health_task: AbortHandle,
+    /// Distinguishes a requested stop of the compute from a failure.
+    is_shutting_down: AtomicBool,
     /// The prewarmer and its task, unless `prewarm` is off.
     prewarm: Option<(Arc<Prewarmer>, AbortHandle)>,
 }
@@ -92,6 +95,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
         port,
         health,
         health_task,
+        is_shutting_down: false.into(),
         prewarm,
     }))
 }
@@ -112,7 +116,11 @@ impl Node for ComputeNode {
         }
         NodeStatus {
             role: if health.is_primary { Role::Primary } else { Role::Replica },
-            state: if status.is_ready { NodeState::Running } else { NodeState::Loading },
+            state: match self.describe_failure() {
+                Some(_) => NodeState::Failed,
+                None if status.is_ready => NodeState::Running,
+                None => NodeState::Loading,
+            },
             lsn: status.visible_lsn,
             metrics,
         }
@@ -120,6 +128,12 @@ impl Node for ComputeNode {
 
     fn find_isolation(&self) -> Option<IsolationCause> {
         self.health.check_health(&self.compute).isolation
+    }
+
+    fn describe_failure(&self) -> Option<String> {
+        let has_failed = self.compute.is_stopped() && !self.is_shutting_down.load(Ordering::SeqCst);
+        let error = has_failed.then(|| self.compute.check_ready())?.err()?;
+        Some(CallError::from(error).to_string())
     }
 
     fn get_peer_service(&self) -> Option<FramedService> {
@@ -174,6 +188,7 @@ impl Node for ComputeNode {
 
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
+            self.is_shutting_down.store(true, Ordering::SeqCst);
             self.port.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
             self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
             if let Some((prewarmer, task)) = &self.prewarm {

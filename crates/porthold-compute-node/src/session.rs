@@ -281,6 +281,7 @@ impl<'a> Session<'a> {
                 }
                 Ok(Outcome::Read(request, data)) => self.put_read(&request, &data, output),
                 Ok(Outcome::Commit(lsn)) => {
+                    self.counters.increment(Counter::AcknowledgedCommits);
                     self.state.session_lsn = self.state.session_lsn.max(lsn);
                     output.put_integer(lsn.0);
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::lock_spinning;
+use porthold_core::{Result, lock_spinning};
 use tokio::time::Instant;
 
 use crate::Compute;
@@ -20,6 +20,15 @@ pub struct LogConfirmation {
 }
 
 impl Compute {
+    /// Checks that the compute serves requests, without waiting.
+    ///
+    /// # Errors
+    ///
+    /// `Unavailable`, with the reason, if it is starting or [has stopped](Self::is_stopped).
+    pub fn check_ready(&self) -> Result<()> {
+        self.shared.check_ready()
+    }
+
     /// Returns the last confirmation without a request to the log, or `None` before the first.
     ///
     /// A primary that is cut off cannot learn that it was deposed, so check the confirmation's age.

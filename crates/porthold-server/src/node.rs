@@ -44,6 +44,11 @@ pub trait Node: Send + Sync + 'static {
     /// is running.
     fn find_isolation(&self) -> Option<IsolationCause>;
 
+    /// Returns why the node has failed, if it has and keeps the reason.
+    fn describe_failure(&self) -> Option<String> {
+        None
+    }
+
     /// Returns what the admin port does with framed connections from other nodes.
     fn get_peer_service(&self) -> Option<FramedService> {
         None

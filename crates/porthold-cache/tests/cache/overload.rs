@@ -173,3 +173,15 @@ async fn loads_that_each_copy_a_long_history_of_one_page_are_refused() {
     assert!((4 << 20..16 << 20).contains(&served_bytes), "{served_bytes}");
     assert_eq!(fixture.read_value(7, lsns[150]).await.unwrap().1, lsns[150]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn counts_the_misses_of_refused_and_cancelled_reads() {
+    let fixture = &Fixture::new(CacheConfig { roll_forward: false, ..create_config(64) });
+    fixture.pages.set_applied_limit(Lsn(0));
+    fixture.write_value(7, 1);
+    // Only the first 1,024 misses of each admitted read start.
+    let create_read = || read_first_bytes(fixture, vec![7; 2000], Priority::Demand).boxed();
+    let admitted_count = start_reads_until_refusal(1000, create_read).await.len() as u64;
+    let counts = ["cache_reads_total", "cache_misses_total"].map(|name| fixture.get_metric(name));
+    assert_eq!(counts, [2000 * (admitted_count + 1); 2]);
+}

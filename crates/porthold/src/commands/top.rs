@@ -165,7 +165,7 @@ fn format_fleet(current: &[NodeReport], mut rows: Vec<Row<'_>>) -> String {
             row.format_rate(&["cache_fetches_total", "fetches_served_total"]),
             row.format_rate(&["cache_waits_total"]),
             row.format_rate(&["port_overloaded_errors_total", "fetches_overloaded_total"]),
-            row.format_rate(&["port_commits_total"]),
+            row.format_rate(&["port_acknowledged_commits_total"]),
             format_optional(
                 row.compute_rate("cpu_seconds_total").map(|cores| (100.0 * cores).round()),
             ),

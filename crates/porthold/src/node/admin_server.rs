@@ -159,6 +159,7 @@ impl AdminServer {
         // JSON has no NaN or infinity.
         node.metrics.retain(|_, value| value.is_finite());
         collect_process_metrics(&mut node.metrics);
+        node.metrics.insert("is_ready".into(), self.is_ready().into());
         self.connections.collect_metrics("admin", &mut node.metrics);
         if !node.role.is_compute() {
             self.transport.collect_port_metrics(&mut node.metrics);
@@ -168,8 +169,13 @@ impl AdminServer {
             version: env!("CARGO_PKG_VERSION").into(),
             is_isolated: self.transport.is_isolated(),
             isolation: self.role.find_isolation().filter(|_| node.state == NodeState::Running),
+            failure: self.role.describe_failure(),
             node,
         }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.get_serving_role().is_some() && self.role.find_isolation().is_none()
     }
 
     /// Returns the current role if the node has started and is not stopping.
@@ -202,7 +208,7 @@ async fn check_health(State(server): Server) -> impl IntoResponse {
 }
 
 async fn check_ready(State(server): Server) -> impl IntoResponse {
-    answer_check(server.get_serving_role().is_some() && server.role.find_isolation().is_none())
+    answer_check(server.is_ready())
 }
 
 async fn check_primary(State(server): Server) -> impl IntoResponse {

@@ -51,7 +51,6 @@ pub fn format_prometheus(name: &str, status: ProcessStatus) -> String {
     metrics.extend([
         (format!("node_info{{node=\"{name}\",role=\"{}\",version=\"{version}\"}}", node.role), 1.0),
         ("lsn".into(), node.lsn.0 as f64),
-        ("is_ready".into(), (node.state == NodeState::Running && isolation.is_none()).into()),
         ("is_isolated".into(), isolation.is_some().into()),
         ("is_failed".into(), (node.state == NodeState::Failed).into()),
         ("is_primary".into(), (node.role == Role::Primary).into()),

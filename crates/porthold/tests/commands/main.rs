@@ -15,6 +15,7 @@ mod prewarm;
 mod readiness;
 mod relays;
 mod restored_history;
+mod status;
 mod unavailable_pages;
 mod units;
 mod upgrade;
