@@ -8,10 +8,9 @@ use porthold_protocol::resp::{Reply, RespBuffer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::retry::STALL_TIMEOUT;
 use crate::{Cluster, Error, Result};
 
-/// A batch fails once none of its commits has been acknowledged for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const POOL_CONNECTIONS: usize = 16;
 const COMMIT_TIMEOUT_MS: &[u8] = b"10000";
@@ -40,15 +39,12 @@ impl Operations {
     }
 
     /// Appends the `TXN.COMMIT` command to `output`.
-    pub(crate) fn encode_commit(&self, id: &[u8], since: Option<Lsn>, output: &mut Vec<u8>) {
-        output.put_array_header(4 + 2 * usize::from(since.is_some()) + self.argument_count);
-        for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS] {
+    pub(crate) fn encode_commit(&self, id: &[u8], Lsn(since): Lsn, output: &mut Vec<u8>) {
+        output.put_array_header(6 + self.argument_count);
+        for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS, b"SINCE"] {
             output.put_bulk(argument);
         }
-        if let Some(Lsn(since)) = since {
-            output.put_bulk(b"SINCE");
-            output.put_bulk_number(since);
-        }
+        output.put_bulk_number(since);
         output.extend_from_slice(&self.bytes);
     }
 }
@@ -56,14 +52,16 @@ impl Operations {
 /// Large commits, one on each of several connections, in no particular order.
 pub(crate) struct CommitPool {
     idle_writers: Vec<CommitWriter>,
-    commits: JoinSet<Result<CommitWriter>>,
+    commits: JoinSet<Result<(CommitWriter, Lsn)>>,
+    /// The `SINCE` of new commits, which keeps their ids out of `commit_id_budget`.
+    durable_lsn: Lsn,
 }
 
 impl CommitPool {
-    pub(crate) fn new(cluster: &Cluster) -> Self {
+    pub(crate) fn new(cluster: &Cluster, durable_lsn: Lsn) -> Self {
         let idle_writers =
             (0..POOL_CONNECTIONS).map(|_| CommitWriter::new(cluster.clone())).collect();
-        Self { idle_writers, commits: JoinSet::new() }
+        Self { idle_writers, commits: JoinSet::new(), durable_lsn }
     }
 
     /// Starts a commit once a connection is free. An error may be that of an earlier commit.
@@ -72,12 +70,12 @@ impl CommitPool {
             self.join_commit().await?;
         }
         let mut writer = self.idle_writers.pop().expect("a joined commit frees its writer");
-        let id = rand::random::<[u8; 16]>();
+        let (id, since) = (rand::random::<[u8; 16]>(), self.durable_lsn);
         self.commits.spawn(async move {
             writer
-                .commit_batch(1, |_, output| operations.encode_commit(&id, None, output))
+                .commit_batch(1, |_, output| operations.encode_commit(&id, since, output))
                 .await
-                .map(|_| writer)
+                .map(|lsns| (writer, lsns[0]))
         });
         Ok(())
     }
@@ -92,7 +90,9 @@ impl CommitPool {
 
     async fn join_commit(&mut self) -> Result<()> {
         if let Some(commit) = self.commits.join_next().await {
-            self.idle_writers.push(commit.expect("a commit task does not panic")?);
+            let (writer, lsn) = commit.expect("a commit task does not panic")?;
+            self.idle_writers.push(writer);
+            self.durable_lsn = self.durable_lsn.max(lsn);
         }
         Ok(())
     }

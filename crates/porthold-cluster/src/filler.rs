@@ -76,7 +76,7 @@ impl Filler {
         let FillerCommit { id, writes } = self.get_commit(index);
         let mut operations = Operations::default();
         writes.iter().for_each(|(page, bytes)| operations.push_write(*page, self.offset, bytes));
-        operations.encode_commit(&id, Some(since), output);
+        operations.encode_commit(&id, since, output);
     }
 
     /// Commits until the log, now at `start_lsn`, reaches `target_lsn`. Returns the highest LSN.

@@ -8,6 +8,8 @@ use crate::{Error, Result};
 
 /// The interval between two checks of a condition on another process.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A bulk command fails once transient errors have stopped its progress for this long.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the first result of `attempt` that is not [`Error::Unavailable`], or the first of any
 /// kind after `deadline`. Each attempt must bound its own time.

@@ -152,6 +152,10 @@ impl CommitIdTable {
         if self.through_lsn >= through_lsn {
             return Ok(());
         }
+        if self.slots.is_empty() {
+            // An import into a log without outcomes adds some at LSNs that were already read.
+            self.through_lsn = self.after_lsn;
+        }
         let mut batches = log.read_commit_ids(self.through_lsn, through_lsn, deadline);
         let mut previous_end = None;
         while self.through_lsn < through_lsn {

@@ -42,8 +42,8 @@ pub use page_set::{PageSet, PageSetBuilder};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,
-    count_skipped_lsns, encode_commit, encode_epoch, encode_epoch_after_gap, encode_outcome,
-    encode_retention, measure_commit,
+    count_skipped_lsns, encode_commit, encode_epoch, encode_epoch_after_gap, encode_imported_ids,
+    encode_outcome, encode_retention, measure_commit,
 };
 pub use redo::{Change, PageMut, Redo};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};

@@ -90,6 +90,8 @@ impl CommitIdEntry {
 }
 
 /// Every outcome in `(after_lsn, through_lsn]`, oldest first.
+///
+/// In a backup, they follow the unexpired undated ones between the previous batch and `after_lsn`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommitIdBatch {
     /// The exclusive start of the interval.
@@ -100,6 +102,30 @@ pub struct CommitIdBatch {
     pub entries: Vec<CommitIdEntry>,
     /// In a first batch that starts later than requested: the greatest age of all earlier outcomes.
     pub forgotten_age: IdAge,
+}
+
+impl CommitIdBatch {
+    /// The most entries in a batch of a backup: 1.25 MiB.
+    pub const MAX_EXPORTED_ENTRIES: usize = 32 << 10;
+
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.put_u64_le(self.after_lsn.0);
+        output.put_u64_le(self.through_lsn.0);
+        output.put_u32_le(self.forgotten_age.0);
+        self.entries.iter().for_each(|entry| output.put_slice(&entry.encode()));
+    }
+
+    /// Returns `None` unless the entries are whole, ascend by LSN and end by `through_lsn`.
+    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let after_lsn = Lsn(bytes.try_get_u64_le().ok()?);
+        let through_lsn = Lsn(bytes.try_get_u64_le().ok()?);
+        let forgotten_age = IdAge(bytes.try_get_u32_le().ok()?);
+        let (entries, []) = bytes.as_chunks() else { return None };
+        let entries = Vec::from_iter(entries.iter().map(CommitIdEntry::decode));
+        let is_ordered = entries.iter().map(|entry| entry.lsn).chain([through_lsn]).is_sorted();
+        let batch = Self { after_lsn, through_lsn, entries, forgotten_age };
+        (is_ordered && after_lsn <= through_lsn).then_some(batch)
+    }
 }
 
 /// The result of a search for an undated id.

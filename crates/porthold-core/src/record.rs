@@ -5,6 +5,7 @@
 //! | Header | `u32` total length, `u32` CRC-32C of the rest, `u8` kind |
 //! | Commit (1) | 16-byte id, `u64` digest, `u32` discard count, discards (`u64` first, `u64` count), then pages (`u64` page, `u16` length, patch) to the end |
 //! | Commit (4) | As kind 1, with a `u32` [`IdAge`](crate::IdAge) and a `u32` conflicting operation plus 1 (or 0) after the digest. Not both are 0 |
+//! | Imported ids (6) | `u64` digest, then a [`CommitIdBatch`]: `u64` start, `u64` end, `u32` forgotten age, and entries to the end. It decodes as a commit with no changes |
 //! | Epoch (2) | `u64` epoch |
 //! | Epoch (5) | As kind 2, then the `u64` length of the [gap](crate::LsnGap) before the record, which is not 0. The record is alone in its batch |
 //! | Retention (3) | `u64` horizon, then pins (`u64` id, `u64` LSN, `u64` expiry) to the end |
@@ -12,8 +13,8 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::{
-    Change, CommitId, Epoch, Error, Lsn, MAX_ABOVE_LSN, Outcome, PageId, PageRange, PatchView,
-    Result, compute_checksum,
+    Change, CommitId, CommitIdBatch, Epoch, Error, Lsn, MAX_ABOVE_LSN, Outcome, PageId, PageRange,
+    PatchView, Result, compute_checksum,
 };
 
 /// The length of a record's header.
@@ -26,6 +27,7 @@ const EPOCH: u8 = 2;
 const RETENTION: u8 = 3;
 const EXTENDED_COMMIT: u8 = 4;
 const EPOCH_AFTER_GAP: u8 = 5;
+const IMPORTED_IDS: u8 = 6;
 
 /// A snapshot pin, which keeps the retention horizon at or below `lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +52,7 @@ pub struct Retention {
 /// A decoded record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
-    /// One atomic commit, or a conflict, which changes no page.
+    /// One atomic commit. A conflict or a batch of imported ids is one that changes no page.
     Commit(CommitView<'a>),
     /// The first record of a writer's epoch, appended by the log service.
     Epoch(Epoch),
@@ -65,9 +67,16 @@ pub struct CommitView<'a> {
     pub outcome: Outcome,
     discards: &'a [u8],
     pages: &'a [u8],
+    imported_ids: &'a [u8],
 }
 
 impl<'a> CommitView<'a> {
+    /// Returns the outcomes that the record restores from a backup, with their original LSNs. If it
+    /// has such a batch, [`Self::outcome`] belongs to no client.
+    pub fn decode_imported_ids(self) -> Option<CommitIdBatch> {
+        CommitIdBatch::decode(self.imported_ids)
+    }
+
     /// Returns the discarded ranges.
     pub fn discards(self) -> impl Iterator<Item = PageRange> + 'a {
         self.discards.chunks_exact(16).map(|mut fields| PageRange {
@@ -101,7 +110,14 @@ impl<'a> CommitView<'a> {
         while !rest.is_empty() {
             PatchView::parse(split_page(&mut rest)?.1).ok()?;
         }
-        (outcome.conflict.is_none() || body.is_empty()).then_some(Self { outcome, discards, pages })
+        let commit = Self { outcome, discards, pages, imported_ids: &[] };
+        (outcome.conflict.is_none() || body.is_empty()).then_some(commit)
+    }
+
+    fn parse_imported_ids(mut body: &'a [u8]) -> Option<Self> {
+        let outcome = Outcome::new(CommitId::default(), body.try_get_u64_le().ok()?);
+        let commit = Self { outcome, discards: &[], pages: &[], imported_ids: body };
+        commit.decode_imported_ids().map(|_| commit)
     }
 }
 
@@ -134,6 +150,7 @@ impl<'a> Record<'a> {
             COMMIT | EXTENDED_COMMIT => {
                 CommitView::parse(body, kind == EXTENDED_COMMIT).map(Self::Commit)
             }
+            IMPORTED_IDS => CommitView::parse_imported_ids(body).map(Self::Commit),
             EPOCH if body.len() == 8 => Some(Self::Epoch(Epoch(body.get_u64_le()))),
             EPOCH_AFTER_GAP if body.len() == 16 && count_skipped_lsns(bytes) > 0 => {
                 Some(Self::Epoch(Epoch(body.get_u64_le())))
@@ -221,6 +238,14 @@ pub fn encode_outcome<'a>(
             output.put_u16_le(bytes.len().try_into().expect("a folded patch is under 64 KiB"));
             output.put_slice(bytes);
         }
+    })
+}
+
+/// Appends a record that restores the outcomes of `batch` to `output`, and returns its length.
+pub fn encode_imported_ids(output: &mut Vec<u8>, digest: u64, batch: &CommitIdBatch) -> usize {
+    encode_record(output, IMPORTED_IDS, |output| {
+        output.put_u64_le(digest);
+        batch.encode(output);
     })
 }
 

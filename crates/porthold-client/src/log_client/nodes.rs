@@ -156,7 +156,7 @@ impl Nodes {
                         }
                     }
                     Ok(Err(error)) => {
-                        self.refusals.lock().insert(index, error);
+                        self.record_refusal(index, error);
                         attempts.push(run_attempt(index, true));
                     }
                     Err(_) => {
@@ -179,6 +179,11 @@ impl Nodes {
     ) -> Result<T> {
         let outcome = timeout_at(deadline, operation).await;
         outcome.map_err(|_| Error::from_no_reply("log", need_lsn, self.describe_refusals()))?
+    }
+
+    /// Records why an attempt on node `index` failed, for the text of a later timeout.
+    pub fn record_refusal(&self, index: usize, error: Error) {
+        self.refusals.lock().insert(index, error);
     }
 
     /// Lists every node's refusal, since a follower's would otherwise hide the leader's.

@@ -9,9 +9,8 @@ use rangemap::RangeSet;
 use tokio::time::Instant;
 
 use super::format::Manifest;
-use super::listing::SHARD_TIMEOUT;
 use crate::Result;
-use crate::retry::retry_until;
+use crate::retry::{STALL_TIMEOUT, retry_until};
 
 /// A patch holds whole words of this size, so that a page has at most 256 runs.
 const WORD_BYTES: usize = 16;
@@ -34,7 +33,7 @@ impl DifferenceReader {
     }
 
     async fn read_difference(&self, page: PageId) -> Result<(PageId, Patch)> {
-        let (lsn, deadline) = (self.manifest.lsn, Instant::now() + SHARD_TIMEOUT);
+        let (lsn, deadline) = (self.manifest.lsn, Instant::now() + STALL_TIMEOUT);
         let request = PageRequest {
             page,
             request_lsn: lsn,

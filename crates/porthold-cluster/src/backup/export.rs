@@ -1,35 +1,32 @@
 //! Writes the database, as of one LSN, to a backup file.
 
-use std::convert::Infallible;
 use std::fs::File;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use porthold_client::LogClient;
-use porthold_client::resp::Connection;
 use porthold_core::{LogService, Lsn, PageId, PageRange};
 use porthold_net::Transport;
-use porthold_protocol::resp::Reply;
 use rangemap::RangeSet;
 use rustix::fs::{Advice, fadvise};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TransferProgress;
 use super::difference::DifferenceReader;
 use super::format::{BackupWriter, MAX_RECORD_PAGES, Manifest};
 use super::listing::ShardListing;
+use super::pin::run_pinned;
 use crate::error::PathContext;
 use crate::files::sync_parent;
+use crate::retry::STALL_TIMEOUT;
 use crate::{Cluster, Error, Result};
 
 const CLIENT_NAME: &str = "export";
 const LOG_TIMEOUT: Duration = Duration::from_secs(10);
-/// An export that is killed holds the horizon for this long.
-const PIN_TTL_MS: &str = "60000";
-const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// Each is a task with up to [`MAX_RECORD_PAGES`] fetches.
 const MAX_RECORDS_IN_FLIGHT: usize = 8;
 /// At most 32 MiB.
@@ -42,6 +39,8 @@ pub struct ExportSummary {
     pub lsn: Lsn,
     /// The number of pages that differ from unwritten ones.
     pub page_count: u64,
+    /// The number of commit ids, each with its outcome.
+    pub commit_id_count: u64,
 }
 
 impl Cluster {
@@ -71,26 +70,12 @@ impl Cluster {
         let (log, lsn) = self.resolve_lsn(&transport, lsn).await?;
         let file =
             tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
-        let pin = match self.find_primary().await {
-            Ok(_) => {
-                Some(self.call_primary(&["SNAPSHOT.PIN", &lsn.to_string(), PIN_TTL_MS]).await?)
-            }
-            // The horizon moves only while there is a writer. If it passes, the export fails.
-            Err(_) => None,
-        };
-        let result = tokio::select! {
-            result = self.write_backup(file.as_file(), path, &transport, &log, lsn, on_progress) => result,
-            never = self.renew_pin(pin.as_deref()) => match never {},
-        };
-        if let Some(pin) = pin {
-            // A pin that cannot be removed expires.
-            let _ = self.call_primary(&["SNAPSHOT.UNPIN", &pin]).await;
-        }
-        let page_count = result?;
+        let write = self.write_backup(file.as_file(), path, &transport, &log, lsn, on_progress);
+        let summary = run_pinned(self, lsn, write).await?;
         file.as_file().sync_all().describe("write", path)?;
         file.persist_noclobber(path).describe("create", path)?;
         sync_parent(path)?;
-        Ok(ExportSummary { lsn, page_count })
+        Ok(summary)
     }
 
     /// Returns a client of the log, and `lsn` if it is retained or the log's end if it is `None`.
@@ -113,32 +98,12 @@ impl Cluster {
             return Err(Error::Invalid(format!(
                 "lsn={lsn} is outside the retained range {horizon}..={end_lsn}"
             )));
+        } else if log.get_lineage().gaps().check_readable(lsn).is_err() {
+            return Err(Error::Invalid(format!("lsn={lsn} was skipped by a restore")));
         }
         Ok((log, lsn))
     }
 
-    /// Sends one command to the primary, and returns its reply if that is an integer, or else "".
-    async fn call_primary(&self, arguments: &[&str]) -> Result<String> {
-        let mut connection =
-            Connection::open(&self.find_primary().await?.address, &self.credentials).await?;
-        match connection.call(arguments).await? {
-            Reply::Integer(number) => Ok(number.to_string()),
-            reply @ Reply::Error(_) => Err(reply.into_error()),
-            _ => Ok(String::new()),
-        }
-    }
-
-    async fn renew_pin(&self, pin: Option<&str>) -> Infallible {
-        loop {
-            sleep(PIN_RENEWAL_INTERVAL).await;
-            if let Some(pin) = pin {
-                // A failure, as during a failover, is retried. A lost pin shows up as `TOOOLD`.
-                let _ = self.call_primary(&["SNAPSHOT.RENEW", pin, PIN_TTL_MS]).await;
-            }
-        }
-    }
-
-    /// Returns the number of pages written.
     async fn write_backup(
         &self,
         file: &File,
@@ -147,12 +112,21 @@ impl Cluster {
         log: &LogClient,
         lsn: Lsn,
         mut on_progress: impl FnMut(TransferProgress),
-    ) -> Result<u64> {
+    ) -> Result<ExportSummary> {
         let config = &self.config;
         let (database, page_count, fill_seed) =
             (config.database, config.page_count, config.fill_seed);
         let manifest = Manifest { database, lsn, page_count, fill_seed };
-        let mut writer = BackupWriter::new(file, &manifest).describe("write", path)?;
+        let mut gaps = log.get_lineage().gaps().as_slice().to_vec();
+        gaps.retain(|gap| gap.through_lsn < lsn);
+        let mut writer = BackupWriter::new(file, &manifest, &gaps).describe("write", path)?;
+        // No pin keeps the commit ids, so they are read first.
+        let mut batches = pin!(log.export_commit_ids(lsn, STALL_TIMEOUT));
+        let mut commit_id_count = 0;
+        while let Some(batch) = batches.try_next().await? {
+            writer.write_commit_ids(&batch).describe("write", path)?;
+            commit_id_count += batch.entries.len() as u64;
+        }
         // Without a fill seed, a discarded page equals an unwritten one.
         let discards = match fill_seed {
             Some(_) => ShardListing::new(self, transport, log, 0, lsn)?.list_discards().await?,
@@ -208,6 +182,6 @@ impl Cluster {
             }
         }
         writer.finish().describe("write", path)?;
-        Ok(written_count)
+        Ok(ExportSummary { lsn, page_count: written_count, commit_id_count })
     }
 }

@@ -4,21 +4,27 @@
 //! |---|---|
 //! | Header | [`FileFormat`], with the source database |
 //! | Manifest | `u64` LSN, `u64` page count, `u64` fill seed, `u8` flags (1: has a fill seed), `u32` CRC-32C |
-//! | Records | Checksummed commit records that turn an unwritten database into the source. Each one's digest is its index. Discards come first |
+//! | Gaps | `u32` count, each earlier [`LsnGap`] as three `u64` LSNs, `u32` CRC-32C. Not in version 1 |
+//! | Commit ids | Records of imported ids, by ascending LSN. Not in version 1 |
+//! | Pages | Commit records that turn an unwritten database into the source. Discards come first |
 //! | End | An empty commit record |
+//!
+//! Every record has a checksum, and its digest is its index.
 
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, BufMut};
 use porthold_core::{
-    CommitId, CommitView, DatabaseId, Error, FileFormat, Lsn, PageId, PageRange, Patch, Record,
-    Result, compute_checksum, encode_commit,
+    CommitId, CommitIdBatch, CommitView, DatabaseId, Error, FileFormat, Lsn, LsnGap, PageId,
+    PageRange, Patch, Record, Result, compute_checksum, encode_commit, encode_imported_ids,
 };
 
-pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", version: 1 };
+pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", version: 2 };
 /// Keeps a restored record within the client port's limits on bytes and operations.
 pub(super) const MAX_RECORD_PAGES: usize = 128;
 const MAX_RECORD_BYTES: usize = 4 << 20;
+/// More than a message of the log service can list.
+const MAX_GAP_COUNT: u32 = 1 << 20;
 const MANIFEST_BYTES: usize = 25;
 
 /// What a backup says about its source.
@@ -40,7 +46,7 @@ pub(super) struct BackupWriter<W> {
 }
 
 impl<W: Write> BackupWriter<W> {
-    pub(super) fn new(mut output: W, manifest: &Manifest) -> io::Result<Self> {
+    pub(super) fn new(mut output: W, manifest: &Manifest, gaps: &[LsnGap]) -> io::Result<Self> {
         let mut fields = Vec::new();
         for number in [manifest.lsn.0, manifest.page_count, manifest.fill_seed.unwrap_or(0)] {
             fields.put_u64_le(number);
@@ -49,7 +55,16 @@ impl<W: Write> BackupWriter<W> {
         fields.put_u32_le(compute_checksum(&fields));
         output.write_all(&BACKUP_FORMAT.encode_header(manifest.database))?;
         output.write_all(&fields)?;
+        output.write_all(&encode_gaps(gaps))?;
         Ok(Self { output, record_count: 0 })
+    }
+
+    /// Appends a batch of commit ids. Every batch must precede the pages.
+    pub(super) fn write_commit_ids(&mut self, batch: &CommitIdBatch) -> io::Result<()> {
+        let mut record = Vec::new();
+        encode_imported_ids(&mut record, self.record_count, batch);
+        self.record_count += 1;
+        self.output.write_all(&record)
     }
 
     /// Appends one record, which must not be empty unless it is the last.
@@ -74,6 +89,9 @@ impl<W: Write> BackupWriter<W> {
 pub(super) struct BackupReader<R> {
     input: R,
     pub(super) manifest: Manifest,
+    /// The gaps that earlier restores left below the manifest's LSN.
+    pub(super) gaps: Vec<LsnGap>,
+    pub(super) has_commit_ids: bool,
     pub(super) offset: u64,
     record: Vec<u8>,
     record_count: u64,
@@ -85,11 +103,44 @@ fn read_bytes(input: &mut impl Read, buffer: &mut [u8]) -> Result<()> {
         .map_err(|error| Error::Corrupt(format!("the file is truncated or unreadable: {error}")))
 }
 
+fn encode_gaps(gaps: &[LsnGap]) -> Vec<u8> {
+    let mut fields = Vec::new();
+    fields.put_u32_le(gaps.len() as u32);
+    for gap in gaps {
+        for Lsn(lsn) in [gap.after_lsn, gap.restored_lsn, gap.through_lsn] {
+            fields.put_u64_le(lsn);
+        }
+    }
+    fields.put_u32_le(compute_checksum(&fields));
+    fields
+}
+
+fn read_gaps(input: &mut impl Read) -> Result<Vec<LsnGap>> {
+    let (mut word, mut gaps) = ([0; 4], Vec::new());
+    read_bytes(input, &mut word)?;
+    let gap_count = u32::from_le_bytes(word);
+    if gap_count > MAX_GAP_COUNT {
+        return Err(Error::Corrupt(format!("gap_count={gap_count} exceeds {MAX_GAP_COUNT}")));
+    }
+    for _ in 0..gap_count {
+        let mut fields = [[0; 8]; 3];
+        read_bytes(input, fields.as_flattened_mut())?;
+        let [after_lsn, restored_lsn, through_lsn] = fields.map(u64::from_le_bytes).map(Lsn);
+        gaps.push(LsnGap { after_lsn, restored_lsn, through_lsn });
+    }
+    read_bytes(input, &mut word)?;
+    if !encode_gaps(&gaps).ends_with(&word) {
+        return Err(Error::Corrupt("gap checksum mismatch".into()));
+    }
+    Ok(gaps)
+}
+
 impl<R: Read> BackupReader<R> {
     pub(super) fn new(mut input: R) -> Result<Self> {
         let mut prefix = [0; FileFormat::HEADER_BYTES + MANIFEST_BYTES + 4];
         read_bytes(&mut input, &mut prefix)?;
-        let database = BACKUP_FORMAT.decode_header(&prefix)?;
+        let format = BACKUP_FORMAT.select_version(&prefix);
+        let database = format.decode_header(&prefix)?;
         let (mut fields, mut checksum) =
             prefix[FileFormat::HEADER_BYTES..].split_at(MANIFEST_BYTES);
         if compute_checksum(fields) != checksum.get_u32_le() {
@@ -99,7 +150,10 @@ impl<R: Read> BackupReader<R> {
         let flags = fields.get_u8();
         let fill_seed = (flags & 1 != 0).then_some(seed);
         let manifest = Manifest { database, lsn: Lsn(lsn), page_count, fill_seed };
+        let has_commit_ids = format.version > 1;
         Ok(Self {
+            gaps: if has_commit_ids { read_gaps(&mut input)? } else { Vec::new() },
+            has_commit_ids,
             input,
             manifest,
             offset: prefix.len() as u64,
@@ -122,7 +176,7 @@ impl<R: Read> BackupReader<R> {
         };
         self.record_count += 1;
         self.offset += self.record.len() as u64;
-        if commit.changes(Lsn(0)).next().is_some() {
+        if commit.changes(Lsn(0)).next().is_some() || commit.decode_imported_ids().is_some() {
             Ok(Some(commit))
         } else if self.input.read(&mut [0]).is_ok_and(|length| length == 0) {
             Ok(None)
@@ -134,6 +188,8 @@ impl<R: Read> BackupReader<R> {
 
 #[cfg(test)]
 mod tests {
+    use porthold_core::{CommitIdEntry, Outcome};
+
     use super::*;
     use crate::backup::difference::compute_difference;
 
@@ -150,11 +206,18 @@ mod tests {
         let manifest =
             Manifest { database: DatabaseId(7), lsn: Lsn(9), page_count: 50, fill_seed: Some(0) };
         let mut bytes = Vec::new();
-        let mut writer = BackupWriter::new(&mut bytes, &manifest).unwrap();
+        let gaps = [LsnGap { after_lsn: Lsn(1), restored_lsn: Lsn(2), through_lsn: Lsn(3) }];
+        let mut writer = BackupWriter::new(&mut bytes, &manifest, &gaps).unwrap();
+        let entries = vec![CommitIdEntry { outcome: Outcome::default(), lsn: Lsn(8) }];
+        let ids = CommitIdBatch { through_lsn: Lsn(9), entries, ..CommitIdBatch::default() };
+        writer.write_commit_ids(&ids).unwrap();
         writer.write_record(&[PageRange { first: PageId(1), count: 2 }], &[]).unwrap();
         writer.write_record(&[], &[(PageId(3), compute_difference(&[0; 32], &[1; 32]))]).unwrap();
         writer.finish().unwrap();
-        assert_eq!(count_records(&bytes), Ok((manifest, 2)));
+        assert_eq!(count_records(&bytes), Ok((manifest, 3)));
+        let mut reader = BackupReader::new(&bytes[..]).unwrap();
+        assert_eq!(reader.gaps, gaps);
+        assert_eq!(reader.read_record().unwrap().unwrap().decode_imported_ids(), Some(ids));
         for index in 0..bytes.len() {
             assert!(count_records(&bytes[..index]).is_err(), "truncated at {index}");
             bytes[index] ^= 1;

@@ -6,21 +6,26 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use porthold_core::{PAGE_SIZE, PageId, PageRange, PatchView};
+use porthold_client::LogClient;
+use porthold_core::{LogService, Lsn, PAGE_SIZE, PageId, PageRange, PatchView, choose_above_lsn};
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::TransferProgress;
+use super::commit_ids::{has_outcomes, restore_commit_ids};
 use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest};
 use super::listing::ShardListing;
 use crate::commit_writer::{CommitPool, Operations};
 use crate::error::PathContext;
+use crate::retry::{STALL_TIMEOUT, retry_until};
 use crate::{Cluster, Error, Result};
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const PRIMARY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Keeps a target shorter than the interval of the log's first commit id file.
+const MAX_UNUSED_LOG_LSN: Lsn = Lsn(1 << 20);
 
 /// A checked file to import: a backup, or raw pages.
 #[derive(Debug)]
@@ -29,6 +34,8 @@ pub struct ImportFile {
     file: File,
     size_bytes: u64,
     manifest: Option<Manifest>,
+    commit_id_count: Option<u64>,
+    above_lsn: Option<Lsn>,
 }
 
 fn refuse_file(path: &Path, cause: impl std::fmt::Display) -> Error {
@@ -54,10 +61,13 @@ impl ImportFile {
             refuse_file(path, error.to_string().trim_start_matches("ERR "))
         };
         let mut reader = BackupReader::new(BufReader::new(&input.file)).map_err(describe)?;
-        while reader.read_record().map_err(describe)?.is_some() {
+        let mut id_count = 0;
+        while let Some(record) = reader.read_record().map_err(describe)? {
+            id_count += record.decode_imported_ids().map_or(0, |ids| ids.entries.len() as u64);
             on_progress(TransferProgress { done: reader.offset, total: input.size_bytes });
         }
-        Ok(Self { manifest: Some(reader.manifest), ..input })
+        let commit_id_count = reader.has_commit_ids.then_some(id_count);
+        Ok(Self { manifest: Some(reader.manifest), commit_id_count, ..input })
     }
 
     /// Opens `path` as raw pages.
@@ -85,7 +95,37 @@ impl ImportFile {
             return Err(refuse_file(path, "it is not a regular file"));
         }
         let file = File::open(path).map_err(|error| refuse_file(path, error))?;
-        Ok(Self { path: path.to_owned(), file, size_bytes: metadata.len(), manifest: None })
+        Ok(Self {
+            path: path.to_owned(),
+            file,
+            size_bytes: metadata.len(),
+            manifest: None,
+            commit_id_count: None,
+            above_lsn: None,
+        })
+    }
+
+    /// Makes a backup's history continue above `above_lsn`, instead of after a large random gap.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] for raw pages, and if `above_lsn` is below the backup's LSN or above
+    /// [`MAX_ABOVE_LSN`](porthold_core::MAX_ABOVE_LSN).
+    pub fn with_above_lsn(self, above_lsn: Lsn) -> Result<Self> {
+        let manifest = self.manifest.ok_or_else(|| {
+            Error::Invalid(format!("above={above_lsn} does not apply to raw pages"))
+        })?;
+        Ok(Self { above_lsn: Some(choose_above_lsn(manifest.lsn, Some(above_lsn), 0)?), ..self })
+    }
+
+    /// Returns the number of commit ids, or `None` for raw pages and for a backup of version 1.
+    pub fn count_commit_ids(&self) -> Option<u64> {
+        self.commit_id_count
+    }
+
+    fn read_backup(&self) -> Result<BackupReader<BufReader<&File>>> {
+        (&self.file).rewind().describe("read", &self.path)?;
+        Ok(BackupReader::new(BufReader::new(&self.file))?)
     }
 
     /// Returns the manifest of a backup, or `None` for raw pages.
@@ -109,7 +149,8 @@ impl ImportFile {
 
 impl Cluster {
     /// Commits `input` through the primary, in many commits. Raw pages replace the pages from
-    /// `first_page`. A backup requires a database of another identity that was never written.
+    /// `first_page`. A backup requires a database of another identity that was never written,
+    /// whose history then continues above the backup's LSNs, with its commit ids.
     ///
     /// # Errors
     ///
@@ -132,22 +173,27 @@ impl Cluster {
             )));
         }
         self.require_running().await?;
-        self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?;
-        let mut pool = CommitPool::new(self);
+        let primary = self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?;
         match input.manifest {
             Some(manifest) => {
-                self.prepare_restore(&manifest).await?;
-                commit_backup(input, &mut pool, on_progress).await?;
+                let above_lsn = choose_above_lsn(manifest.lsn, input.above_lsn, rand::random())?;
+                let log = self.prepare_restore(&manifest).await?;
+                let epoch = log.read_status(Instant::now() + STALL_TIMEOUT).await?.epoch;
+                let lsn = restore_commit_ids(&log, epoch, input.read_backup()?, above_lsn).await?;
+                retry_until(Instant::now() + STALL_TIMEOUT, || self.promote(&primary.name)).await?;
+                commit_backup(input, CommitPool::new(self, lsn), on_progress).await
             }
             None => {
                 self.refuse_sqlite("an import of raw pages").await?;
-                commit_raw_pages(input, first_page, &mut pool, on_progress).await?;
+                let transport = Transport::new(self.credentials.clone());
+                let (_, lsn) = self.resolve_lsn(&transport, None).await?;
+                commit_raw_pages(input, first_page, CommitPool::new(self, lsn), on_progress).await
             }
         }
-        pool.flush().await
     }
 
-    async fn prepare_restore(&self, manifest: &Manifest) -> Result<()> {
+    /// Checks that this database is new, and returns a client of its log.
+    async fn prepare_restore(&self, manifest: &Manifest) -> Result<LogClient> {
         let refuse = |text: String| {
             Err(Error::Invalid(format!(
                 "cannot restore into database {}: {text}",
@@ -177,18 +223,28 @@ impl Cluster {
                 ));
             }
         }
-        Ok(())
+        if lsn > MAX_UNUSED_LOG_LSN
+            || !log.get_lineage().gaps().as_slice().is_empty()
+            || has_outcomes(&log, lsn).await?
+        {
+            return refuse(format!(
+                "its log was already used, through lsn={lsn}; restore into a new database"
+            ));
+        }
+        Ok(log)
     }
 }
 
 async fn commit_backup(
     input: &ImportFile,
-    pool: &mut CommitPool,
+    mut pool: CommitPool,
     mut on_progress: impl FnMut(TransferProgress),
 ) -> Result<()> {
-    (&input.file).rewind().describe("read", &input.path)?;
-    let mut reader = BackupReader::new(BufReader::new(&input.file))?;
+    let mut reader = input.read_backup()?;
     while let Some(record) = reader.read_record()? {
+        if record.decode_imported_ids().is_some() {
+            continue;
+        }
         let mut operations = Operations::default();
         record.discards().for_each(|range| operations.push_discard(range));
         for (page, patch) in record.pages() {
@@ -203,13 +259,13 @@ async fn commit_backup(
         }
         on_progress(TransferProgress { done: reader.offset, total: input.size_bytes });
     }
-    Ok(())
+    pool.flush().await
 }
 
 async fn commit_raw_pages(
     input: &ImportFile,
     first_page: u64,
-    pool: &mut CommitPool,
+    mut pool: CommitPool,
     mut on_progress: impl FnMut(TransferProgress),
 ) -> Result<()> {
     let (mut index, mut buffer) = (0, Vec::new());
@@ -239,5 +295,5 @@ async fn commit_raw_pages(
         pool.submit(operations).await?;
         on_progress(TransferProgress { done: index * PAGE_BYTES, total: input.size_bytes });
     }
-    Ok(())
+    pool.flush().await
 }

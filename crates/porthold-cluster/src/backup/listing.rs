@@ -11,10 +11,8 @@ use rangemap::RangeSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Cluster;
-use crate::retry::POLL_INTERVAL;
+use crate::retry::{POLL_INTERVAL, STALL_TIMEOUT};
 
-/// How long a backup waits for a shard that is unreachable, overloaded or behind.
-pub(super) const SHARD_TIMEOUT: Duration = Duration::from_secs(60);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
@@ -58,7 +56,7 @@ impl ShardListing {
     async fn call(&mut self, first_page: u64, includes_discards: bool) -> Result<ListPagesReply> {
         let (Lsn(lsn), EpochId(epoch_id)) = (self.lsn, self.epoch_id);
         let request = ListPagesRequest { lsn, first_page, includes_discards, epoch_id };
-        let deadline = Instant::now() + SHARD_TIMEOUT;
+        let deadline = Instant::now() + STALL_TIMEOUT;
         loop {
             let error = match timeout(ATTEMPT_TIMEOUT, self.copies[0].list_pages(request)).await {
                 Ok(Ok(reply)) => return Ok(reply.into_inner()),
@@ -68,7 +66,13 @@ impl ShardListing {
                 }
             };
             if Instant::now() >= deadline
-                || !matches!(error, Error::Unavailable(_) | Error::Corrupt(_))
+                || !matches!(
+                    error,
+                    Error::Unavailable(_)
+                        | Error::Overloaded { .. }
+                        | Error::Timeout { .. }
+                        | Error::Corrupt(_)
+                )
             {
                 return Err(error);
             }

@@ -1,10 +1,12 @@
 //! Backups, and imports of raw pages. See `journal/backup-format.md`.
 
+mod commit_ids;
 mod difference;
 mod export;
 mod format;
 mod import;
 mod listing;
+mod pin;
 
 pub use export::ExportSummary;
 pub use format::Manifest;

@@ -2,14 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
-use porthold_core::{CommitIdEntry, IdAge, Lsn, Result};
+use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, Lsn, Result};
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
 use crate::retention_clock::get_unix_ms;
 use crate::shared::Shared;
 use crate::storage::{
-    EncodedEntry, Storage, read_commit_id_entries, scan_commit_ids, write_commit_id_file,
+    EncodedEntry, Storage, read_commit_id_entries, scan_until_import, write_commit_id_file,
 };
 
 /// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
@@ -22,6 +22,8 @@ pub(crate) struct Recorder {
     through_lsn: u64,
     entries: Vec<EncodedEntry>,
     greatest_age: IdAge,
+    /// The imported ids that ended the collection, and the LSN of their record.
+    import: Option<(Lsn, CommitIdBatch)>,
     undated_count: u64,
     /// When the first undated id was collected.
     undated_unix_ms: Option<u64>,
@@ -74,11 +76,18 @@ impl Recorder {
         snapshot: &LogSnapshot,
         committed_lsn: u64,
     ) -> Result<bool> {
-        let saved_lsn = snapshot.commit_id_files.last().map_or(0, |file| file.through_lsn);
+        let last_file = snapshot.commit_id_files.last();
+        let saved_lsn = last_file.map_or(0, |file| file.through_lsn.max(file.import_lsn));
         if self.after_lsn != saved_lsn {
             *self = Self { after_lsn: saved_lsn, through_lsn: saved_lsn, ..Self::default() };
         }
-        let full_lsn = saved_lsn + u64::from(shared.options.segment_bytes / 2);
+        let mut full_lsn = saved_lsn + u64::from(shared.options.segment_bytes / 2);
+        // A gap must not end a file, since the ids of an import that follows it belong inside it.
+        for gap in storage.table.read().get_committed().get_gaps() {
+            if (saved_lsn..full_lsn).contains(&gap.after_lsn) {
+                full_lsn += gap.through_lsn - gap.after_lsn;
+            }
+        }
         if self.through_lsn < committed_lsn.min(full_lsn) {
             let through_lsn = {
                 let table = storage.table.read();
@@ -87,11 +96,17 @@ impl Recorder {
             };
             // An error leaves this empty, so that no entry is collected twice.
             let mut next = std::mem::take(self);
-            scan_commit_ids(storage, Lsn(next.through_lsn), Lsn(through_lsn), |entry| {
-                next.entries.push(entry.encode());
-                next.greatest_age = next.greatest_age.max(entry.outcome.age);
-                next.undated_count += u64::from(entry.outcome.age == IdAge::UNDATED);
-            })?;
+            let import =
+                scan_until_import(storage, Lsn(next.through_lsn), Lsn(through_lsn), |entry| {
+                    next.entries.push(entry.encode());
+                    next.greatest_age = next.greatest_age.max(entry.outcome.age);
+                    next.undated_count += u64::from(entry.outcome.age == IdAge::UNDATED);
+                })?;
+            if import.is_some() {
+                // No outcome precedes an import, so `next` has none.
+                self.import = import;
+                return Ok(true);
+            }
             *self = Self { through_lsn, ..next };
         }
         // An id expires only from a file, so on an idle log it must not wait for a full interval.
@@ -104,26 +119,58 @@ impl Recorder {
     }
 
     fn write_file(&mut self, storage: &Storage, files: &mut Vec<LogCommitIdFile>) -> Result<()> {
+        if let Some((import_lsn, batch)) = self.import.take() {
+            return add_imported_file(storage, files, import_lsn, batch);
+        }
         let (after_lsn, through_lsn) = (self.after_lsn, self.through_lsn);
         let next = Self { after_lsn: through_lsn, through_lsn, ..Self::default() };
-        let Self { mut entries, greatest_age, .. } = std::mem::replace(self, next);
-        let earlier_age = files.last().map_or(0, |file| file.greatest_age);
-        let mut file = LogCommitIdFile {
-            after_lsn,
-            through_lsn,
-            kind: LogCommitIdFileKind::Recent.into(),
-            earlier_age,
-            greatest_age: earlier_age.max(greatest_age.0),
-            ..LogCommitIdFile::default()
-        };
-        if let Some(last) = files.pop_if(|last| last.entry_count < MIN_FILE_ENTRIES) {
-            let earlier = read_commit_id_entries(&storage.directory, &last)?;
-            entries.splice(..0, earlier.as_chunks().0.iter().copied());
-            (file.after_lsn, file.earlier_age) = (last.after_lsn, last.earlier_age);
-        }
-        files.push(write_commit_id_file(&storage.directory, file, &entries)?);
-        Ok(())
+        let Self { entries, greatest_age, .. } = std::mem::replace(self, next);
+        let IdAge(greatest_age) = greatest_age;
+        let file = LogCommitIdFile { after_lsn, through_lsn, greatest_age, ..Default::default() };
+        add_recent_file(storage, files, file, entries)
     }
+}
+
+/// Adds `batch` with the interval that it had in the backup's source.
+fn add_imported_file(
+    storage: &Storage,
+    files: &mut Vec<LogCommitIdFile>,
+    Lsn(import_lsn): Lsn,
+    CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age }: CommitIdBatch,
+) -> Result<()> {
+    if files.last().is_some_and(|last| last.through_lsn != after_lsn.0) {
+        // The source had forgotten the outcomes in between. The archive keeps the undated ones.
+        files.clear();
+    }
+    let ages = entries.iter().map(|entry| entry.outcome.age);
+    let file = LogCommitIdFile {
+        after_lsn: after_lsn.0,
+        through_lsn: through_lsn.0,
+        import_lsn,
+        earlier_age: forgotten_age.0,
+        greatest_age: ages.max().unwrap_or_default().0,
+        ..LogCommitIdFile::default()
+    };
+    add_recent_file(storage, files, file, entries.into_iter().map(CommitIdEntry::encode).collect())
+}
+
+/// Writes `entries` as the last of `files`. The ages of `file` are raised to those before it.
+fn add_recent_file(
+    storage: &Storage,
+    files: &mut Vec<LogCommitIdFile>,
+    mut file: LogCommitIdFile,
+    mut entries: Vec<EncodedEntry>,
+) -> Result<()> {
+    file.set_kind(LogCommitIdFileKind::Recent);
+    file.earlier_age = file.earlier_age.max(files.last().map_or(0, |last| last.greatest_age));
+    file.greatest_age = file.greatest_age.max(file.earlier_age);
+    if let Some(last) = files.pop_if(|last| last.entry_count < MIN_FILE_ENTRIES) {
+        let earlier = read_commit_id_entries(&storage.directory, &last)?;
+        entries.splice(..0, earlier.as_chunks().0.iter().copied());
+        (file.after_lsn, file.earlier_age) = (last.after_lsn, last.earlier_age);
+    }
+    files.push(write_commit_id_file(&storage.directory, file, &entries)?);
+    Ok(())
 }
 
 /// Keeps a quarter more than `remembered_count`, for a reader whose `through_lsn` is not the end.

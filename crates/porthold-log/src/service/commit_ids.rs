@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use porthold_core::{CommitId, CommitIdEntry, Error, Lsn, Result};
 use porthold_protocol::log_codec::PacketReader;
-use porthold_protocol::wire::{LogCommitIdFile, LogFragment, LogInterval, LogRequest};
+use porthold_protocol::wire::{LogCommitIdFile, LogFragment, LogInterval, LogRequest, LogSnapshot};
 use tonic::Streaming;
 
 use super::history::verify_client;
@@ -13,7 +13,9 @@ use super::replies::Replies;
 use super::subscribe::wait_for_lsn;
 use crate::commit_ids::search_commit_ids;
 use crate::shared::Shared;
-use crate::storage::{Storage, read_commit_id_entries, scan_commit_ids};
+use crate::storage::{
+    Storage, describe_unfinished_import, read_commit_id_entries, scan_commit_ids,
+};
 
 /// Answers each request with the entries of the undated ids in its payload.
 pub(super) async fn serve_searches(
@@ -40,6 +42,23 @@ pub(super) async fn serve_searches(
     }
 }
 
+/// Sends a heartbeat once `through_lsn` is committed, and returns the requested interval.
+pub(super) async fn accept_request(
+    shared: &Shared,
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+    replies: &Replies,
+) -> Result<LogInterval> {
+    if after_lsn > through_lsn {
+        return Err(Error::Invalid(format!(
+            "after_lsn={after_lsn} is above through_lsn={through_lsn}"
+        )));
+    }
+    wait_for_lsn(shared, through_lsn).await?;
+    replies.send(LogInterval::default(), Bytes::new()).await?;
+    Ok(LogInterval { after_lsn: after_lsn.0, through_lsn: through_lsn.0, ..LogInterval::default() })
+}
+
 /// Sends a heartbeat, then the ids of `(after_lsn, through_lsn]`, or at least the remembered ones.
 pub(super) async fn serve_commit_ids(
     shared: Arc<Shared>,
@@ -47,45 +66,49 @@ pub(super) async fn serve_commit_ids(
     through_lsn: Lsn,
     replies: Replies,
 ) -> Result<()> {
-    if after_lsn > through_lsn {
-        return Err(Error::Invalid(format!(
-            "after_lsn={after_lsn} is above through_lsn={through_lsn}"
-        )));
-    }
-    wait_for_lsn(&shared, through_lsn).await?;
-    replies.send(LogInterval::default(), Bytes::new()).await?;
-    let requested = LogInterval {
-        after_lsn: after_lsn.0,
-        through_lsn: through_lsn.0,
-        ..LogInterval::default()
-    };
-    let plan = shared.run_blocking(move |shared, storage| plan_reply(shared, storage, requested));
+    let requested = accept_request(&shared, after_lsn, through_lsn, &replies).await?;
+    let plan = shared.run_blocking(move |shared, storage| {
+        let snapshot = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
+        plan_reply(storage, &snapshot, requested, shared.options.remembered_commit_ids)
+    });
     let (files, last_interval, last_entries) = plan.await?;
     for file in files {
-        let read = shared
-            .run_blocking(move |_, storage| read_commit_id_entries(&storage.directory, &file));
-        let after_lsn = file.after_lsn.max(after_lsn.0);
-        let interval = LogInterval {
-            after_lsn,
-            through_lsn: file.through_lsn,
-            earlier_age: file.earlier_age,
-            lineage: None,
-            leader_id: 0,
-        };
-        let entries = select_entries(read.await?, &interval);
+        let (interval, entries) = read_recent_file(&shared, file, after_lsn).await?;
         replies.send(interval, entries).await?;
     }
     replies.send(last_interval, last_entries).await
 }
 
-/// Returns the files that precede the last batch, and that batch.
-fn plan_reply(
-    shared: &Shared,
+/// Returns the part of `file` above `after_lsn`.
+pub(super) async fn read_recent_file(
+    shared: &Arc<Shared>,
+    file: LogCommitIdFile,
+    after_lsn: Lsn,
+) -> Result<(LogInterval, Bytes)> {
+    let read =
+        shared.run_blocking(move |_, storage| read_commit_id_entries(&storage.directory, &file));
+    let interval = LogInterval {
+        after_lsn: file.after_lsn.max(after_lsn.0),
+        through_lsn: file.through_lsn,
+        earlier_age: file.earlier_age,
+        ..LogInterval::default()
+    };
+    let entries = select_entries(read.await?, &interval);
+    Ok((interval, entries))
+}
+
+/// Returns the files that precede the last batch, and that batch. Together they have all of
+/// `requested`, or `min_count` entries, or all that a `snapshot` with fewer entries has.
+pub(super) fn plan_reply(
     storage: &Storage,
+    snapshot: &LogSnapshot,
     requested: LogInterval,
+    min_count: usize,
 ) -> Result<(Vec<LogCommitIdFile>, LogInterval, Bytes)> {
-    let manifest = storage.manifest.get_contents();
-    let files = manifest.snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.commit_id_files);
+    let files = &snapshot.commit_id_files;
+    if files.last().is_some_and(|file| file.import_lsn > file.through_lsn) {
+        return Err(describe_unfinished_import());
+    }
     let (older, newer) =
         files.split_at(files.partition_point(|file| file.through_lsn < requested.through_lsn));
     let (start_lsn, earlier_age, entries) = if let Some(file) = newer.first() {
@@ -111,7 +134,11 @@ fn plan_reply(
     let entries = select_entries(entries, &last_interval);
     let mut count = entries.len() / CommitIdEntry::BYTES;
     let (mut first_lsn, mut first_file) = (start_lsn, older.len());
-    while first_lsn > requested.after_lsn && count < shared.options.remembered_commit_ids {
+    let stored_count: usize = files.iter().map(|file| file.entry_count as usize).sum();
+    while first_lsn > requested.after_lsn && count < min_count {
+        if first_file == 0 && stored_count < min_count {
+            break;
+        }
         let too_old = Error::TooOld { lsn: Lsn(requested.after_lsn), horizon: Lsn(first_lsn) };
         first_file = first_file.checked_sub(1).ok_or(too_old)?;
         first_lsn = older[first_file].after_lsn;

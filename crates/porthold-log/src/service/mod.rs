@@ -3,6 +3,7 @@
 mod commit_ids;
 mod forward;
 mod history;
+mod id_export;
 mod page_reads;
 mod page_sets;
 mod peer;
@@ -76,6 +77,7 @@ impl Log for LogService {
     type SubscribeStream = FragmentStream;
     type SubscribeShardStream = FragmentStream;
     type ReadCommitIdsStream = FragmentStream;
+    type ExportCommitIdsStream = FragmentStream;
     type FindCommitIdsStream = FragmentStream;
     type ReadChangedPagesStream = FragmentStream;
 
@@ -155,6 +157,10 @@ impl Log for LogService {
 
     async fn read_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
         self.serve_request(request, commit_ids::serve_commit_ids)
+    }
+
+    async fn export_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
+        self.serve_request(request, id_export::serve_export)
     }
 
     async fn find_commit_ids(&self, request: Request<Streaming<LogFragment>>) -> StreamResult {

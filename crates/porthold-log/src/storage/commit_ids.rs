@@ -3,7 +3,9 @@
 //! Format: a file header, then encoded entries. The manifest holds their checksum and interval.
 
 use bytes::Bytes;
-use porthold_core::{CommitIdEntry, Error, FileFormat, Lsn, Record, Result, compute_checksum};
+use porthold_core::{
+    CommitIdBatch, CommitIdEntry, Error, FileFormat, Lsn, Record, Result, compute_checksum,
+};
 use porthold_net::retry_open;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
@@ -22,23 +24,50 @@ pub(crate) fn list_files(snapshot: &LogSnapshot) -> impl Iterator<Item = &LogCom
     snapshot.commit_id_files.iter().chain(&snapshot.archive_files)
 }
 
-/// Visits each outcome from the record boundary `after_lsn` through `through_lsn`.
+/// Returns the error of a request for commit ids while imported ones are not all in files.
+pub(crate) fn describe_unfinished_import() -> Error {
+    Error::Unavailable(
+        "an import has not restored every commit id; if it was interrupted, import into a new database"
+            .into(),
+    )
+}
+
+/// Visits each outcome from the record boundary `after_lsn` through `through_lsn`. Imported ids are
+/// served only from files, so a record of them is [`Error::Unavailable`].
 pub(crate) fn scan_commit_ids(
     storage: &Storage,
     after_lsn: Lsn,
     through_lsn: Lsn,
-    mut visit: impl FnMut(CommitIdEntry),
+    visit: impl FnMut(CommitIdEntry),
 ) -> Result<()> {
-    storage.scan_log(after_lsn, through_lsn, |batch| {
+    let import = scan_until_import(storage, after_lsn, through_lsn, visit)?;
+    import.map_or(Ok(()), |_| Err(describe_unfinished_import()))
+}
+
+/// As [`scan_commit_ids`], but stops at a record of imported ids, and returns its LSN and batch.
+pub(crate) fn scan_until_import(
+    storage: &Storage,
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+    mut visit: impl FnMut(CommitIdEntry),
+) -> Result<Option<(Lsn, CommitIdBatch)>> {
+    let mut import = None;
+    let scan = storage.scan_log(after_lsn, through_lsn, |batch| {
         for record in batch.records() {
             if let (lsn, Record::Commit(commit)) = record?
+                && after_lsn < lsn
                 && lsn <= through_lsn
             {
+                if let Some(ids) = commit.decode_imported_ids() {
+                    import = Some((lsn, ids));
+                    return Err(describe_unfinished_import());
+                }
                 visit(CommitIdEntry { outcome: commit.outcome, lsn });
             }
         }
         Ok(())
-    })
+    });
+    if import.is_some() { Ok(import) } else { scan.map(|()| None) }
 }
 
 /// Durably writes `entries`, and returns `file` with their count and checksum.

@@ -14,8 +14,9 @@ use parking_lot::RwLock;
 use porthold_core::{DatabaseId, Result};
 
 pub(crate) use self::commit_ids::{
-    EncodedEntry, list_files, read_commit_id_entries, read_commit_id_file, scan_commit_ids,
-    verify_commit_id_file, write_commit_id_file,
+    EncodedEntry, describe_unfinished_import, list_files, read_commit_id_entries,
+    read_commit_id_file, scan_commit_ids, scan_until_import, verify_commit_id_file,
+    write_commit_id_file,
 };
 pub(crate) use self::directory::{Directory, describe_io};
 pub(crate) use self::entry_table::EntryTable;

@@ -13,7 +13,7 @@ use crate::cluster::{NODE_COUNT, TestCluster, create_deadline, wait_until};
 use crate::history::History;
 use crate::recovery::flip_byte;
 
-async fn start_cluster(
+pub async fn start_cluster(
     configure: impl FnOnce(&mut TestCluster),
 ) -> (TestCluster, LogClient, History) {
     let cluster = TestCluster::start_with(|cluster| {
@@ -29,7 +29,7 @@ async fn start_cluster(
 }
 
 /// Writes outcomes of which two thirds are undated and a fifth are conflicts.
-async fn write_outcomes(history: &mut History, count: u32) {
+pub async fn write_outcomes(history: &mut History, count: u32) {
     for index in 0..count {
         let age = if index % 3 == 0 { IdAge(1000 + index) } else { IdAge::UNDATED };
         history.add_outcome(age, (index % 5 == 0).then_some(index));
@@ -40,7 +40,7 @@ async fn write_outcomes(history: &mut History, count: u32) {
 }
 
 /// Asserts that `log` finds exactly the undated ones among a sample of `entries`.
-async fn check_searches(log: &LogClient, entries: &[CommitIdEntry]) {
+pub async fn check_searches(log: &LogClient, entries: &[CommitIdEntry]) {
     let through_lsn = entries.last().unwrap().lsn;
     let check_entry = async |entry: &CommitIdEntry| {
         let search = log.find_commit_id(entry.outcome.id, through_lsn, create_deadline());

@@ -4,6 +4,7 @@ mod cluster;
 mod commit_ids;
 mod failover;
 mod history;
+mod id_backups;
 mod lost_records;
 mod page_index;
 mod page_sets;

@@ -36,6 +36,10 @@ pub struct ImportArguments {
     /// The page that the first raw page replaces
     #[arg(long, value_name = "PAGE", default_value_t = 0)]
     first_page: u64,
+    /// Continue a backup's history above this LSN, the highest that a client may hold
+    /// [default: the backup's LSN plus a large random gap]
+    #[arg(long, value_name = "LSN")]
+    above: Option<u64>,
 }
 
 /// Returns a callback that draws a progress bar, which is erased when the callback is dropped.
@@ -63,23 +67,27 @@ pub async fn run_export(ExportArguments { target, file, at }: ExportArguments) -
         run_until_interrupted(cluster.export(&file, at.map(Lsn), draw_progress("Exporting")))
             .await?;
     print_line(format_args!(
-        "Wrote {} pages at LSN {} to {} ({})",
+        "Wrote {} pages at LSN {} to {} ({}), with {} commit ids",
         summary.page_count,
         summary.lsn,
         file.display(),
-        ByteSize(file.metadata()?.len())
+        ByteSize(file.metadata()?.len()),
+        summary.commit_id_count
     ));
     Ok(())
 }
 
 pub async fn run_import(
-    ImportArguments { target, file, raw, first_page }: ImportArguments,
+    ImportArguments { target, file, raw, first_page, above }: ImportArguments,
 ) -> Result<()> {
-    let input = if raw {
+    let mut input = if raw {
         ImportFile::open_raw_pages(&file)?
     } else {
         ImportFile::open_backup(&file, draw_progress("Verifying"))?
     };
+    if let Some(above) = above {
+        input = input.with_above_lsn(Lsn(above))?;
+    }
     if let Some(directory) = target.get_missing_directory() {
         import_into_new_database(directory, &input, first_page).await?;
         print_line(format_args!(
@@ -95,6 +103,16 @@ pub async fn run_import(
         }
         None => format!("Imported {} pages from page {first_page}", input.count_pages()),
     });
+    if let Some(manifest) = input.manifest() {
+        print_line(match input.count_commit_ids() {
+            Some(count) => format!("Restored the outcomes of {count} commit ids"),
+            None => format!(
+                "This version 1 backup has no commit ids. A UUIDv7 from before now, or a SINCE \
+                 below {}, gets EXPIRED. An undated id would run again: do not resend one",
+                manifest.lsn
+            ),
+        });
+    }
     Ok(())
 }
 

@@ -1,7 +1,10 @@
 //! `export` and `import`.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
+use std::time::SystemTime;
 
 use porthold_core::PAGE_SIZE;
 use porthold_net::Credentials;
@@ -9,14 +12,157 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::fixture::{SMALL_CACHE, Workspace, call, retry_until_ok};
+use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok, wait_until};
+
+/// Returns the first reply to `command` that is not a transient error, from the primary of the
+/// cluster that `target` names.
+fn call_primary(workspace: &Workspace, target: &str, command: &str) -> Result<Value, String> {
+    let address = workspace.list_nodes(target)[0]["address"].take();
+    settle_command(address.as_str().unwrap(), command)
+}
+
+/// Resends `command` until its reply is not a transient error.
+pub fn settle_command(address: &str, command: &str) -> Result<Value, String> {
+    let is_final = |text: &str| {
+        ["CONFLICT", "EXPIRED", "TOOOLD", "ERR"].iter().any(|kind| text.starts_with(kind))
+    };
+    retry_until_ok(|| match call(address, &Credentials::default(), command) {
+        Err(text) if !is_final(&text) => Err(text),
+        reply => Ok(reply),
+    })
+}
+
+/// Returns a UUIDv7 that is dated now.
+pub fn create_uuid_v7() -> String {
+    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let random = rand::random::<u32>();
+    format!("{:08x}-{:04x}-7000-8000-{random:012x}", unix_ms >> 16, unix_ms & 0xFFFF)
+}
+
+#[track_caller]
+pub fn assert_error(reply: Result<Value, String>, kind: &str) {
+    assert!(reply.as_ref().is_err_and(|text| text.starts_with(kind)), "{reply:?} is not {kind}");
+}
 
 /// Returns `page` in hexadecimal, from the primary of the cluster that `target` names.
 fn read_page(workspace: &Workspace, target: &str, position: &str, page: u64) -> Value {
-    let address = workspace.list_nodes(target)[0]["address"].take();
     let command = format!("PAGE.READ {position} FORMAT HEX {page} 0 {PAGE_SIZE}");
-    retry_until_ok(|| call(address.as_str().unwrap(), &Credentials::default(), &command))[1][1]
-        .take()
+    call_primary(workspace, target, &command).unwrap()[1][1].take()
+}
+
+/// Imports `arguments` into the new directory that `target` names, and starts that cluster.
+fn start_import(workspace: &Workspace, target: &str, arguments: &str) {
+    workspace.run(&format!("import {arguments} {target}"));
+    workspace.run(&format!("up --detach {target} --replicas 0 {SMALL_CACHE}"));
+}
+
+#[test]
+fn a_resend_after_an_import_returns_the_original_outcome() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1");
+    let first_lsn = workspace.commit_addition("primary", 0, 1);
+    // A payment and a conflict for each kind of id.
+    let commit_payments = |label: &str| {
+        let mut replies = Vec::new();
+        for (index, operations) in ["ADD 1 0 100", "CHECKMIN 2 0 1 ADD 1 0 7"].iter().enumerate() {
+            let since_id = format!("{label}-since-{index} SINCE {first_lsn}");
+            for id in [format!("{label}-{index}"), since_id, create_uuid_v7()] {
+                let command = format!("TXN.COMMIT {id} {operations}");
+                let reply = call_primary(&workspace, "", &command);
+                assert_eq!(reply.is_ok(), index == 0 || label == "late", "{command}: {reply:?}");
+                replies.push((command, reply));
+            }
+        }
+        replies
+    };
+    let mut replies = commit_payments("early");
+    // The conflicting commits would now succeed.
+    let backup_lsn = workspace.commit_addition("primary", 2, 1);
+    let later_replies = commit_payments("late");
+    workspace.run(&format!("export first.backup --at {backup_lsn}"));
+    workspace.run("down");
+
+    let assert_restored = |target, replies: &[(String, Result<Value, String>)], balance| {
+        for (command, reply) in replies {
+            assert_eq!(call_primary(&workspace, target, command), *reply, "{command}");
+        }
+        assert_error(call_primary(&workspace, target, "TXN.COMMIT early-0 ADD 1 0 5"), "ERR");
+        let read = format!("PAGE.READ MIN {backup_lsn} FORMAT I64 1 0 8");
+        assert_eq!(parse_slice(&call_primary(&workspace, target, &read).unwrap()), balance);
+    };
+    start_import(&workspace, "--dir first", "first.backup");
+    assert_restored("--dir first", &replies, 300);
+    for (command, _) in later_replies {
+        let reply = call_primary(&workspace, "--dir first", &command);
+        replies.push((command, reply));
+    }
+    assert_restored("--dir first", &replies, 621);
+
+    workspace.run("export second.backup --dir first");
+    workspace.run("down --dir first");
+    start_import(&workspace, "--dir second", "second.backup");
+    assert_restored("--dir second", &replies, 621);
+}
+
+#[test]
+fn an_import_into_a_running_cluster_continues_above_the_given_lsn() {
+    let workspace = Workspace::start_cluster("--replicas 1 --candidates 1 --shards 1 --copies 1");
+    workspace.run(&format!("up --detach --dir source --replicas 0 --shards 1 {SMALL_CACHE}"));
+    let payment = "TXN.COMMIT payment ADD 1 0 100";
+    let lsn = call_primary(&workspace, "--dir source", payment).unwrap().as_u64().unwrap();
+    workspace.run(&format!("export backup --dir source --at {lsn}"));
+    workspace.run("down --dir source");
+    // The target's own epoch records reach past the payment's LSN, and its candidate has read them.
+    while workspace.get_lsn("primary") <= lsn {
+        workspace.run("promote replica-0");
+        workspace.run("promote primary");
+    }
+
+    workspace.assert_refused(&format!("import backup --above {}", lsn - 1), "--above must be");
+    workspace.assert_refused(&format!("import backup --above {}", 1_u64 << 53), "2^53");
+    workspace.run("import backup --above 5000000");
+    for name in ["primary", "replica-0"] {
+        workspace.run(&format!("promote {name}"));
+        let address = workspace.get_address(name, "address");
+        assert_eq!(settle_command(&address, payment), Ok(json!(lsn)));
+        for at in [lsn, 5_000_000] {
+            assert_error(settle_command(&address, &format!("PAGE.READ AT {at} 1 0 8")), "TOOOLD");
+        }
+        assert!((5_000_001..5_010_000).contains(&workspace.commit_addition(name, 2, 1)));
+        assert_eq!(workspace.read_number(name, 1), 100);
+    }
+}
+
+#[test]
+fn an_import_refuses_a_database_that_has_told_a_conflict() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1");
+    workspace.run("export backup");
+    workspace.run("down");
+    workspace.run(&format!("up --detach --dir used --replicas 0 --shards 1 {SMALL_CACHE}"));
+    let reply = call_primary(&workspace, "--dir used", "TXN.COMMIT a CHECKMIN 1 0 1");
+    assert_error(reply, "CONFLICT");
+    workspace.assert_refused("import backup --dir used", "log was already used");
+}
+
+#[test]
+fn an_export_survives_an_overloaded_primary() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1");
+    workspace.commit_addition("primary", 1, 100);
+    // In this cluster file, a mock replaces the primary's client port.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let text = fs::read_to_string(workspace.locate("porthold-data/cluster.toml")).unwrap();
+    let address = format!("{:?}", workspace.get_address("primary", "address"));
+    let text = text.replace(&address, &format!("\"{}\"", listener.local_addr().unwrap()));
+    fs::write(workspace.locate("mock.toml"), text).unwrap();
+    let mock = std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.write_all(b"-OVERLOADED retry_after_ms=20\r\n").unwrap();
+        let mut request = String::new();
+        stream.read_to_string(&mut request).unwrap();
+        request
+    });
+    assert!(workspace.run("export backup --cluster mock.toml").starts_with("Wrote 1 pages"));
+    wait_until(|| mock.is_finished());
+    assert!(mock.join().unwrap().contains("SNAPSHOT.PIN"));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use porthold_net::Credentials;
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::backup::{assert_error, create_uuid_v7, settle_command};
 use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
 
 const PAGES_PER_READ: u64 = 128;
@@ -138,11 +139,16 @@ fn opens_a_database_whose_log_was_truncated() {
 fn restores_a_backup() {
     let (workspace, expected) = extract_archive("crashed.tar.xz");
     fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
-    workspace.run("restore backup");
+    let old_id = create_uuid_v7();
+    assert!(workspace.run("restore backup").contains("An undated id would run again"));
     workspace.run(&format!("up --detach --replicas 1 {SMALL_CACHE}"));
     let address = workspace.get_address("replica-0", "address");
     assert_images(&address, "LATEST", expected.page_count, &expected.backup_pages.unwrap());
-    workspace.commit_addition("primary", 3, 42);
+    let primary = workspace.get_address("primary", "address");
+    let commit = |id: &str| settle_command(&primary, &format!("TXN.COMMIT {id} ADD 3 0 42"));
+    assert_error(commit(&old_id), "EXPIRED");
+    assert_error(commit("payment SINCE 17"), "EXPIRED");
+    commit(&create_uuid_v7()).unwrap();
     assert_eq!(workspace.read_number("replica-0", 3), 42);
 }
 

@@ -1,0 +1,78 @@
+//! Serves the commit ids of a backup. See `journal/backup-ids.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use porthold_core::{CommitIdBatch, CommitIdEntry, Lsn, Result};
+use porthold_protocol::wire::LogInterval;
+
+use super::commit_ids::{accept_request, plan_reply, read_recent_file};
+use super::replies::Replies;
+use crate::shared::Shared;
+use crate::storage::{EncodedEntry, read_commit_id_entries};
+
+/// Sends a heartbeat, then every outcome in `(after_lsn, through_lsn]` that this node keeps, by
+/// ascending LSN. It holds one file at a time, beside the outcomes that are in no file yet.
+pub(super) async fn serve_export(
+    shared: Arc<Shared>,
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+    replies: Replies,
+) -> Result<()> {
+    let requested = accept_request(&shared, after_lsn, through_lsn, &replies).await?;
+    let plan = shared.run_blocking(move |_, storage| {
+        let snapshot = storage.manifest.pin_snapshot(None);
+        Ok((plan_reply(storage, &snapshot, requested, usize::MAX)?, snapshot))
+    });
+    let ((files, mut last_interval, last_entries), snapshot) = plan.await?;
+    // Every recent file may start above `through_lsn`.
+    last_interval.after_lsn = last_interval.after_lsn.min(through_lsn.0);
+    let (forgotten_lsn, earlier_age) = match files.first() {
+        Some(file) => (file.after_lsn, file.earlier_age),
+        None => (last_interval.after_lsn, last_interval.earlier_age),
+    };
+    for &file in &snapshot.archive_files {
+        let lsns = file.after_lsn.max(after_lsn.0) + 1..=file.through_lsn.min(forgotten_lsn);
+        if lsns.is_empty() {
+            continue;
+        }
+        let read = shared.run_blocking(move |_, storage| {
+            let mut entries =
+                read_commit_id_entries(&storage.directory, &file)?.as_chunks().0.to_vec();
+            entries.retain(|entry| lsns.contains(&get_lsn(entry)));
+            entries.sort_unstable_by_key(get_lsn);
+            Ok(entries)
+        });
+        for chunk in read.await?.chunks(CommitIdBatch::MAX_EXPORTED_ENTRIES) {
+            let lsn = get_lsn(&chunk[chunk.len() - 1]);
+            let interval =
+                LogInterval { after_lsn: lsn, through_lsn: lsn, earlier_age, ..Default::default() };
+            replies.send(interval, Bytes::copy_from_slice(chunk.as_flattened())).await?;
+        }
+    }
+    for file in files {
+        let (interval, entries) = read_recent_file(&shared, file, after_lsn).await?;
+        send_batches(&replies, interval, entries).await?;
+    }
+    send_batches(&replies, last_interval, last_entries).await
+}
+
+fn get_lsn(entry: &EncodedEntry) -> u64 {
+    CommitIdEntry::decode(entry).lsn.0
+}
+
+/// Sends `entries`, which are every outcome of `interval`, as adjacent batches of bounded size.
+async fn send_batches(
+    replies: &Replies,
+    mut interval: LogInterval,
+    mut entries: Bytes,
+) -> Result<()> {
+    const BATCH_BYTES: usize = CommitIdBatch::MAX_EXPORTED_ENTRIES * CommitIdEntry::BYTES;
+    while entries.len() > BATCH_BYTES {
+        let batch = entries.split_to(BATCH_BYTES);
+        let through_lsn = get_lsn(batch.last_chunk().expect("the batch is not empty"));
+        replies.send(LogInterval { through_lsn, ..interval.clone() }, batch).await?;
+        interval.after_lsn = through_lsn;
+    }
+    replies.send(interval, entries).await
+}

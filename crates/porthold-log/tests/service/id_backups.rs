@@ -1,0 +1,99 @@
+//! Outcomes that move to another log through a backup.
+
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use porthold_client::LogClient;
+use porthold_core::{
+    CommitIdBatch, CommitIdEntry, IdAge, LogBatch, LogService, LogWriter, Lsn, encode_imported_ids,
+};
+
+use crate::cluster::{NODE_COUNT, TIMEOUT, create_deadline};
+use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
+use crate::history::create_identity;
+
+async fn export_batches(log: &LogClient, lsn: Lsn) -> Vec<CommitIdBatch> {
+    log.export_commit_ids(lsn, TIMEOUT).try_collect().await.unwrap()
+}
+
+/// Asserts that `batches` have all of `outcomes`, but for dated ones that their watermarks cover.
+fn assert_export(batches: &[CommitIdBatch], outcomes: &[CommitIdEntry]) {
+    let index = batches.windows(2).rposition(|pair| pair[0].through_lsn != pair[1].after_lsn);
+    let CommitIdBatch { after_lsn, forgotten_age, .. } =
+        batches[index.map_or(0, |index| index + 1)];
+    let (expected, forgotten): (Vec<&CommitIdEntry>, Vec<_>) = (outcomes.iter())
+        .partition(|entry| entry.lsn > after_lsn || entry.outcome.age == IdAge::UNDATED);
+    assert!(batches.iter().flat_map(|batch| &batch.entries).eq(expected));
+    assert!(forgotten.iter().map(|entry| entry.outcome.age).max().unwrap() <= forgotten_age);
+    assert!(batches.iter().all(|batch| batch.entries.len() <= CommitIdBatch::MAX_EXPORTED_ENTRIES));
+}
+
+async fn append_batch(writer: &dyn LogWriter, start_lsn: Lsn, ids: &CommitIdBatch) -> Lsn {
+    let mut bytes = Vec::new();
+    let end_lsn = Lsn(start_lsn.0 + encode_imported_ids(&mut bytes, 0, ids) as u64);
+    writer.append(LogBatch { start_lsn, bytes: bytes.into() }).await.unwrap();
+    end_lsn
+}
+
+#[tokio::test]
+async fn an_export_has_every_kept_outcome_through_its_lsn_despite_restarts() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    write_outcomes(&mut history, 200_000).await;
+    let end_lsn = history.get_end_lsn();
+    while export_batches(&log, end_lsn).await[0].after_lsn == Lsn(0) {}
+    let mut stream = pin!(log.export_commit_ids(end_lsn, TIMEOUT));
+    let mut batches = vec![stream.try_next().await.unwrap().unwrap()];
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    batches.extend(stream.try_collect::<Vec<_>>().await.unwrap());
+    assert_export(&batches, &history.commits);
+    // These end in the archive, in a recent file, and in the log itself.
+    for count in [60_000, 190_000, 199_990] {
+        let outcomes = &history.commits[..count];
+        assert_export(&export_batches(&log, outcomes[count - 1].lsn).await, outcomes);
+    }
+}
+
+#[tokio::test]
+async fn imported_outcomes_are_served_whole_by_every_node_or_not_at_all() {
+    let (_source_cluster, source, mut history) = start_cluster(|_| {}).await;
+    write_outcomes(&mut history, 150_000).await;
+    let (backup_lsn, outcomes) = (history.get_end_lsn(), history.commits);
+    let mut batches = Vec::<CommitIdBatch>::new();
+    while batches.first().is_none_or(|batch| batch.after_lsn == Lsn(0)) {
+        batches = export_batches(&source, backup_lsn).await;
+    }
+
+    let (mut cluster, log, history) = start_cluster(|_| {}).await;
+    let (epoch, identity) = (history.writer.epoch(), create_identity("import"));
+    let writer =
+        log.open_writer_above(epoch, identity, backup_lsn, Lsn(1 << 45), create_deadline());
+    let writer = writer.await.unwrap();
+    let mut end_lsn = writer.start_lsn();
+    for batch in &batches {
+        end_lsn = append_batch(&*writer, end_lsn, batch).await;
+    }
+    let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(1);
+    assert!(log.read_commit_ids(Lsn(0), end_lsn, deadline).try_next().await.is_err());
+    let mut last = CommitIdBatch { after_lsn: backup_lsn, ..CommitIdBatch::default() };
+    last.through_lsn = Lsn(end_lsn.0 + encode_imported_ids(&mut Vec::new(), 0, &last) as u64);
+    end_lsn = append_batch(&*writer, end_lsn, &last).await;
+
+    cluster.stop_node(0).await;
+    cluster.wipe_disk(0);
+    cluster.start_node(0).await;
+    cluster.wait_until_running().await;
+    for index in 0..NODE_COUNT {
+        let log = cluster.connect_to_node(index);
+        let recent = log.read_commit_ids(Lsn(0), end_lsn, create_deadline());
+        let recent: Vec<_> = recent.try_collect().await.unwrap();
+        let (forgotten, remembered) =
+            outcomes.split_at(outcomes.partition_point(|entry| entry.lsn <= recent[0].after_lsn));
+        assert!(remembered.len() >= 1000);
+        assert!(recent.iter().flat_map(|batch| &batch.entries).eq(remembered));
+        let forgotten_age = forgotten.iter().map(|entry| entry.outcome.age).max();
+        assert_eq!(Some(recent[0].forgotten_age), forgotten_age);
+        check_searches(&log, &outcomes).await;
+        assert_export(&export_batches(&log, end_lsn).await, &outcomes);
+    }
+}
