@@ -43,6 +43,11 @@ pub(crate) fn parse_commit(
     }
     check_limit("operation_count", operations.len() as u64, MAX_OPERATIONS as u64)?;
     let transaction = Transaction { id: Bytes::copy_from_slice(id), since, operations };
+    // Such an id would run again once it is forgotten, and a client may always resend.
+    if transaction.is_without_resend() {
+        let id = id.escape_ascii();
+        return Err(Error::Invalid(format!("the id starts with a reserved prefix: id='{id}'")));
+    }
     Ok((transaction, timeout.unwrap_or(DEFAULT_TIMEOUT)))
 }
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use porthold_cache::{ReadOptions, Slice};
 use porthold_core::{
-    CommitIdSearch, Deadline, Epoch, Error, IdAge, Lsn, Outcome, Priority, Result, measure_commit,
+    CommitId, CommitIdSearch, Deadline, Epoch, Error, IdAge, Lsn, Outcome, Priority, Result,
+    measure_commit,
 };
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
@@ -74,6 +75,21 @@ fn check_clock_skew(shared: &Shared, IdAge(id_seconds): IdAge) -> Result<()> {
     }
 }
 
+/// Searches the log for all of `ids` concurrently, and returns the outcome of the first that has one.
+async fn search_log(
+    shared: &Shared,
+    ids: &[CommitId],
+    through_lsn: Lsn,
+    deadline: Deadline,
+) -> Result<CommitIdSearch> {
+    let searches = ids.iter().map(|&id| shared.log.find_commit_id(id, through_lsn, deadline));
+    let merged = try_join_all(searches).await?.into_iter().reduce(|first, next| CommitIdSearch {
+        entry: first.entry.or(next.entry),
+        through_lsn: first.through_lsn.min(next.through_lsn),
+    });
+    Ok(merged.unwrap_or_default())
+}
+
 /// Pages whose changes the overlay of `epoch` keeps until this is dropped.
 struct Readers<'a> {
     shared: &'a Arc<Shared>,
@@ -113,7 +129,7 @@ impl<'a> Attempt<'a> {
             spans.map(|(page, offset, length)| Slice { page, offset, length }).collect();
         // A check usually precedes a change of the same bytes, and a miss is paid for each slice.
         slices.dedup();
-        let Outcome { id, age, .. } = transaction.outcome;
+        let age = transaction.outcome.age;
         let commit = PreparedCommit {
             transaction,
             deadline,
@@ -129,7 +145,8 @@ impl<'a> Attempt<'a> {
         let search_lsn = Lsn(shared.id_search_lsn.load(Ordering::Relaxed));
         if age == IdAge::UNDATED && search_lsn > Lsn(0) {
             // Boxing the rare path keeps a commit's future small.
-            let search = shared.log.find_commit_id(id, search_lsn, deadline);
+            let ids = attempt.commit.transaction.lookup_ids.clone();
+            let search = search_log(shared, &ids, search_lsn, deadline);
             let (search, read) = Box::pin(join(search, attempt.read_slices(&slices))).await;
             attempt.commit.read_error =
                 search.map(|search| attempt.commit.search = search).and(read).err();
@@ -240,8 +257,14 @@ impl From<Unconfirmed> for Error {
 pub struct PendingCommit {
     durability: Durability,
     deadline: Deadline,
-    /// A conflict or rejection, with its compute and the epoch that a rejection has to confirm.
-    rejection: Option<(Error, Arc<Shared>, Option<Epoch>)>,
+    failure: Option<Failure>,
+}
+
+enum Failure {
+    /// The id's outcome, which is a record like a success.
+    Conflict(Error),
+    /// An error without a record. The log cannot fence it, so the compute confirms its epoch.
+    Rejection(Error, Arc<Shared>, Epoch),
 }
 
 impl std::fmt::Debug for PendingCommit {
@@ -257,25 +280,25 @@ impl PendingCommit {
         decision: Decision,
         deadline: Deadline,
     ) -> Self {
-        let rejection = match decision.verdict {
+        let failure = match decision.verdict {
             Verdict::Appended | Verdict::Duplicate => None,
             Verdict::Conflict(operation) => {
                 // The check failed at the start of the record.
                 let outcome = Outcome { conflict: Some(operation), ..Outcome::default() };
                 let lsn = Lsn(decision.durability.lsn.0 - measure_commit(outcome, &[], []) as u64);
                 let operation = operation as usize;
-                Some((Error::Conflict { operation, lsn }, shared.clone(), None))
+                Some(Failure::Conflict(Error::Conflict { operation, lsn }))
             }
-            Verdict::Rejected(error) => Some((error, shared.clone(), Some(epoch))),
+            Verdict::Rejected(error) => Some(Failure::Rejection(error, shared.clone(), epoch)),
         };
-        Self { durability: decision.durability, deadline, rejection }
+        Self { durability: decision.durability, deadline, failure }
     }
 
     /// Returns the LSN that [`Self::wait`] returns if it succeeds, or `None` if it will fail.
     ///
     /// The LSN is not a token until then: after a failover, it may belong to another commit.
     pub fn get_lsn(&self) -> Option<Lsn> {
-        self.rejection.is_none().then_some(self.durability.lsn)
+        self.failure.is_none().then_some(self.durability.lsn)
     }
 
     /// Waits until the commit is durable and visible, or until the deadline it was submitted with.
@@ -286,16 +309,16 @@ impl PendingCommit {
     pub async fn wait(self) -> Result<Lsn> {
         let lsn = self.durability.lsn;
         let confirmation = self.durability.wait(self.deadline).await;
-        let Some((rejection, shared, epoch)) = self.rejection else {
-            return Ok(confirmation.map(|()| lsn)?);
+        let (rejection, shared, epoch) = match self.failure {
+            None => return Ok(confirmation.map(|()| lsn)?),
+            Some(Failure::Conflict(conflict)) => return Err(confirmation.map(|()| conflict)?),
+            Some(Failure::Rejection(rejection, shared, epoch)) => (rejection, shared, epoch),
         };
         match confirmation {
             Ok(()) => {}
             Err(Unconfirmed::Timeout) => return Err(shared.create_timeout_error("log", lsn)),
             Err(Unconfirmed::WriterClosed) => return Err(shared.create_read_only_error()),
         }
-        // A rejection appends nothing, so the log cannot fence it.
-        let Some(epoch) = epoch else { return Err(rejection) };
         if shared.confirm_status(self.deadline, |status| status.epoch).await? == epoch {
             Err(rejection)
         } else {

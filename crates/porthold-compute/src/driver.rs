@@ -59,7 +59,9 @@ pub(crate) async fn run_driver(
         let retention = replayer.get_retention_at(writer.start_lsn());
         let is_primary = retention.is_some();
         if let Some(retention) = retention {
-            shared.open_sequencer(Sequencer::new(writer.clone(), ids, retention, &shared.config));
+            let gaps = shared.log.get_lineage().gaps().clone();
+            let sequencer = Sequencer::new(writer.clone(), ids, retention, gaps, &shared.config);
+            shared.open_sequencer(sequencer);
             shared.counters.promotions.fetch_add(1, Ordering::Relaxed);
         }
         shared.is_promoting.store(false, Ordering::Relaxed);

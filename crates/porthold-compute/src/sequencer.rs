@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use porthold_core::{
-    CommitIdEntry, CommitIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn, MAX_RECORD_BYTES,
-    Outcome, PageId, Result, Retention, encode_outcome, encode_retention, measure_commit,
+    CommitIdEntry, CommitIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn, LsnGaps,
+    MAX_RECORD_BYTES, Outcome, PageId, Result, Retention, encode_outcome, encode_retention,
+    measure_commit,
 };
 use smallvec::SmallVec;
 
@@ -70,6 +71,8 @@ pub(crate) struct Sequencer {
     /// Storage for the inbox's requests. Empty between calls.
     pub request_buffer: Vec<Request>,
     ids: CommitIdTable,
+    /// A gap starts an epoch, so these do not change.
+    gaps: LsnGaps,
     overlay: ChangeSet,
     /// The changes of the commit being evaluated. Empty between calls.
     working_set: ChangeSet,
@@ -81,6 +84,7 @@ impl Sequencer {
         writer: Arc<dyn LogWriter>,
         ids: CommitIdTable,
         retention: Retention,
+        gaps: LsnGaps,
         config: &ComputeConfig,
     ) -> Self {
         Self {
@@ -90,6 +94,7 @@ impl Sequencer {
             retention,
             request_buffer: Vec::new(),
             ids,
+            gaps,
             overlay: ChangeSet::default(),
             working_set: ChangeSet::default(),
         }
@@ -99,7 +104,7 @@ impl Sequencer {
     pub fn execute_requests(&mut self, mut requests: Vec<Request>, counters: &Counters) {
         for request in &requests {
             if let Request::Commit(commit, _) = request {
-                self.ids.prefetch_entry(commit.transaction.outcome.id);
+                commit.transaction.lookup_ids.iter().for_each(|&id| self.ids.prefetch_entry(id));
             }
         }
         for request in requests.drain(..) {
@@ -127,10 +132,13 @@ impl Sequencer {
 
     /// Returns the decision for a commit whose id has an outcome already.
     fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
-        let Outcome { id, digest, .. } = commit.transaction.outcome;
+        let digest = commit.transaction.outcome.digest;
         // An entry above `end_lsn` is of a later epoch, so the log fences whatever this one appends.
         let searched_entry = commit.search.entry.filter(|entry| entry.lsn <= self.queue.end_lsn);
-        let CommitIdEntry { outcome, lsn } = self.ids.find_entry(id).or(searched_entry)?;
+        let CommitIdEntry { outcome, lsn } =
+            commit.transaction.lookup_ids.iter().find_map(|&id| {
+                self.ids.find_entry(id).or(searched_entry.filter(|entry| entry.outcome.id == id))
+            })?;
         let verdict = if outcome.digest == digest {
             outcome.conflict.map_or(Verdict::Duplicate, Verdict::Conflict)
         } else {
@@ -223,6 +231,10 @@ impl Sequencer {
         // A resend is answered even under overload, since it settles an unknown outcome.
         if let Some(decision) = self.find_earlier_attempt(commit) {
             return Ok(decision);
+        }
+        // A deposed primary lacks its successor's LSNs, so the rejection has to confirm the epoch.
+        if let Err(error) = commit.transaction.check_lsns(self.queue.end_lsn, &self.gaps) {
+            return Ok(self.reject_request(error));
         }
         self.check_id_age(&commit.transaction)?;
         if let Some(error) = commit.read_error.take() {

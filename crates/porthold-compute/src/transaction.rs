@@ -1,22 +1,33 @@
 //! A commit's input: its operations, their validation and their hashes.
 
+use std::fmt::Arguments;
+
 use bytes::{BufMut, Bytes};
-use porthold_core::{CommitId, Error, IdAge, Lsn, Outcome, PAGE_SIZE, PageId, PageRange, Result};
-use uuid::fmt::Hyphenated;
+use porthold_core::{
+    CommitId, Error, IdAge, Lsn, LsnGaps, Outcome, PAGE_SIZE, PageId, PageRange, Result,
+};
+use smallvec::{SmallVec, smallvec};
+use uuid::fmt::{Hyphenated, Urn};
 use uuid::{Uuid, Variant, Version};
 use xxhash_rust::xxh3::xxh3_64;
+
+/// Starts the id of a [`Transaction::without_resend`].
+const WITHOUT_RESEND_PREFIX: &[u8] = b"\0without-resend\0";
 
 /// One atomic, serializable commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
     /// A non-empty id with one final outcome, across restarts and failover: resending it returns
-    /// the original LSN or conflict.
+    /// the original LSN or conflict. Ids are compared as bytes, but a UUID's letter case is ignored.
     ///
     /// A UUIDv7 in hyphenated text, such as from [`create_commit_id`], carries its own age, and so
     /// does an id with `since`. Such a commit fails with [`Error::Expired`] once it is too old to
     /// check. The log keeps the outcome of any other id for 24 hours, on disk.
     pub id: Bytes,
     /// An LSN from before the first attempt. Store it with `id`: every attempt must pass it.
+    ///
+    /// An LSN past the log's end gives [`Error::Invalid`], and one that a restore has skipped gives
+    /// [`Error::TooOld`].
     pub since: Option<Lsn>,
     /// At least one operation. Each sees the effect of the earlier ones.
     pub operations: Vec<Operation>,
@@ -70,7 +81,7 @@ pub enum Operation {
     CheckLsn {
         /// The checked page.
         page: PageId,
-        /// The highest accepted page LSN.
+        /// The highest accepted page LSN. It is validated like [`Transaction::since`].
         lsn: Lsn,
     },
 }
@@ -140,8 +151,12 @@ impl Transaction {
     /// Creates a transaction that its caller never resends, so its id never expires and takes no
     /// disk space. After [`Error::Unknown`], only a read tells whether it committed.
     pub fn without_resend(operations: Vec<Operation>) -> Self {
-        let id = Bytes::copy_from_slice(Uuid::now_v7().as_bytes());
-        Self { id, since: Some(Lsn(u64::MAX)), operations }
+        Self::new([WITHOUT_RESEND_PREFIX, Uuid::now_v7().as_bytes()].concat(), operations)
+    }
+
+    /// Returns whether `id` has the prefix that is reserved for [`Self::without_resend`].
+    pub fn is_without_resend(&self) -> bool {
+        self.id.starts_with(WITHOUT_RESEND_PREFIX)
     }
 }
 
@@ -159,8 +174,33 @@ fn parse_id_age(id: &[u8]) -> Option<IdAge> {
     IdAge::from_unix_seconds(uuid.get_timestamp().filter(|_| is_dated)?.to_unix().0)
 }
 
-/// Returns the form of a transaction's `id` that the log stores: 128 bits of its BLAKE3 hash.
+/// Returns the form of a transaction's `id` that the log stores: 128 bits of its BLAKE3 hash. The
+/// text of a UUID is hashed in lower case.
 pub fn hash_commit_id(id: &[u8]) -> CommitId {
+    hash_bytes(normalize_uuid(id).as_deref().unwrap_or(id))
+}
+
+/// Returns `id` in lower case if it is a UUID: hyphenated, 32 digits, in braces or a URN.
+fn normalize_uuid(id: &[u8]) -> Option<SmallVec<[u8; 64]>> {
+    let mut text = (id.len() <= Urn::LENGTH).then(|| SmallVec::from_slice(id))?;
+    text.make_ascii_lowercase();
+    Uuid::try_parse_ascii(&text).is_ok().then_some(text)
+}
+
+/// Returns [`hash_commit_id`] of `id`, and [`CheckedTransaction::lookup_ids`].
+fn hash_spellings(id: &[u8]) -> (CommitId, SmallVec<[CommitId; 2]>) {
+    let exact_id = hash_bytes(id);
+    let mut lookup_ids: SmallVec<_> = smallvec![exact_id];
+    let Some(mut text) = normalize_uuid(id) else { return (exact_id, lookup_ids) };
+    let mut add_spelling =
+        |text: &[u8]| (text != id).then(|| hash_bytes(text)).inspect(|&hash| lookup_ids.push(hash));
+    let stored_id = add_spelling(&text).unwrap_or(exact_id);
+    text.make_ascii_uppercase();
+    add_spelling(&text);
+    (stored_id, lookup_ids)
+}
+
+fn hash_bytes(id: &[u8]) -> CommitId {
     CommitId(*blake3::hash(id).as_bytes().first_chunk().expect("BLAKE3 returns 32 bytes"))
 }
 
@@ -168,12 +208,16 @@ pub fn hash_commit_id(id: &[u8]) -> CommitId {
 pub(crate) struct CheckedTransaction {
     /// The outcome if it commits.
     pub outcome: Outcome,
+    /// The hashes that an earlier attempt may be stored under, in order of precedence. Formats 1 and
+    /// 2 hashed a UUID as it was sent, so a UUID has its own spelling, lower case and upper case.
+    pub lookup_ids: SmallVec<[CommitId; 2]>,
     pub since: Option<Lsn>,
     pub operations: Vec<Operation>,
 }
 
 impl CheckedTransaction {
     pub fn new(transaction: Transaction, page_count: u64) -> Result<Self> {
+        let can_be_forgotten = transaction.since.is_some() || transaction.is_without_resend();
         let Transaction { id, since, operations } = transaction;
         if id.is_empty() {
             return Err(Error::Invalid("the commit id is empty".into()));
@@ -188,9 +232,38 @@ impl CheckedTransaction {
                 .map_err(|reason| Error::Invalid(format!("operation={index} {reason}")))?;
             digest = operation.compute_digest(digest);
         }
-        let age = parse_id_age(&id).or(since.map(|_| IdAge::SINCE)).unwrap_or(IdAge::UNDATED);
-        let outcome = Outcome { age, ..Outcome::new(hash_commit_id(&id), digest) };
-        Ok(Self { outcome, since, operations })
+        let age = parse_id_age(&id).unwrap_or(if can_be_forgotten {
+            IdAge::SINCE
+        } else {
+            IdAge::UNDATED
+        });
+        let (stored_id, lookup_ids) = hash_spellings(&id);
+        let outcome = Outcome { age, ..Outcome::new(stored_id, digest) };
+        Ok(Self { outcome, lookup_ids, since, operations })
+    }
+
+    /// Checks that a log with `gaps` that ends at `end_lsn` has issued each LSN of the transaction
+    /// (invariant 15). With any other, `since` would never expire and `CheckLsn` would always pass.
+    pub fn check_lsns(&self, end_lsn: Lsn, gaps: &LsnGaps) -> Result<()> {
+        let check_end = |name: Arguments<'_>, lsn| {
+            if lsn <= end_lsn {
+                return Ok(());
+            }
+            Err(Error::Invalid(format!(
+                "{name}={lsn} is past the log's end_lsn={end_lsn}: pass an LSN from a reply"
+            )))
+        };
+        if let Some(since) = self.since {
+            check_end(format_args!("since"), since)?;
+            gaps.check_restored(since)?;
+        }
+        for (index, operation) in self.operations.iter().enumerate() {
+            if let Operation::CheckLsn { lsn, .. } = *operation {
+                check_end(format_args!("operation={index} lsn"), lsn)?;
+                gaps.check_readable(lsn)?;
+            }
+        }
+        Ok(())
     }
 }
 

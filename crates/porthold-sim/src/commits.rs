@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use porthold_compute::{CommitOrder, Compute, Operation, Transaction};
-use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageRange, Result};
+use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
 use tokio::time::sleep;
 
 use crate::context::{require, trace};
@@ -14,11 +14,13 @@ use crate::world::World;
 
 /// The offsets of the counters. They overlap one another and the writes.
 const COUNTER_OFFSETS: [usize; 4] = [0, 8, 12, PAGE_SIZE - 8];
+/// No history reaches this LSN, even after restores.
+const UNISSUED_LSN: Lsn = Lsn(1 << 60);
 
 impl World {
     /// Draws a transaction whose checks pass on a recent state, so that some pass and some fail.
     pub fn draw_transaction(&self, session_index: usize, number: u64) -> Transaction {
-        let (context, id) = (&self.context, self.draw_id(session_index, number));
+        let (context, mut id) = (&self.context, self.draw_id(session_index, number));
         let checker = self.checker.lock();
         let recent_lsn = checker.acknowledged_lsn();
         let draw_operation = |_| {
@@ -59,6 +61,12 @@ impl World {
                 offset: 0,
                 bytes: bytes.clone(),
             }));
+        }
+        if context.draw_bool(0.01) {
+            match &mut id.since {
+                Some(since) => *since = UNISSUED_LSN,
+                None => operations.push(Operation::CheckLsn { page: PageId(0), lsn: UNISSUED_LSN }),
+            }
         }
         Transaction { operations, ..id }
     }

@@ -1,6 +1,7 @@
 //! The three kinds of commit id.
 
-use porthold_compute::Transaction;
+use porthold_compute::{Operation, Transaction};
+use porthold_core::Lsn;
 
 use crate::world::World;
 
@@ -41,4 +42,13 @@ pub(crate) fn parse_unix_seconds(transaction: &Transaction) -> Option<u64> {
 
 pub(crate) fn is_undated(transaction: &Transaction) -> bool {
     transaction.since.is_none() && parse_unix_seconds(transaction).is_none()
+}
+
+/// Returns the highest LSN in the transaction's `since` and checks, or 0.
+pub(crate) fn find_highest_lsn(transaction: &Transaction) -> Lsn {
+    let checked_lsns = transaction.operations.iter().filter_map(|operation| match operation {
+        Operation::CheckLsn { lsn, .. } => Some(*lsn),
+        _ => None,
+    });
+    checked_lsns.chain(transaction.since).max().unwrap_or_default()
 }

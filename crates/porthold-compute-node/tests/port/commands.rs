@@ -72,6 +72,12 @@ async fn rejects_bad_input_by_value_and_changes_nothing() {
         ("PAGE.READ FORMAT F32 1 0 8", "format='F32' is not I64 or HEX"),
         ("PAGE.READ FORMAT I64 1 0 4", "length=4 is not 8"),
         ("PAGE.READ TIMEOUT 3600001 1 0 8", "timeout_ms=3600001 exceeds limit=3600000"),
+        ("TXN.COMMIT a SINCE 1800000000 TIMEOUT 60000 ADD 1 0 1", "since=1800000000 is past"),
+        (
+            "TXN.COMMIT a TIMEOUT 60000 ADD 1 0 1 CHECKLSN 3 244216",
+            "operation=1 lsn=244216 is past",
+        ),
+        ("TXN.COMMIT \0without-resend\0a ADD 1 0 1", "the id starts with a reserved prefix"),
         (&many_slices, "slice_count=4097 exceeds limit=4096"),
         ("TXN.COMMIT a", "wrong number of arguments: operation is missing"),
         ("TXN.COMMIT WRITE 1 0 x", "operation=0 name='1' is not WRITE"),

@@ -134,10 +134,58 @@ async fn late_first_attempt_gets_the_conflict_of_its_resend() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn conflict_is_not_reported_before_it_is_durable() {
+async fn conflict_is_unknown_until_it_is_durable() {
     let primary = Cluster::new().start_primary().await;
     primary.log.gates().append.requests.hold_all();
-    assert_error!(primary.run_commit("a", &[create_check_min(1, 5)]).await, Error::Timeout { .. });
+    assert_error!(primary.run_commit("a", &[create_check_min(1, 5)]).await, Error::Unknown(_));
+    primary.log.gates().append.requests.open();
+    primary.run_commit("deposit", &[create_add(1, 5)]).await.unwrap();
+    assert_error!(primary.run_commit("a", &[create_check_min(1, 5)]).await, Error::Conflict { .. });
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_is_unknown_if_the_primary_is_deposed_before_its_acknowledgement() {
+    let (cluster, check) = (Cluster::new(), [create_check_min(1, 5)]);
+    let (primary, successor) = (cluster.start_primary().await, cluster.start_replica().await);
+    primary.log.gates().append.replies.hold_all();
+    let first = primary.spawn_commit("a", &check).await;
+    successor.promote(create_deadline()).await.unwrap();
+    assert_error!(first.await.unwrap(), Error::Unknown(_));
+    successor.run_commit("deposit", &[create_add(1, 5)]).await.unwrap();
+    assert_error!(successor.run_commit("a", &check).await, Error::Conflict { .. });
+}
+
+#[tokio::test(start_paused = true)]
+async fn letter_case_distinguishes_ids_unless_they_are_uuids() {
+    let (primary, deposit) = (Cluster::new().start_primary().await, [create_add(1, 1)]);
+    for (id, is_uuid) in [
+        ("017F22E2-79b0-7cc3-98c4-dc0c0c07398f", true),
+        ("017F22E2-79b0-4cc3-98c4-dc0c0c07398f", true),
+        ("117F22E279b04cc398c4dc0c0c07398f", true),
+        ("{217F22E2-79b0-4cc3-98c4-dc0c0c07398f}", true),
+        ("urn:uuid:317F22E2-79b0-4cc3-98c4-dc0c0c07398f", true),
+        ("x17F22E2-79b0-4cc3-98c4-dc0c0c07398f", false),
+        ("Order-1", false),
+    ] {
+        let lsn = primary.run_commit(id, &deposit).await.unwrap();
+        for other in [id.to_lowercase(), id.to_uppercase()] {
+            let other_lsn = primary.run_commit(&other, &deposit).await.unwrap();
+            assert_eq!(other_lsn == lsn, is_uuid, "{other}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_uuid_is_found_in_either_letter_case() {
+    let format_id = |index| format!("017F22E2-79B0-4CC3-98C4-{index:012}");
+    let ids = Vec::from_iter((0..10).map(format_id));
+    check_after_forgetting(&ids, async |primary, outcomes| {
+        for (index, id) in ids.iter().enumerate() {
+            let outcome = primary.run_commit(&id.to_lowercase(), &create_operations(index)).await;
+            assert_eq!(outcome, outcomes[index]);
+        }
+    })
+    .await;
 }
 
 /// Returns a UUIDv7 of the time `unix_seconds`.

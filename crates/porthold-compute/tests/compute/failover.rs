@@ -93,7 +93,7 @@ async fn write_lost_by_a_deposed_primary_is_never_seen() {
     assert_eq!(primary.read_number(Position::Min(lsn), 1).await.unwrap().0, 1);
     assert_eq!(primary.read_number(Position::At(lost_lsn), 1).await.unwrap().0, 0);
     assert_error!(lost.wait().await, Error::Unknown(_));
-    assert_error!(dependent.wait().await, Error::ReadOnly { .. });
+    assert_error!(dependent.wait().await, Error::Unknown(_));
 
     // Neither the overlay nor the id of the lost commit survives into a later epoch.
     primary.promote(create_deadline()).await.unwrap();
@@ -114,11 +114,12 @@ async fn deposed_primary_gives_no_conflict_or_latest_read_from_stale_state() {
     replica.run_commit("payment", &payment).await.unwrap();
 
     assert!(primary.get_status().is_primary);
-    assert_error!(primary.run_commit("payment", &payment).await, Error::Timeout { .. });
+    assert_error!(primary.run_commit("payment", &payment).await, Error::Unknown(_));
     assert_error!(primary.read_number(Position::Latest, 1).await, Error::Timeout { .. });
     let resend = primary.spawn_commit("payment", &payment).await;
     primary.heal();
-    assert_eq!(resend.await.unwrap(), Err(create_read_only("replica")));
+    assert_error!(resend.await.unwrap(), Error::Unknown(_));
+    assert_eq!(primary.run_commit("payment", &payment).await, Err(create_read_only("replica")));
 }
 
 #[tokio::test(start_paused = true)]

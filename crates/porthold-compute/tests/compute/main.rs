@@ -1,6 +1,7 @@
 //! Tests of the public API against in-memory services, on Tokio's paused clock unless stated.
 
 mod admission;
+mod client_lsns;
 mod commit_ids;
 mod commit_order;
 mod divergence;

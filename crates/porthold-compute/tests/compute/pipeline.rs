@@ -123,7 +123,7 @@ async fn deadline_gives_timeout_before_sequencing_and_unknown_after() {
     primary.log.gates().append.requests.hold_all();
     assert_error!(primary.run_commit("a", &[create_add(1, 1)]).await, Error::Unknown(_));
     assert_error!(primary.run_commit("a", &[create_add(1, 1)]).await, Error::Unknown(_));
-    assert_error!(primary.run_commit("b", &[create_check_min(1, 2)]).await, Error::Timeout { .. });
+    assert_error!(primary.run_commit("b", &[create_check_min(1, 2)]).await, Error::Unknown(_));
     primary.log.gates().append.requests.open();
     primary.run_commit("a", &[create_add(1, 1)]).await.unwrap();
     assert_eq!(primary.read_latest(1).await, 1);

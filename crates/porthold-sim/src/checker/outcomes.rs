@@ -6,17 +6,15 @@ use rustc_hash::FxHashMap;
 
 use super::Checker;
 use crate::context::{require, trace};
-use crate::ids::{is_undated, parse_unix_seconds};
+use crate::ids::{find_highest_lsn, is_undated, parse_unix_seconds};
 use crate::world::format_node_name;
 
 #[derive(Clone)]
 struct TransactionState {
     transaction: Transaction,
     first_start: CommitStart,
-    /// Attempts that are in flight, succeeded or ended with an open outcome.
+    /// Attempts that are in flight, returned the outcome or left it open.
     live_attempt_count: u32,
-    /// Attempts that were not refused before their evaluation, so that they may record a conflict.
-    admitted_attempt_count: u32,
     /// The node of each attempt that may have a record in that node's append queue.
     queued_node_indexes: Vec<usize>,
     record: Option<OutcomeRecord>,
@@ -72,7 +70,7 @@ impl Outcomes {
             records: records.collect(),
             // Clients drop the LSNs that the restore has lost.
             inherited: (newest.map(|record| self.transactions[&record.id].transaction.clone()))
-                .filter(|transaction| transaction.since.is_none_or(|since| since <= end_lsn))
+                .filter(|transaction| find_highest_lsn(transaction) <= end_lsn)
                 .collect(),
             ..Self::new(self.remembered_count)
         }
@@ -149,14 +147,17 @@ impl Checker {
                 .is_some_and(|record| record.conflict.is_none())
         });
         require!(context, is_ready, "a chain continued at lsn={lsn} after a commit failed");
+        let highest_lsn = find_highest_lsn(&state.transaction);
+        require!(
+            context,
+            highest_lsn <= self.end_lsn,
+            "invariant 15: {id:?} at lsn={lsn} names the later lsn={highest_lsn}"
+        );
         let is_over_budget =
             is_undated(&state.transaction) && self.has_budget_stayed(state.first_start, true);
         require!(context, !is_over_budget, "undated {id:?} is at lsn={lsn}, past the budget");
         let conflict = outcome.conflict.map(|index| index as usize);
-        let is_possible = match conflict {
-            Some(_) => state.admitted_attempt_count > 0,
-            None => state.live_attempt_count > 0,
-        };
+        let is_possible = state.live_attempt_count > 0;
         require!(context, is_possible, "{id:?} was refused but is at lsn={lsn}");
         let changed = self.model.execute(operations, self.end_lsn);
         let expected = changed.as_ref().err().copied();
@@ -191,12 +192,10 @@ impl Checker {
             transaction: transaction.clone(),
             first_start: start,
             live_attempt_count: 0,
-            admitted_attempt_count: 0,
             queued_node_indexes: Vec::new(),
             record: None,
         });
         state.live_attempt_count += 1;
-        state.admitted_attempt_count += 1;
         state.queued_node_indexes.push(node_index);
         start
     }
@@ -206,8 +205,7 @@ impl Checker {
         let (context, id, hash) = (&self.context, &sent.id, hash_commit_id(&sent.id));
         let state = self.outcomes.transactions.get_mut(&hash).expect("start_commit ran");
         let record = state.record;
-        // After a timeout, a conflict can still be in the queue.
-        if !matches!(result, Err(Error::Timeout { .. } | Error::Unknown(_))) {
+        if !matches!(result, Err(Error::Unknown(_))) {
             let indexes = &mut state.queued_node_indexes;
             let position = indexes.iter().position(|index| *index == start.node_index);
             position.map(|position| indexes.swap_remove(position));
@@ -216,16 +214,12 @@ impl Checker {
             let is_refused = !matches!(result, Ok(_) | Err(Error::Conflict { .. }));
             return require!(context, is_refused, "{id:?} with other operations gave {result:?}");
         }
-        if !matches!(result, Ok(_) | Err(Error::Unknown(_) | Error::Fenced { .. })) {
+        if !matches!(
+            result,
+            Ok(_) | Err(Error::Conflict { .. } | Error::Unknown(_) | Error::Fenced { .. })
+        ) {
             state.live_attempt_count -= 1;
-            state.admitted_attempt_count -= u32::from(matches!(
-                result,
-                Err(Error::Overloaded { .. } | Error::IdBudgetFull | Error::Expired(_))
-            ));
-            let is_possible = state.live_attempt_count > 0
-                || record.is_none_or(|record| {
-                    record.conflict.is_some() && state.admitted_attempt_count > 0
-                });
+            let is_possible = state.live_attempt_count > 0 || record.is_none();
             require!(context, is_possible, "{id:?} gave {result:?}, but the log has {record:?}");
         }
         let first_lsn = state.first_start.acknowledged_lsn;
@@ -261,6 +255,9 @@ impl Checker {
             }
             Err(Error::Diverged(_)) => {
                 require!(context, self.is_replaced(), "{id:?} gave {result:?} with no restore");
+            }
+            Err(Error::Invalid(_)) if find_highest_lsn(sent) > self.end_lsn => {
+                context.count("refused.unissued_lsn");
             }
             Err(Error::Invalid(ref message)) => {
                 context.report_violation(format!("valid commit {id:?} was rejected: {message}"));

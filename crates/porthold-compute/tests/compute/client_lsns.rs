@@ -1,0 +1,92 @@
+//! A commit accepts only the LSNs that the log has issued (invariant 15).
+
+use porthold_compute::{Operation, Transaction};
+use porthold_core::{Error, Lsn, PageId};
+
+use crate::fixture::*;
+
+/// Returns two deposits on page 1: one with `lsn` as its `since`, and one that checks `lsn`.
+fn create_deposits(id: &str, lsn: Lsn) -> [Transaction; 2] {
+    let (deposit, check) = (create_add(1, 1), Operation::CheckLsn { page: PageId(2), lsn });
+    let checked = create_transaction(&format!("{id}-check"), &[check, deposit.clone()]);
+    [Transaction { since: Some(lsn), ..create_transaction(id, &[deposit]) }, checked]
+}
+
+#[tokio::test(start_paused = true)]
+async fn lsn_past_the_end_is_refused_and_does_not_use_up_the_id() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let end_lsn = primary.run_commit("first", &[create_add(2, 1)]).await.unwrap();
+    for lsn in [end_lsn.0 + 1, 1_800_000_000, u64::MAX] {
+        let expected = format!("={lsn} is past the log's end_lsn={end_lsn}");
+        for deposit in create_deposits("a", Lsn(lsn)) {
+            let result = primary.commit(deposit.clone(), create_deadline()).await;
+            assert_error!(result, Error::Invalid(text) if text.contains(&expected));
+            let pending = primary.submit(deposit.clone(), create_deadline()).await.unwrap();
+            assert_error!(pending.wait().await, Error::Invalid(text) if text.contains(&expected));
+            let result = primary.begin_chain().unwrap().submit(deposit, create_deadline()).await;
+            assert_error!(result, Error::Invalid(text) if text.contains(&expected));
+        }
+    }
+    assert_eq!(cluster.log.end_lsn(), end_lsn);
+    for deposit in create_deposits("a", end_lsn) {
+        primary.commit(deposit, create_deadline()).await.unwrap();
+    }
+    assert_eq!(primary.read_latest(1).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_with_an_outcome_returns_it_despite_a_since_past_the_end() {
+    let primary = Cluster::new().start_primary().await;
+    let [[first, _], [resend, _]] = [0, u64::MAX].map(|lsn| create_deposits("a", Lsn(lsn)));
+    let lsn = primary.commit(first, create_deadline()).await.unwrap();
+    assert_eq!(primary.commit(resend, create_deadline()).await, Ok(lsn));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lsn_that_the_log_has_not_acknowledged_to_the_primary_is_accepted() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    primary.log.gates().append.replies.hold_all();
+    let lsn = primary.submit_commit("first", &[create_add(2, 1)]).await.get_lsn().unwrap();
+    let mut pending = Vec::new();
+    for deposit in create_deposits("a", lsn) {
+        pending.push(primary.submit(deposit, create_deadline()).await.unwrap().wait());
+    }
+    primary.log.gates().append.replies.open();
+    futures::future::try_join_all(pending).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_primary_does_not_call_the_lsn_of_its_successor_invalid() {
+    let cluster = Cluster::new();
+    let (primary, successor) = (cluster.start_primary().await, cluster.start_replica().await);
+    primary.isolate();
+    successor.promote(create_deadline()).await.unwrap();
+    let lsn = successor.run_commit("first", &[create_add(2, 1)]).await.unwrap();
+    let mut pending = Vec::new();
+    for deposit in create_deposits("a", lsn) {
+        let result = primary.commit(deposit.clone(), create_deadline()).await;
+        assert_error!(result, Error::Timeout { .. });
+    }
+    for deposit in create_deposits("a", lsn) {
+        pending.push(primary.submit(deposit, create_deadline()).await.unwrap());
+    }
+    primary.heal();
+    for pending in pending {
+        assert_error!(pending.wait().await, Error::ReadOnly { .. });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_without_resend_neither_expires_nor_searches_the_log() {
+    let primary =
+        Cluster::new().start_primary_with(|config| config.remembered_commit_ids = 2).await;
+    primary.run_commit("undated", &[create_add(1, 1)]).await.unwrap();
+    primary.log.gates().id_search.requests.hold_all();
+    for transaction in [(); 8].map(|()| Transaction::without_resend(vec![create_add(1, 1)])) {
+        assert_eq!(transaction.since, None);
+        primary.commit(transaction, create_deadline()).await.unwrap();
+    }
+    assert_eq!(primary.read_latest(1).await, 9);
+}
