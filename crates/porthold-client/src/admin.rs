@@ -8,7 +8,8 @@ use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseId;
-use porthold_net::{Credentials, IsolationCause};
+use porthold_net::{Credentials, IsolationCause, VersionMismatch};
+use porthold_protocol::version::BuildVersions;
 use porthold_protocol::{CallError, CallResult, HotListRequest, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,14 +25,17 @@ const MAX_REPLY_BYTES: usize = 256 << 20;
 pub struct ProcessStatus {
     /// The process id on the node's machine.
     pub pid: u32,
-    /// The version of the node's binary.
-    pub version: String,
+    /// The versions of the node's binary.
+    #[serde(flatten)]
+    pub build: BuildVersions,
     /// Whether the `isolate` fault is applied to the node.
     pub is_isolated: bool,
     /// What the node is cut off from, if it is running and has noticed that itself.
     pub isolation: Option<IsolationCause>,
     /// Why the node has failed, if it keeps the reason.
     pub failure: Option<String>,
+    /// The node's last refusal of an incompatible peer, if it is recent.
+    pub warning: Option<String>,
     /// The role's status, with the process's metrics added.
     #[serde(flatten)]
     pub node: NodeStatus,
@@ -126,7 +130,10 @@ impl<'a> AdminPort<'a> {
         let (status, reply) = tokio::time::timeout(timeout, self.exchange_http(path, body))
             .await
             .map_err(|_| CallError::Unavailable(format!("{prefix} did not answer in {timeout:?}")))?
-            .map_err(|error| CallError::Unavailable(format!("{prefix} is unreachable: {error}")))?;
+            .map_err(|error| match VersionMismatch::find_in(&*error) {
+                Some(mismatch) => CallError::Incompatible(format!("{}: {mismatch}", self.name)),
+                None => CallError::Unavailable(format!("{prefix} is unreachable: {error}")),
+            })?;
         let describe_refusal =
             || format!("{}: {}", self.name, String::from_utf8_lossy(&reply).trim());
         match status {
@@ -153,12 +160,14 @@ impl<'a> AdminPort<'a> {
         }
         let request =
             request.body(Full::<Bytes>::from(body.map_or(String::new(), ToString::to_string)))?;
-        let stream = self.credentials.connect(self.address).await?;
+        let stream = self.credentials.connect_admin(self.address).await?;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        // It is queued first, so that it gets the error of the first read.
+        let response = sender.send_request(request);
         // The task ends when `sender` and the response are dropped.
         tokio::spawn(connection);
-        let response = sender.send_request(request).await?;
+        let response = response.await?;
         let status = response.status();
         Ok((
             status,

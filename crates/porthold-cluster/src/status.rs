@@ -9,6 +9,7 @@ use porthold_client::admin::ProcessStatus;
 use porthold_config::{NodeConfig, Role};
 use porthold_core::Lsn;
 use porthold_protocol::NodeState;
+use porthold_protocol::version::BuildVersions;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -36,6 +37,8 @@ pub enum ProcessState {
     Stopped,
     /// Not answering on its admin port.
     Unreachable,
+    /// Of a build that has no protocol version in common with this one.
+    Incompatible,
 }
 
 impl fmt::Display for ProcessState {
@@ -64,6 +67,12 @@ pub struct NodeReport {
     /// Why the node did not answer or has failed, or what it has found itself cut off from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// The node's last refusal of an incompatible peer, if it is recent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
+    /// The versions of the node's binary, if it answered.
+    #[serde(flatten)]
+    pub build: Option<BuildVersions>,
     /// The metrics of the role and the process, by Prometheus name without the prefix.
     #[serde(skip)]
     pub metrics: BTreeMap<String, f64>,
@@ -103,6 +112,8 @@ impl Cluster {
             state: ProcessState::Stopped,
             lsn: None,
             error: None,
+            warning: None,
+            build: None,
             metrics: BTreeMap::new(),
         };
         if process.is_some_and(|process| process.is_paused) {
@@ -112,7 +123,15 @@ impl Cluster {
         let is_absent = processes.is_some() && process.is_none();
         let deadline = Instant::now() + STATUS_TIMEOUT;
         match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
-            Ok(ProcessStatus { pid, is_isolated, isolation, failure, node: status, .. }) => {
+            Ok(ProcessStatus {
+                pid,
+                is_isolated,
+                isolation,
+                failure,
+                warning,
+                build,
+                node: status,
+            }) => {
                 report.state = match status.state {
                     NodeState::Failed => ProcessState::Failed,
                     _ if is_isolated => ProcessState::Isolated,
@@ -128,6 +147,8 @@ impl Cluster {
                     failure.or(isolation.map(|cause| format!("{} is {cause}", report.name)));
                 NodeReport {
                     pid: Some(pid),
+                    build: Some(build),
+                    warning: warning.map(|text| format!("{} {text}", node.name)),
                     role: status.role,
                     lsn: Some(status.lsn),
                     metrics: status.metrics,
@@ -137,7 +158,10 @@ impl Cluster {
             // The port of a stopped node refuses at once. A silent one belongs to a process.
             Err(_) if is_absent && Instant::now() < deadline => report,
             Err(error) => NodeReport {
-                state: ProcessState::Unreachable,
+                state: match error {
+                    Error::Incompatible(_) => ProcessState::Incompatible,
+                    _ => ProcessState::Unreachable,
+                },
                 error: Some(error.to_string()),
                 ..report
             },
@@ -203,6 +227,8 @@ impl Cluster {
     pub async fn find_primary(&self) -> Result<NodeConfig> {
         let computes = self.list_computes();
         let reports = self.query_nodes(&computes).await;
+        let incompatible = reports.iter().find(|report| report.state == ProcessState::Incompatible);
+        let cause = incompatible.and_then(|report| Some(format!("; {}", report.error.as_ref()?)));
         (computes.into_iter().zip(reports))
             .find(|(_, report)| {
                 // A writer that reaches the log but not some shard still accepts commits and pins.
@@ -211,7 +237,12 @@ impl Cluster {
                     && (report.state == ProcessState::Running || lacks_shard)
             })
             .map(|(node, _)| node)
-            .ok_or_else(|| Error::Unavailable("no running compute is the primary".into()))
+            .ok_or_else(|| {
+                Error::Unavailable(format!(
+                    "no running compute is the primary{}",
+                    cause.unwrap_or_default()
+                ))
+            })
     }
 
     pub(crate) fn list_computes(&self) -> Vec<NodeConfig> {
@@ -251,7 +282,7 @@ impl Cluster {
                     (ProcessState::Stopped, Some(layout)) => {
                         return Err(Error::Failed(layout.describe_exit(name)));
                     }
-                    (ProcessState::Failed, _) => {
+                    (ProcessState::Failed | ProcessState::Incompatible, _) => {
                         let default = format!("{name} has failed; see its log");
                         return Err(Error::Failed(error.clone().unwrap_or(default)));
                     }

@@ -16,6 +16,8 @@ pub struct FileFormat {
 impl FileFormat {
     /// The length of an encoded header.
     pub const HEADER_BYTES: usize = 32;
+    /// The highest version of any format, which `porthold --version` shows.
+    pub const NEWEST_VERSION: u32 = 3;
 
     /// Returns the format to decode `bytes` with: their own version if it is an earlier one of
     /// this format, and otherwise this one.
@@ -27,6 +29,7 @@ impl FileFormat {
 
     /// Encodes the header of a file that belongs to `database`.
     pub fn encode_header(self, database: DatabaseId) -> [u8; Self::HEADER_BYTES] {
+        debug_assert!(self.version <= Self::NEWEST_VERSION, "raise FileFormat::NEWEST_VERSION");
         let mut header = [0; Self::HEADER_BYTES];
         let mut output = &mut header[..];
         output.put_slice(&self.magic);

@@ -159,6 +159,8 @@ mod tests {
                 state: ProcessState::Running,
                 lsn: Some(Lsn(1)),
                 error: None,
+                warning: None,
+                build: None,
                 metrics: [("cache_reads_total".into(), read_count)].into(),
             };
             metrics.add_reports(vec![report], 0, second * 1_000_000);

@@ -1,10 +1,11 @@
 //! Framed connections, which share a port with gRPC and skip its cost for each message.
 //!
-//! The client sends [`FRAMED_MARKER`] and then a frame of the 16-byte database, a byte that is 1 for
-//! a node, and its token. The server answers with an empty frame, or with an `Error` message.
+//! After the versions, the client sends [`FRAMED_MARKER`] and then a frame of the 16-byte database,
+//! a byte that is 1 for a node, and its token. The server answers with an empty frame or an `Error`.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{SinkExt, StreamExt};
@@ -13,10 +14,10 @@ use porthold_protocol::frame::FrameCodec;
 use porthold_protocol::log_codec::check_database;
 use porthold_protocol::wire;
 use prost::Message;
-use tokio::io::AsyncReadExt;
 use tokio_util::codec::Framed;
 
 use crate::isolation::PeerStream;
+use crate::negotiation::negotiate_version;
 use crate::{Access, ConnectionPermit, Stream, Transport};
 
 /// The first byte of a framed connection. HTTP/2 starts with `P`.
@@ -33,6 +34,14 @@ pub struct FramedService {
     pub database: DatabaseId,
     /// Serves one connection, on the worker that accepted it.
     pub handler: Arc<dyn Fn(FramedConnection) -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+/// An accepted connection that carries HTTP/1.
+pub struct HttpConnection {
+    /// The stream, which isolation does not stall, so that a command can end it.
+    pub stream: PeerStream,
+    /// Whether the client has a protocol version in common. A stock HTTP client sends none.
+    pub has_version: bool,
 }
 
 /// Converts the error of a framed connection.
@@ -57,7 +66,8 @@ impl Transport {
         address: &str,
         database: DatabaseId,
     ) -> Result<FramedConnection> {
-        let stream = self.connect_peer(address).await.map_err(describe_connection_error)?;
+        let stream =
+            self.connect_peer(address, Duration::MAX).await.map_err(describe_connection_error)?;
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         connection.write_buffer_mut().extend([FRAMED_MARKER]);
         let token = self.credentials().get_token().unwrap_or_default().as_bytes();
@@ -67,24 +77,28 @@ impl Transport {
         if refusal.is_empty() { Ok(connection) } else { Err(wire::decode_error(&refusal)) }
     }
 
-    /// Reads the first byte of an accepted `stream`, on a port that serves HTTP beside `service`.
-    /// Serves a framed connection, which requires the read-write token, to its end. Returns any
-    /// other, which isolation does not stall, so that a command can end it.
+    /// Starts an accepted `stream`, on a port that serves HTTP beside `service`. Serves a framed
+    /// connection, which requires the read-write token, to its end. Returns any other.
     pub async fn divert_framed(
         &self,
-        mut stream: Stream,
+        stream: Stream,
         permit: &Arc<ConnectionPermit>,
         service: Option<FramedService>,
-    ) -> Option<PeerStream> {
-        let first_byte = stream.read_u8().await.ok()?;
-        if let (FRAMED_MARKER, Some(service)) = (first_byte, service) {
-            let stream = PeerStream::new(stream, self.isolation.clone(), Some(permit.clone()));
+    ) -> Option<HttpConnection> {
+        let mut stream = PeerStream::new(stream, Arc::default(), None);
+        // An HTTP request starts with its method.
+        let has_version = !stream.peek_byte().await.ok()?.is_ascii_uppercase();
+        if has_version {
+            let peer = stream.describe_client();
+            negotiate_version(&mut stream, &peer).await.ok()?;
+        }
+        if let (FRAMED_MARKER, Some(service)) = (stream.peek_byte().await.ok()?, service) {
+            let stream =
+                PeerStream::new(stream.stream, self.isolation.clone(), Some(permit.clone()));
             let _ = self.clone().serve_framed(stream, service, Access::ReadWrite).await;
             return None;
         }
-        let mut stream = PeerStream::new(stream, Arc::default(), None);
-        stream.first_byte = Some(first_byte);
-        Some(stream)
+        Some(HttpConnection { stream, has_version })
     }
 
     /// Authenticates a connection whose marker was read, and serves it. The listener bounds the wait.

@@ -9,7 +9,8 @@ use std::task::{Context, Poll, ready};
 use futures::future::BoxFuture;
 use porthold_core::Result;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
@@ -53,7 +54,7 @@ impl Isolation {
 ///
 /// One task must drive both directions, as HTTP/2 does, because one waker is kept.
 pub struct PeerStream {
-    stream: Stream,
+    pub(crate) stream: Stream,
     /// A byte that was read to tell the protocol, and that the next read returns.
     pub(crate) first_byte: Option<u8>,
     isolation: Arc<Isolation>,
@@ -72,6 +73,12 @@ impl PeerStream {
         Self { stream, first_byte: None, isolation, healed: None, pacer: None, permit }
     }
 
+    /// Returns the next byte, and keeps it in `first_byte`.
+    pub(crate) async fn peek_byte(&mut self) -> io::Result<u8> {
+        let byte = self.read_u8().await?;
+        Ok(*self.first_byte.insert(byte))
+    }
+
     /// Marks an accepted connection as authenticated, or fails if its port is full.
     pub(crate) fn establish(&self, is_node: bool) -> Result<()> {
         self.permit.as_ref().map_or(Ok(()), |permit| establish_permit(permit, is_node))
@@ -84,11 +91,20 @@ impl PeerStream {
     ///
     /// The operating system's error if it refuses `TCP_NOTSENT_LOWAT`.
     pub fn limit_unsent_bytes(&self, bytes: u32) -> io::Result<()> {
-        let socket = match &self.stream {
-            Stream::Plain(socket) => socket,
-            Stream::Tls(stream) => stream.get_ref().0,
-        };
-        SockRef::from(&socket.stream).set_tcp_notsent_lowat(bytes)
+        SockRef::from(self.get_socket()).set_tcp_notsent_lowat(bytes)
+    }
+
+    /// Names the client of an accepted connection in an error message.
+    pub fn describe_client(&self) -> String {
+        let address = self.get_socket().peer_addr();
+        address.map_or("a client".into(), |address| format!("the client at {address}"))
+    }
+
+    fn get_socket(&self) -> &TcpStream {
+        match &self.stream {
+            Stream::Plain(socket) => &socket.stream,
+            Stream::Tls(stream) => &stream.get_ref().0.stream,
+        }
     }
 
     /// Makes the calling thread's runtime the one that polls the socket. If that fails, the previous

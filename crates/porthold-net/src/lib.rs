@@ -8,6 +8,7 @@ mod egress;
 mod framed;
 mod isolation;
 mod listener;
+mod negotiation;
 mod server;
 mod socket;
 mod stream;
@@ -21,11 +22,12 @@ pub use credentials::{Access, Credentials};
 pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
 pub use egress::TrafficClass;
-pub use framed::{FramedConnection, FramedService, describe_connection_error};
+pub use framed::{FramedConnection, FramedService, HttpConnection, describe_connection_error};
 pub use isolation::PeerStream;
 pub use listener::{
     Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
 };
+pub use negotiation::VersionMismatch;
 pub use server::require_write_access;
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket};

@@ -19,6 +19,7 @@ use tonic::{Request, Status};
 use crate::egress::{ClockService, EgressBudget, Pacer};
 use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::isolation::PeerStream;
+use crate::negotiation::negotiate_version;
 use crate::transport::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
@@ -192,6 +193,8 @@ impl Transport {
         let handshake = self.credentials().accept(TcpStream::from_std(socket)?);
         let stream = permit.run_until_evicted(handshake).await.ok_or(io::ErrorKind::TimedOut)??;
         let mut stream = PeerStream::new(stream, self.isolation, Some(permit.into()));
+        let peer = stream.describe_client();
+        negotiate_version(&mut stream, &peer).await?;
         let first_byte = stream.read_u8().await?;
         let marked_class = TrafficClass::from_marker(first_byte);
         stream.first_byte = marked_class.is_none().then_some(first_byte);

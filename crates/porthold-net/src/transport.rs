@@ -9,6 +9,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use porthold_core::{Error, Result};
 use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -16,6 +17,7 @@ use tonic::transport::Endpoint;
 use tonic::{Request, Status};
 
 use crate::isolation::{Isolation, PeerStream};
+use crate::negotiation::negotiate_version;
 use crate::server::{NODE_CALL_HEADER, ServerPort};
 use crate::{Credentials, DescriptorBudget, TrafficClass, Workers};
 
@@ -135,7 +137,7 @@ impl Transport {
         let connector = tower::service_fn(move |_| {
             let (transport, address) = (transport.clone(), address.clone());
             async move {
-                let mut stream = transport.connect_peer(&address).await?;
+                let mut stream = transport.connect_peer(&address, CONNECT_TIMEOUT).await?;
                 if class != TrafficClass::Standard {
                     stream.write_u8(class as u8).await?;
                 }
@@ -143,7 +145,6 @@ impl Transport {
             }
         });
         let channel = endpoint
-            .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .keep_alive_while_idle(true)
@@ -160,10 +161,21 @@ impl Transport {
         Ok(InterceptedService::new(channel, Authorization { header, is_node: self.is_node }))
     }
 
-    pub(crate) async fn connect_peer(&self, address: &str) -> io::Result<PeerStream> {
-        self.isolation.wait_until_healed().await;
+    /// Connects within `connect_timeout`, and exchanges versions, for which the peer has as long as
+    /// for a ping.
+    pub(crate) async fn connect_peer(
+        &self,
+        address: &str,
+        connect_timeout: Duration,
+    ) -> io::Result<PeerStream> {
         let address = self.redirects.lock().get(address).cloned().unwrap_or_else(|| address.into());
-        let stream = self.credentials.connect(&address).await?;
-        Ok(PeerStream::new(stream, self.isolation.clone(), None))
+        let connect = async {
+            self.isolation.wait_until_healed().await;
+            self.credentials.connect(&address).await
+        };
+        let stream = timeout(connect_timeout, connect).await??;
+        let mut stream = PeerStream::new(stream, self.isolation.clone(), None);
+        timeout(KEEPALIVE_TIMEOUT, negotiate_version(&mut stream, &address)).await??;
+        Ok(stream)
     }
 }

@@ -12,6 +12,9 @@ pub enum CallError {
     /// A node is unreachable, loading or overloaded. A retry may succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// The node has no protocol version in common with this build, and nothing was changed.
+    #[error("{0}")]
+    Incompatible(String),
     /// A system call or a node failed.
     #[error("{0}")]
     Failed(String),

@@ -7,6 +7,7 @@ pub mod log_codec;
 pub mod page_reads;
 pub mod relay;
 pub mod resp;
+pub mod version;
 pub mod wire;
 
 pub use admin::{

@@ -8,16 +8,23 @@ mod process;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
+use porthold_protocol::version::BuildVersions;
 
 use crate::arguments::{Directory, Target};
 use crate::commands::{backup, credentials, explain, fault, init, manage, status, top, up};
 use crate::process::run_async;
 
+static VERSION_TEXT: LazyLock<String> = LazyLock::new(|| {
+    let BuildVersions { version, protocol_versions, file_versions } = BuildVersions::get_current();
+    format!("{version}\nprotocol versions {protocol_versions}\nfile versions {file_versions}")
+});
+
 /// An LSN-tagged page cache for database compute nodes with remote storage.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = VERSION_TEXT.as_str())]
 enum Command {
     /// Start a local cluster, or reopen one
     Up(up::UpArguments),

@@ -87,8 +87,8 @@ impl Cluster {
         self.require_running().await?;
         let log = LogClient::new(self.config(), transport.clone(), CLIENT_NAME)?;
         let status = log.read_status(Instant::now() + LOG_TIMEOUT).await.map_err(|error| match error {
-            porthold_core::Error::Timeout { .. } => Error::Unavailable(format!(
-                "the log service did not answer in {LOG_TIMEOUT:?}; `porthold status` shows its nodes"
+            porthold_core::Error::Timeout { waiting_on, .. } => Error::Unavailable(format!(
+                "the log service did not answer in {LOG_TIMEOUT:?} (waiting_on={waiting_on}); `porthold status` shows its nodes"
             )),
             error => error.into(),
         })?;

@@ -7,6 +7,9 @@ use porthold_cluster::NodeReport;
 use super::output::{create_table, format_optional, print_line};
 use crate::arguments::Target;
 
+const COLUMNS: [&str; 10] =
+    ["NAME", "ROLE", "ADDRESS", "ADMIN", "PID", "STATE", "LSN", "VERSION", "PROTOCOL", "FILES"];
+
 #[derive(Args)]
 pub struct StatusArguments {
     #[command(flatten)]
@@ -24,15 +27,16 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
         print_line(format_reports(&reports));
         reports
             .iter()
-            .filter_map(|report| report.error.as_ref())
+            .flat_map(|report| report.error.iter().chain(&report.warning))
             .for_each(|error| eprintln!("{error}"));
     }
     Ok(())
 }
 
 pub fn format_reports(reports: &[NodeReport]) -> String {
-    let mut table = create_table(&["NAME", "ROLE", "ADDRESS", "ADMIN", "PID", "STATE", "LSN"]);
+    let mut table = create_table(&COLUMNS);
     for report in reports {
+        let build = report.build.as_ref();
         table.add_row([
             report.name.clone(),
             report.role.to_string(),
@@ -41,6 +45,9 @@ pub fn format_reports(reports: &[NodeReport]) -> String {
             format_optional(report.pid),
             report.state.to_string(),
             format_optional(report.lsn),
+            format_optional(build.map(|build| &build.version)),
+            format_optional(build.map(|build| build.protocol_versions)),
+            format_optional(build.map(|build| build.file_versions)),
         ]);
     }
     table.trim_fmt()

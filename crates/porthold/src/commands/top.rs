@@ -204,6 +204,8 @@ mod tests {
             state: ProcessState::Running,
             lsn: None,
             error: None,
+            warning: None,
+            build: None,
             metrics: (ratios.into_iter().chain(estimates))
                 .map(|(name, ratio)| (name, ratio * read_count))
                 .collect(),

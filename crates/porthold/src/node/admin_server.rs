@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -18,9 +18,10 @@ use porthold_client::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_cluster::Error;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::{
-    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
-    Transport,
+    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, HttpConnection, Listener,
+    PeerKind, PortFull, Transport, VersionMismatch,
 };
+use porthold_protocol::version::BuildVersions;
 use porthold_protocol::{AdminCommand, ExplainRequest, HotListRequest, NodeState, ReadExplanation};
 use porthold_server::Node;
 use tokio::net::{TcpListener, TcpStream};
@@ -34,6 +35,10 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Refusal = (StatusCode, String);
 type Server = State<Arc<AdminServer>>;
+
+/// The description of a client that sent no protocol versions.
+#[derive(Clone)]
+struct UnversionedClient(String);
 
 pub struct AdminServer {
     cluster: ClusterConfig,
@@ -75,13 +80,14 @@ impl AdminServer {
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         let router = Router::new()
-            .route("/status", get(get_status))
-            .route("/cluster", get(get_cluster))
-            .route("/metrics", get(get_metrics))
             .route("/explain", post(explain_read))
             .route("/hot-pages", post(export_hot_list))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
+            .route_layer(from_fn(require_version))
+            .route("/status", get(get_status))
+            .route("/cluster", get(get_cluster))
+            .route("/metrics", get(get_metrics))
             .route_layer(from_fn_with_state(self.clone(), establish_connection))
             // These are answered at once, on a pending connection, so a full port still serves them.
             .route("/health", get(check_health))
@@ -106,11 +112,15 @@ impl AdminServer {
     ) {
         let Ok(stream) = self.transport.credentials().accept(socket).await else { return };
         let service = self.role.get_peer_service();
-        let Some(stream) = self.transport.divert_framed(stream, permit, service).await else {
+        let Some(HttpConnection { stream, has_version }) =
+            self.transport.divert_framed(stream, permit, service).await
+        else {
             return;
         };
         let router = TowerToHyperService::new(router);
+        let client = (!has_version).then(|| UnversionedClient(stream.describe_client()));
         let service = service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(client.clone());
             request.extensions_mut().insert(permit.clone());
             router.call(request)
         });
@@ -160,13 +170,15 @@ impl AdminServer {
         node.metrics.retain(|_, value| value.is_finite());
         collect_process_metrics(&mut node.metrics);
         node.metrics.insert("is_ready".into(), self.is_ready().into());
+        VersionMismatch::collect_metrics(&mut node.metrics);
         self.connections.collect_metrics("admin", &mut node.metrics);
         if !node.role.is_compute() {
             self.transport.collect_port_metrics(&mut node.metrics);
         }
         ProcessStatus {
             pid: std::process::id(),
-            version: env!("CARGO_PKG_VERSION").into(),
+            build: BuildVersions::get_current(),
+            warning: VersionMismatch::describe_last_refusal(),
             is_isolated: self.transport.is_isolated(),
             isolation: self.role.find_isolation().filter(|_| node.state == NodeState::Running),
             failure: self.role.describe_failure(),
@@ -184,6 +196,16 @@ impl AdminServer {
         (status.state == NodeState::Running && !self.is_stopping.load(Ordering::Relaxed))
             .then_some(status.role)
     }
+}
+
+/// Keeps the internal routes from clients that may mean something else by them.
+async fn require_version(
+    Extension(client): Extension<Option<UnversionedClient>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let Some(UnversionedClient(peer)) = client else { return Ok(next.run(request).await) };
+    Err((StatusCode::BAD_REQUEST, VersionMismatch::record_refusal(&peer, None).to_string()))
 }
 
 /// Requires a token before any body is read, and a connection that the port has room for.
@@ -280,6 +302,8 @@ fn convert_error(error: porthold_core::Error) -> Refusal {
     match error.into() {
         Error::Invalid(text) => (StatusCode::BAD_REQUEST, text),
         Error::Unavailable(text) => (StatusCode::SERVICE_UNAVAILABLE, text),
-        Error::Failed(text) => (StatusCode::INTERNAL_SERVER_ERROR, text),
+        Error::Failed(text) | Error::Incompatible(text) => {
+            (StatusCode::INTERNAL_SERVER_ERROR, text)
+        }
     }
 }

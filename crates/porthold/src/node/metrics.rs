@@ -46,8 +46,8 @@ pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
 
 /// Returns `status` in the Prometheus text format, with each name prefixed by `porthold_`.
 pub fn format_prometheus(name: &str, status: ProcessStatus) -> String {
-    let ProcessStatus { version, isolation, node, .. } = status;
-    let mut metrics = node.metrics;
+    let ProcessStatus { build, isolation, node, .. } = status;
+    let (version, mut metrics) = (build.version, node.metrics);
     metrics.extend([
         (format!("node_info{{node=\"{name}\",role=\"{}\",version=\"{version}\"}}", node.role), 1.0),
         ("lsn".into(), node.lsn.0 as f64),

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use porthold_cluster::Cluster;
 use porthold_net::{Credentials, Stream, Transport};
+use porthold_protocol::version::PROTOCOL_VERSIONS;
 use porthold_protocol::wire::LogRequest;
 use porthold_protocol::wire::log_client::LogClient;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
@@ -67,6 +68,10 @@ fn connect_and_send(address: &str, bytes: &[u8]) -> TcpStream {
     stream
 }
 
+fn prepend_versions(bytes: &[u8]) -> Vec<u8> {
+    [PROTOCOL_VERSIONS.encode_preface().as_flattened(), bytes].concat()
+}
+
 fn open_flood(address: &str, bytes: &[u8]) -> Vec<TcpStream> {
     (0..FLOOD_COUNT).map(|_| connect_and_send(address, bytes)).collect()
 }
@@ -106,7 +111,7 @@ fn serves_peers_and_health_checks_through_silent_connections() {
     for node in &nodes {
         let [address, admin_address] =
             ["address", "admin_address"].map(|field| node[field].as_str().unwrap());
-        floods.push(open_flood(address, HTTP2_HANDSHAKE));
+        floods.push(open_flood(address, &prepend_versions(HTTP2_HANDSHAKE)));
         floods.push(open_flood(address, b""));
         floods.push(open_flood(admin_address, b""));
     }
@@ -194,7 +199,7 @@ fn refuses_leaked_clients_and_still_reaches_the_services() {
     // Requests with a body that never arrives are authenticated, since the cluster has no tokens.
     let request =
         b"POST /explain HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n";
-    let stalled = open_flood(&admin_address, request);
+    let stalled = open_flood(&admin_address, &prepend_versions(request));
     assert_eq!(send_http_get(&admin_address, "/health", None).0, 200);
     let (code, text) = send_http_get(&admin_address, "/status", None);
     assert!(code == 503 && text.starts_with("max_connections="), "{code} {text}");

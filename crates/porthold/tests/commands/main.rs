@@ -19,3 +19,4 @@ mod status;
 mod unavailable_pages;
 mod units;
 mod upgrade;
+mod versions;
