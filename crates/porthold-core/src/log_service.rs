@@ -215,7 +215,8 @@ pub trait LogService: LogIndex {
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>>;
 
-    /// Returns a lineage that describes every LSN that this handle has returned. It never blocks.
+    /// Returns a lineage that describes every readable LSN that this handle has returned. It never
+    /// blocks.
     ///
     /// Without it, no cache outlives its process.
     fn get_lineage(&self) -> Lineage {
@@ -239,6 +240,11 @@ pub trait LogService: LogIndex {
 
     /// Tells the log that page node `node` has durably applied `lsn`. It never blocks.
     fn report_durable_lsn(&self, _node: &str, _lsn: Lsn) {}
+
+    /// As [`Self::report_durable_lsn`], for a node that knows which history it has applied.
+    fn report_durable_position(&self, node: &str, position: LogPosition) {
+        self.report_durable_lsn(node, position.lsn);
+    }
 }
 
 /// The right to append in one epoch (invariant 8). Dropping it closes the writer.

@@ -16,6 +16,7 @@ use porthold_server::ReadServer;
 use porthold_server::{Node, NodeContext};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 use crate::maintenance::{Maintenance, save_progress};
 use crate::observations::Observations;
@@ -27,6 +28,7 @@ use crate::{LogOptions, consensus, index, service};
 struct LogNode {
     shared: Arc<Shared>,
     page_reads: ReadServer,
+    port_stop: CancellationToken,
 }
 
 /// Starts a log node, which is `Loading` until it has heard from every other log node.
@@ -96,13 +98,18 @@ pub async fn start_node_with_options(
     });
     let page_reads = service::create_page_read_server(&shared);
     let routes = service::create_routes(&shared);
+    // The port outlives a failure, so that clients learn its reason.
+    let (port_shared, port_stop) = (shared.clone(), CancellationToken::new());
+    let service = Some(page_reads.create_service());
+    tokio::spawn(port_stop.clone().run_until_cancelled_owned(async move {
+        if let Err(error) = port_shared.transport.serve(listener, routes, service).await {
+            port_shared.fail(error);
+        }
+    }));
     let (task_shared, task_page_reads) = (shared.clone(), page_reads.clone());
     tokio::spawn(async move {
         let (shared, page_reads) = (task_shared, task_page_reads);
-        let work = futures::future::try_join(
-            shared.transport.serve(listener, routes, Some(page_reads.create_service())),
-            run_node(&shared, directory, manifest, &page_reads),
-        );
+        let work = run_node(&shared, directory, manifest, &page_reads);
         match shared.stop.run_until_cancelled(AssertUnwindSafe(work).catch_unwind()).await {
             Some(Ok(Err(error))) => shared.fail(error),
             Some(Err(_)) => shared.fail(Error::Unavailable("the Raft task panicked".into())),
@@ -110,7 +117,7 @@ pub async fn start_node_with_options(
         }
         page_reads.set_progress(None);
     });
-    Ok(Arc::new(LogNode { shared, page_reads }))
+    Ok(Arc::new(LogNode { shared, page_reads, port_stop }))
 }
 
 /// An empty directory is a lost disk, unless the operator asked to `create` the database.
@@ -218,6 +225,7 @@ impl Node for LogNode {
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             self.shared.stop.cancel();
+            self.port_stop.cancel();
             let threads = std::mem::take(&mut *self.shared.threads.lock());
             threads.iter().for_each(|thread| thread.thread().unpark());
             let shared = self.shared.clone();
@@ -238,5 +246,6 @@ impl Node for LogNode {
 impl Drop for LogNode {
     fn drop(&mut self) {
         self.shared.stop.cancel();
+        self.port_stop.cancel();
     }
 }

@@ -3,6 +3,9 @@
 //! A disk cannot show that it is old. With two such disks, or one and a lost one, every log can be
 //! valid and still end before the last commit. But the remaining log node, the page nodes and the
 //! computes remember how far the log once reached. See `journal/lost-log-records.md`.
+//!
+//! A deliberate restore gives up what was seen before it. Any node refuses a client of another
+//! history, but only the leader knows the last restore, so only it decides that records are lost.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -10,21 +13,25 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use porthold_config::{NodeConfig, Role};
-use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
-use porthold_protocol::log_codec::decode_epochs;
-use porthold_protocol::wire::{LogCheckpoint, LogObservation};
+use porthold_core::{EpochId, Error, Lineage, LogPosition, Lsn, Result};
+use porthold_protocol::wire::LogObservation;
 
 use crate::LogOptions;
 use crate::consensus::View;
 use crate::shared::Shared;
 
+/// The most unverified observations that a node keeps. The lowest are dropped.
+const MAX_UNVERIFIED_COUNT: usize = 256;
+
 pub(crate) struct Observations {
     /// The highest committed LSN that this node has seen or heard of from a leader. It is saved in
     /// the manifest.
     pub replicated_lsn: AtomicU64,
-    /// The highest committed LSN that a client has reported since this node started. It is not
-    /// saved, so an operator can withdraw it by stopping the client and restarting the node.
-    client_lsn: AtomicU64,
+    /// What clients have seen and this node's committed log lacked. It is not saved, so an operator
+    /// can withdraw it by stopping the client and restarting the node.
+    unverified: Mutex<Vec<Evidence>>,
+    /// The end of the log, once it is known to have lost records.
+    pub lost_after_lsn: Mutex<Option<Lsn>>,
     /// The last LSN that each node of the cluster file has reported since `started_at`.
     reported_lsns: Mutex<BTreeMap<String, u64>>,
     waits_for_shards: AtomicBool,
@@ -35,48 +42,122 @@ impl Observations {
     pub fn new(options: &LogOptions, replicated_lsn: u64) -> Self {
         Self {
             replicated_lsn: replicated_lsn.into(),
-            client_lsn: AtomicU64::new(0),
+            unverified: Mutex::default(),
+            lost_after_lsn: Mutex::default(),
             reported_lsns: Mutex::default(),
             waits_for_shards: options.waits_for_shards.into(),
             started_at: Instant::now(),
         }
     }
 
-    /// Returns the highest LSN that is known to have been committed.
+    /// Returns the highest LSN that is known to have been committed, in whichever history.
     pub fn get_highest_lsn(&self) -> u64 {
-        self.replicated_lsn.load(Ordering::SeqCst).max(self.client_lsn.load(Ordering::SeqCst))
+        let replicated_lsn = self.replicated_lsn.load(Ordering::SeqCst);
+        self.list_client_positions()
+            .iter()
+            .map(|position| position.lsn.0)
+            .fold(replicated_lsn, u64::max)
+    }
+
+    /// Returns the positions that clients have seen and that are not verified, ascending by LSN.
+    pub fn list_client_positions(&self) -> Vec<LogPosition> {
+        self.unverified.lock().iter().map(|evidence| evidence.position).collect()
     }
 }
 
-/// A client's observation, and whether the client has the read-write token. One without it is
-/// refused if its observation contradicts the log, but cannot stop the node.
-#[derive(Clone)]
-pub(crate) struct ClientObservation {
-    observation: LogObservation,
-    is_trusted: bool,
+/// A position that a trusted client knows to be committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Evidence {
+    position: LogPosition,
+    /// Whether it is from a page node's runs, which the page node itself compares with the log.
+    /// Only their LSN counts here.
+    is_from_runs: bool,
 }
 
-/// The start of the message of every refusal in this module.
-pub(crate) const LOSS_MESSAGE: &str =
-    "the log has lost committed records, which exceeds the failure budget";
+impl Evidence {
+    /// Returns whether a log with `lineage` and `end_lsn` lacks the position.
+    fn is_missing(&self, lineage: &Lineage, end_lsn: u64) -> bool {
+        self.position.lsn.0 > end_lsn || !self.is_from_runs && lineage.contradicts(self.position)
+    }
+
+    /// Returns whether every log that has this position has that of `other` too.
+    fn implies(&self, other: &Self) -> bool {
+        (self.position.epoch_id, self.is_from_runs) == (other.position.epoch_id, other.is_from_runs)
+            && self.position.lsn >= other.position.lsn
+    }
+}
+
+/// An observation that [`Shared::record_observation`] has recorded.
+pub(crate) struct ClientObservation {
+    pub client: String,
+    pub position: LogPosition,
+    /// Whether `position` is from an earlier process, so that the client can start cold.
+    pub is_saved: bool,
+}
+
+/// Explains that a log which ends at `end_lsn` lacks the records that were seen at `observed_lsn`.
+pub(crate) fn describe_loss(observed_lsn: Lsn, end_lsn: Lsn) -> String {
+    format!(
+        "the log has lost committed records, which exceeds the failure budget: it has \
+         end_lsn={end_lsn}, and lacks what was seen at observed_lsn={observed_lsn}. Put the current \
+         log disks back, or run `porthold mark-restored` if they were restored on purpose"
+    )
+}
 
 impl Shared {
-    /// Records the observation of a request. It works during recovery too.
+    /// Records the observation of a request. It works during recovery too. A client without the
+    /// read-write token is not trusted, and cannot stop the node.
     pub fn record_observation(
         &self,
         observation: Option<LogObservation>,
         is_trusted: bool,
     ) -> ClientObservation {
-        let observation = observation.unwrap_or_default();
+        let LogObservation {
+            client,
+            durable_lsn,
+            durable_epoch_id,
+            epoch_id,
+            position_lsn,
+            is_saved,
+        } = observation.unwrap_or_default();
+        let position = LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(position_lsn) };
         if is_trusted {
+            let durable =
+                LogPosition { epoch_id: EpochId(durable_epoch_id), lsn: Lsn(durable_lsn) };
             // In this order, so that recovery sees the LSN of every node that has reported.
-            self.observations.client_lsn.fetch_max(observation.committed_lsn, Ordering::SeqCst);
-            if self.cluster.nodes.iter().any(|node| node.name == observation.client) {
+            self.add_evidence([
+                Evidence { position, is_from_runs: false },
+                Evidence { position: durable, is_from_runs: true },
+            ]);
+            if self.cluster.nodes.iter().any(|node| node.name == client) {
                 let mut reported_lsns = self.observations.reported_lsns.lock();
-                reported_lsns.insert(observation.client.clone(), observation.committed_lsn);
+                reported_lsns.insert(client.clone(), durable_lsn.max(position_lsn));
             }
         }
-        ClientObservation { observation, is_trusted }
+        ClientObservation { client, position, is_saved }
+    }
+
+    fn add_evidence(&self, additions: [Evidence; 2]) {
+        let (lineage, end_lsn) = self.get_committed_lineage();
+        let mut unverified = self.observations.unverified.lock();
+        for addition in additions {
+            if !unverified.iter().any(|evidence| evidence.implies(&addition)) {
+                unverified.retain(|evidence| !addition.implies(evidence));
+                unverified.push(addition);
+            }
+        }
+        unverified.retain(|evidence| evidence.is_missing(&lineage, end_lsn));
+        unverified.sort_by_key(|evidence| evidence.position.lsn);
+        let excess_count = unverified.len().saturating_sub(MAX_UNVERIFIED_COUNT);
+        unverified.drain(..excess_count);
+    }
+
+    /// Returns the epochs and the end of what this node knows to be committed, in any state.
+    pub fn get_committed_lineage(&self) -> (Lineage, u64) {
+        self.storage.get().map_or_else(Default::default, |storage| {
+            let table = storage.table.read();
+            (table.get_lineage().clone(), table.get_committed().end_lsn)
+        })
     }
 
     /// Describes a report that the recovery of a majority still waits for.
@@ -117,51 +198,30 @@ impl Shared {
     }
 
     /// Returns a view that includes every commit made before the call (invariant 9), or fails the
-    /// node if the view ends below an observation.
+    /// node if the view lacks an observation since the last restore.
     pub async fn read_verified_view(&self) -> Result<View> {
+        let observations = &self.observations;
         // Read first: only an observation that precedes the ReadIndex round must be in its view.
-        let observed_lsn = self.observations.get_highest_lsn();
+        let replicated_lsn = observations.replicated_lsn.load(Ordering::SeqCst);
+        let unverified = observations.unverified.lock().clone();
         let view = self.get_consensus()?.read_index().await?;
-        let end_lsn = view.committed.end_lsn;
-        if end_lsn < observed_lsn {
-            let reason = format!("observed_lsn={observed_lsn}, but end_lsn={end_lsn}");
-            return Err(self.fail_after_loss(&reason));
-        }
-        Ok(view)
-    }
-
-    fn fail_after_loss(&self, reason: &str) -> Error {
-        let error = Error::Unavailable(format!("{LOSS_MESSAGE}: {reason}"));
-        self.fail(error.clone());
-        error
-    }
-}
-
-impl ClientObservation {
-    /// Returns the LSN that a node must have committed before it can check the client's history.
-    pub fn get_position_lsn(&self) -> Lsn {
-        Lsn(self.observation.position_lsn)
-    }
-
-    /// Checks that the client's position is in the history of `committed` (invariant 12), which
-    /// must be the log's end or reach that position.
-    pub fn check_history(&self, shared: &Shared, committed: &LogCheckpoint) -> Result<()> {
-        let LogObservation { ref client, epoch_id, position_lsn, is_saved, .. } = self.observation;
-        let position = LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(position_lsn) };
-        let lineage = decode_epochs(committed.get_epochs());
-        if position_lsn > committed.end_lsn || lineage.contradicts(position) {
-            let reason =
-                format!("{client:?} has seen other records at or below lsn={position_lsn}");
-            return Err(if self.is_trusted {
-                shared.fail_after_loss(&reason)
-            } else {
-                Error::Diverged(reason)
+        let (end_lsn, restore_id) = (view.committed.end_lsn, view.committed.get_restore_id());
+        let mut lost_lsn = (replicated_lsn > end_lsn).then_some(Lsn(replicated_lsn));
+        if !unverified.is_empty() {
+            let (lineage, _) = self.get_committed_lineage();
+            let lost = unverified.iter().rfind(|evidence| {
+                !evidence.position.epoch_id.precedes_restore(restore_id)
+                    && evidence.is_missing(&lineage, end_lsn)
             });
-        } else if !is_saved && !lineage.contains(position) {
-            return Err(Error::Diverged(format!(
-                "lsn={position_lsn} of {client:?} is too old to compare"
-            )));
+            lost_lsn = lost_lsn.max(lost.map(|evidence| evidence.position.lsn));
+            if lost_lsn.is_none() {
+                observations.unverified.lock().retain(|evidence| !unverified.contains(evidence));
+            }
         }
-        Ok(())
+        let Some(lost_lsn) = lost_lsn else { return Ok(view) };
+        *observations.lost_after_lsn.lock() = Some(Lsn(end_lsn));
+        let error = Error::Unavailable(describe_loss(lost_lsn, Lsn(end_lsn)));
+        self.fail(error.clone());
+        Err(error)
     }
 }

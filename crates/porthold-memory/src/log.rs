@@ -163,12 +163,13 @@ impl MemoryLog {
             let mut history = History::default();
             let records = state.history.read_batch(Lsn(0), lsn, usize::MAX);
             history.append(&records).expect("the records were validated");
-            let (end_lsn, epochs) = (history.end_lsn(), state.lineage.epochs().iter().copied());
+            let end_lsn = history.end_lsn();
+            let lineage = state.lineage.keep_through(end_lsn).with_gaps(Default::default());
             LogState {
                 options: state.options,
                 start_lsn: state.start_lsn.min(end_lsn),
                 writer: state.writer.clone().filter(|_| history.epoch > Epoch(0)),
-                lineage: epochs.filter(|epoch| epoch.after_lsn < end_lsn).collect(),
+                lineage,
                 epoch_id_count: state.epoch_id_count,
                 needs_epoch_id: true,
                 history,

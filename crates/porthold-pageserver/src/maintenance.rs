@@ -35,7 +35,7 @@ pub(crate) async fn maintain_store(shared: &Shared, store: &Arc<Store>) -> Infal
 /// restarted, and it must hold its records for a copy that lost its disk.
 pub(crate) async fn report_durable_lsn(shared: Arc<Shared>) -> Infallible {
     loop {
-        shared.log.report_durable_lsn(&shared.name, shared.store.get().get_progress().durable_lsn);
+        shared.log.report_durable_position(&shared.name, shared.store.get().get_durable_position());
         sleep(REPORT_INTERVAL).await;
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_client::ReadClient;
-use porthold_core::{Error, LogPosition, LogStatus, Lsn, PageId, Priority, Result};
+use porthold_core::{Error, LogStatus, Lsn, PageId, Priority, Result};
 use porthold_protocol::NodeState;
 use porthold_protocol::page_reads::ReadRequest;
 use tokio::time::{Instant, sleep};
@@ -22,6 +22,7 @@ use crate::store::Store;
 
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(5);
 const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_RETRY_DELAY: Duration = Duration::from_millis(50);
 const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -31,7 +32,7 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
         let store = shared.store.get();
         let log_start_lsn = tokio::select! {
             log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log() => log_start_lsn.map(Some),
-            Err(error) = verify_history(&shared, &store) => Err(error),
+            error = wait_for_divergence(&shared, &store) => Err(error),
             () = serve_until_damaged(&shared, &store) => Ok(None),
             never = maintain_store(&shared, &store) => match never {},
         };
@@ -40,9 +41,18 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
             Ok(log_start_lsn) => log_start_lsn,
             // The runs may be the only copy of commits that the log has lost, so they are kept.
             Err(error) => {
-                tracing::error!(%error, "restore the log's disks, or empty this node's to rebuild it");
+                tracing::error!(
+                    %error,
+                    "this page node has records that the log lacks. If the log was restored on \
+                     purpose, stop this node and replace its data directory with a copy that is no \
+                     newer than the log's, or empty it to rebuild it from another copy. Otherwise \
+                     put the current log disks back"
+                );
                 shared.set_state(NodeState::Failed);
-                return std::future::pending().await;
+                wait_for_own_history(&shared).await;
+                shared.set_state(NodeState::Loading);
+                reopen_store(&shared).await;
+                continue;
             }
         };
         shared.set_state(NodeState::Loading);
@@ -57,24 +67,42 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
 /// Compares the opened runs with the log, which an idle log's subscription does not (invariant 12).
 /// Returns the log's end.
 async fn verify_history(shared: &Shared, store: &Store) -> Result<Lsn> {
-    let durable_lsn = store.get_progress().durable_lsn;
-    let position =
-        store.find_epoch_id(durable_lsn).map(|epoch_id| LogPosition { epoch_id, lsn: durable_lsn });
-    let status = read_status(shared).await;
-    let lineage = shared.log.get_lineage();
-    if status.end_lsn < durable_lsn || position.is_ok_and(|position| lineage.contradicts(position))
-    {
+    let position = store.get_durable_position();
+    let status = read_status(shared).await?;
+    if status.end_lsn < position.lsn || shared.log.get_lineage().contradicts(position) {
         return Err(Error::Diverged(format!(
-            "this node has other records at or below lsn={durable_lsn}"
+            "this node has other records at or below lsn={}",
+            position.lsn
         )));
     }
     Ok(status.end_lsn)
 }
 
-async fn read_status(shared: &Shared) -> LogStatus {
+/// Returns once the log lacks this node's history. A subscription past the log's end only waits.
+async fn wait_for_divergence(shared: &Shared, store: &Store) -> Error {
+    loop {
+        if let Err(error) = verify_history(shared, store).await {
+            return error;
+        }
+        sleep(HISTORY_CHECK_INTERVAL).await;
+    }
+}
+
+/// Waits until the log has this node's history again, as after its current disks are put back.
+async fn wait_for_own_history(shared: &Shared) {
+    loop {
+        sleep(HISTORY_CHECK_INTERVAL).await;
+        if verify_history(shared, &shared.store.get()).await.is_ok() {
+            return;
+        }
+    }
+}
+
+/// Retries every error but `Diverged`.
+async fn read_status(shared: &Shared) -> Result<LogStatus> {
     loop {
         match shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await {
-            Ok(status) => return status,
+            outcome @ (Ok(_) | Err(Error::Diverged(_))) => return outcome,
             Err(_) => sleep(STATUS_RETRY_DELAY).await,
         }
     }

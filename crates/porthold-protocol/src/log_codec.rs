@@ -22,6 +22,8 @@ const MAX_REQUEST_CHUNK_BYTES: usize = 1 << 20;
 /// A record's shard batch can be up to a third larger than the record.
 const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
+const DATABASE_MISMATCH: &str = "message is for database";
+
 /// The gRPC header that asks a follower to forward a status or write stream to the leader.
 pub const FORWARD_HEADER: &str = "porthold-forward";
 
@@ -37,9 +39,14 @@ pub fn encode_database(database: DatabaseId) -> Bytes {
 pub fn check_database(encoded: &[u8], expected: DatabaseId) -> Result<()> {
     let actual = DatabaseId(encoded.try_into().map_or(0, u128::from_le_bytes));
     if actual != expected {
-        return Err(Error::Invalid(format!("message is for database {actual}, not {expected}")));
+        return Err(Error::Invalid(format!("{DATABASE_MISMATCH} {actual}, not {expected}")));
     }
     Ok(())
+}
+
+/// Returns whether `error` is from [`check_database`].
+pub fn is_database_mismatch(error: &Error) -> bool {
+    matches!(error, Error::Invalid(reason) if reason.starts_with(DATABASE_MISMATCH))
 }
 
 fn compute_fragment_checksum(header: &[u8], chunk: &[u8]) -> u32 {
@@ -59,13 +66,24 @@ fn split_into_chunks<Header: Message>(
     (header, mut payload): Packet<Header>,
     max_chunk_bytes: usize,
 ) -> impl Iterator<Item = LogFragment> + use<Header> {
-    let mut first = Some((Bytes::from(header.encode_to_vec()), payload.len() as u64));
+    let (mut header, mut is_first) = (Bytes::from(header.encode_to_vec()), true);
+    let mut payload_bytes = payload.len() as u64;
     std::iter::from_fn(move || {
-        let (header, payload_bytes) =
-            first.take().or_else(|| (!payload.is_empty()).then(Default::default))?;
-        let chunk = payload.split_to(payload.len().min(max_chunk_bytes));
-        let checksum = compute_fragment_checksum(&header, &chunk);
-        Some(LogFragment { database: database.clone(), header, payload_bytes, chunk, checksum })
+        if !std::mem::take(&mut is_first) && header.is_empty() && payload.is_empty() {
+            return None;
+        }
+        let mut fragment = LogFragment {
+            database: database.clone(),
+            header: header.split_to(header.len().min(max_chunk_bytes)),
+            is_header_incomplete: !header.is_empty(),
+            ..LogFragment::default()
+        };
+        if header.is_empty() {
+            fragment.payload_bytes = std::mem::take(&mut payload_bytes);
+            fragment.chunk = payload.split_to(payload.len().min(max_chunk_bytes));
+        }
+        fragment.checksum = compute_fragment_checksum(&fragment.header, &fragment.chunk);
+        Some(fragment)
     })
 }
 
@@ -84,6 +102,8 @@ pub fn split_packets<Header: Message>(
 pub struct PacketReader<Header> {
     database: DatabaseId,
     fragments: Streaming<LogFragment>,
+    /// The first parts of a header that exceeds one fragment.
+    header_prefix: Vec<u8>,
     /// The header, the payload so far and the payload's final length.
     partial: Option<(Header, BytesMut, usize)>,
 }
@@ -91,7 +111,7 @@ pub struct PacketReader<Header> {
 impl<Header: Message + Default> PacketReader<Header> {
     /// Reads the packets of `database` from `fragments`.
     pub fn new(database: DatabaseId, fragments: Streaming<LogFragment>) -> Self {
-        Self { database, fragments, partial: None }
+        Self { database, fragments, header_prefix: Vec::new(), partial: None }
     }
 
     /// Reads one fragment, and returns the packet if it is now complete. Cancel safe.
@@ -106,8 +126,20 @@ impl<Header: Message + Default> PacketReader<Header> {
         }
         let (header, mut payload, length) = match self.partial.take() {
             Some(partial) => partial,
+            None if self.header_prefix.len() > MAX_PAYLOAD_BYTES => {
+                return Err(Error::Invalid(format!("header exceeds {MAX_PAYLOAD_BYTES} bytes")));
+            }
+            None if fragment.is_header_incomplete => {
+                self.header_prefix.extend_from_slice(&fragment.header);
+                return Ok(None);
+            }
             None => {
-                let header = Header::decode(fragment.header)
+                let mut header = fragment.header;
+                if !self.header_prefix.is_empty() {
+                    self.header_prefix.extend_from_slice(&header);
+                    header = std::mem::take(&mut self.header_prefix).into();
+                }
+                let header = Header::decode(header)
                     .map_err(|error| Error::Invalid(format!("packet header: {error}")))?;
                 let length = fragment.payload_bytes as usize;
                 if length == fragment.chunk.len() {
@@ -147,9 +179,10 @@ pub fn decode_commit_id_entries(bytes: &[u8]) -> impl Iterator<Item = CommitIdEn
     bytes.as_chunks().0.iter().map(CommitIdEntry::decode)
 }
 
-/// Encodes `epochs` for a [`LogLineage`](crate::wire::LogLineage).
-pub fn encode_epochs(epochs: &[EpochStart]) -> Bytes {
-    epochs
+/// Encodes `lineage` for a [`LogLineage`](crate::wire::LogLineage).
+pub fn encode_epochs(lineage: &Lineage) -> Bytes {
+    lineage
+        .list_epochs()
         .iter()
         .flat_map(|epoch| [epoch.after_lsn.0, epoch.id.0])
         .flat_map(u64::to_le_bytes)

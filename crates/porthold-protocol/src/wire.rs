@@ -129,6 +129,11 @@ impl LogCheckpoint {
         self.state.as_ref().map_or(&NO_EPOCHS, |state| &state.epochs)
     }
 
+    /// Returns the id of the epoch that the last deliberate restore opened, or 0.
+    pub fn get_restore_id(&self) -> domain::EpochId {
+        domain::EpochId(self.get_gaps().last().map_or(0, |gap| gap.epoch_id))
+    }
+
     /// Returns the gaps through this checkpoint, oldest first.
     pub fn get_gaps(&self) -> &[LogGap] {
         self.state.as_ref().map_or(&[], |state| &state.gaps)
@@ -138,7 +143,8 @@ impl LogCheckpoint {
 impl log_state::Writer {
     /// Returns the gap before this writer's epoch record, if its claim asked for one.
     pub fn get_gap(&self) -> Option<LogGap> {
-        let requested = self.claim.as_ref()?.gap.clone()?;
+        let claim = self.claim.as_ref()?;
+        let requested = LogGap { epoch_id: claim.epoch_id, ..claim.gap.clone()? };
         let after_lsn = self.previous_end_lsn;
         let restored_lsn = requested.restored_lsn.max(after_lsn);
         let through_lsn = requested.through_lsn.max(restored_lsn);

@@ -3,15 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream;
-use porthold_core::{Error, Lsn, Result};
-use porthold_protocol::log_codec::{FORWARD_HEADER, PacketReader};
-use porthold_protocol::wire::LogStatusReply;
+use porthold_core::{Error, Result};
+use porthold_protocol::log_codec::FORWARD_HEADER;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Request;
 
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT};
+use super::nodes::{Nodes, SILENCE_TIMEOUT};
 
 /// The time that the leader has to answer before followers are asked. With [`SILENCE_TIMEOUT`], it
 /// is well below the second after which the log reports a writer as inactive.
@@ -76,13 +74,7 @@ pub(super) async fn reach_leader<T, Attempt: Future<Output = Result<T>>>(
 }
 
 async fn wait_for_direct_route(nodes: Arc<Nodes>) {
-    let nodes = &*nodes;
-    let read_status = |index| async move {
-        let requests = stream::iter([nodes.create_request(Lsn(0), Lsn(0))]);
-        let mut replies: PacketReader<LogStatusReply> =
-            nodes.create_reader(nodes.connect(index)?.read_status(requests).await)?;
-        replies.read_packet(ATTEMPT_TIMEOUT).await
-    };
+    let read_status = |index| nodes.probe_leader(index);
     loop {
         sleep(PROBE_INTERVAL).await;
         let probe = timeout(SILENCE_TIMEOUT, nodes.race(0, Duration::ZERO, read_status));

@@ -1,6 +1,7 @@
 //! The client of the log service.
 
 mod bulk_reads;
+mod history;
 mod id_search;
 mod leader_route;
 mod nodes;
@@ -23,8 +24,8 @@ use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
-    Error, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter, Lsn,
-    PageChanges, PageChangesRequest, PageRecord, Result, Shard, ShardBatch, WriterIdentity,
+    EpochId, Error, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter,
+    Lsn, PageChanges, PageChangesRequest, PageRecord, Result, Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -60,7 +61,7 @@ pub struct LogClient {
     page_sets: PageSetReader,
     reports: Reports,
     report_task: OnceLock<AbortOnDropHandle<()>>,
-    _request_tasks: [AbortOnDropHandle<()>; 2],
+    _request_tasks: [AbortOnDropHandle<()>; 3],
     _save_task: Option<AbortOnDropHandle<()>>,
 }
 
@@ -76,6 +77,7 @@ impl LogClient {
         let status_task = tokio::spawn(status::serve_waiters(nodes.clone(), queue));
         let (id_waiters, queue) = mpsc::channel(id_search::MAX_WAITERS);
         let id_task = tokio::spawn(id_search::serve_waiters(nodes.clone(), queue));
+        let history_task = tokio::spawn(history::maintain_history(nodes.clone()));
         Ok(Self {
             id_waiters,
             page_sets: PageSetReader::new(&nodes),
@@ -86,7 +88,7 @@ impl LogClient {
             transport,
             reports: Reports::default(),
             report_task: OnceLock::new(),
-            _request_tasks: [status_task, id_task].map(AbortOnDropHandle::new),
+            _request_tasks: [status_task, id_task, history_task].map(AbortOnDropHandle::new),
             _save_task: None,
         })
     }
@@ -117,6 +119,16 @@ impl LogClient {
         )
     }
 
+    /// Returns the id of the epoch of `lsn`, which is at most an LSN that this client has returned.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] if the log has forgotten that epoch, and [`Error::Timeout`] if the client
+    /// lacks it and the log does not answer by `deadline`.
+    pub async fn fetch_epoch_id(&self, lsn: Lsn, deadline: Deadline) -> Result<EpochId> {
+        self.nodes.run_until(deadline, lsn, self.nodes.fetch_epoch_id(lsn)).await
+    }
+
     /// Adds the payload bytes received of each kind, and the counters of per-page reads.
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
         for (name, counter) in [
@@ -125,6 +137,7 @@ impl LogClient {
             ("log_page_set_bytes_total", &self.nodes.page_set_bytes),
             ("log_page_read_bytes_total", &self.nodes.page_read_bytes),
             ("log_commit_id_bytes_total", &self.nodes.commit_id_bytes),
+            ("log_lineage_bytes_total", &self.nodes.lineage_bytes),
         ] {
             metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
         }
@@ -279,8 +292,12 @@ impl LogService for LogClient {
     }
 
     fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
-        self.nodes.observation.observe_lsn(lsn);
-        self.reports.lock().insert(node.into(), lsn);
+        self.report_durable_position(node, LogPosition { lsn, ..LogPosition::default() });
+    }
+
+    fn report_durable_position(&self, node: &str, position: LogPosition) {
+        self.nodes.observation.observe_durable_position(position);
+        self.reports.lock().insert(node.into(), position.lsn);
         self.report_task.get_or_init(|| {
             let (nodes, reports) = (self.nodes.clone(), self.reports.clone());
             AbortOnDropHandle::new(self.runtime.spawn(async move {

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error, Lsn, Result, compute_checksum};
 use prost::Message;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout, timeout_at};
 use tonic::{Response, Status, Streaming};
 
 use super::observation::Observation;
 use porthold_net::{Channel, TrafficClass, Transport};
-use porthold_protocol::log_codec::{PacketReader, encode_database};
+use porthold_protocol::log_codec::{PacketReader, encode_database, is_database_mismatch};
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogFragment, LogRequest, decode_status};
 
@@ -42,6 +43,9 @@ pub(super) struct Nodes {
     pub page_set_bytes: AtomicU64,
     pub page_read_bytes: AtomicU64,
     pub commit_id_bytes: AtomicU64,
+    pub lineage_bytes: AtomicU64,
+    /// Notified when a node refuses this client's history.
+    pub divergence_found: Notify,
     /// Why each node's last attempt failed, by index, since the last [`Self::race`] that succeeded.
     refusals: Mutex<BTreeMap<usize, Error>>,
     addresses: Vec<String>,
@@ -73,6 +77,8 @@ impl Nodes {
             page_set_bytes: AtomicU64::new(0),
             page_read_bytes: AtomicU64::new(0),
             commit_id_bytes: AtomicU64::new(0),
+            lineage_bytes: AtomicU64::new(0),
+            divergence_found: Notify::new(),
         })
     }
 
@@ -148,11 +154,15 @@ impl Nodes {
                         self.refusals.lock().clear();
                         return Ok(value);
                     }
-                    Ok(Err(error @ (Error::Fenced { .. } | Error::Diverged(_)))) => return Err(error),
+                    Ok(Err(error @ Error::Fenced { .. })) => return Err(error),
+                    Ok(Err(error @ Error::Diverged(_))) => {
+                        self.divergence_found.notify_one();
+                        return Err(error);
+                    }
                     Ok(Err(error)) if is_permanent(&error) => {
                         refusal_count += 1;
                         if refusal_count > node_count / 2 {
-                            return Err(error);
+                            return Err(self.interpret_refusal(error));
                         }
                     }
                     Ok(Err(error)) => {
@@ -167,6 +177,18 @@ impl Nodes {
                 () = sleep(hedge_delay), if started_count < node_count => {}
             }
         }
+    }
+
+    /// Returns the error for a majority's refusal. Nodes that served this client, and now have
+    /// another database, have been replaced, as by an import.
+    fn interpret_refusal(&self, error: Error) -> Error {
+        if is_database_mismatch(&error) && !self.observation.get_lineage().is_empty() {
+            return Error::Diverged(format!(
+                "its nodes no longer have database {}",
+                self.cluster.database
+            ));
+        }
+        error
     }
 
     /// Fails with [`Error::Timeout`] unless `operation` finishes by `deadline`. Callers learn

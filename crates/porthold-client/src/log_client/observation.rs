@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use porthold_core::{DatabaseId, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, Result};
-
-use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
-use porthold_protocol::wire::{LogLineage, LogObservation};
+use parking_lot::{Mutex, RwLock};
+use porthold_core::{
+    DatabaseId, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, LsnGaps, Result,
+};
+use porthold_protocol::wire::LogObservation;
+use tokio::sync::Notify;
 
 /// The body is a `u64` LSN and its `u64` epoch id. In version 1 it is the `u64` start of a record
 /// and the record's header.
@@ -22,8 +23,11 @@ const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Debug, Default)]
 pub(crate) struct Observation {
     pub client: String,
-    /// The highest LSN that is known to be committed, in whichever history.
-    committed_lsn: AtomicU64,
+    /// The highest position that was reported as durable, in whichever history.
+    durable_position: Mutex<LogPosition>,
+    /// The lowest LSN whose epoch a reply needed and the lineage lacked, until it is requested.
+    missing_lsn: Mutex<Option<Lsn>>,
+    lsn_missed: Notify,
     history: RwLock<History>,
     /// The leader that a node last named, as in `LogStatusReply`. A wrong one costs only speed.
     leader_id: AtomicU64,
@@ -31,10 +35,26 @@ pub(crate) struct Observation {
 
 #[derive(Debug, Default)]
 struct History {
-    /// Empty until the log has answered.
+    /// Empty until the log has answered, and then reaches `position`.
     lineage: Lineage,
+    /// The log has forgotten the epochs at or below this LSN, and `lineage` never has them again.
+    forgotten_lsn: Lsn,
     /// The highest position seen. While `lineage` is empty, it is an earlier process's.
     position: LogPosition,
+}
+
+/// Consecutive epochs that the log has sent.
+pub(super) struct LineagePart {
+    pub epochs: Lineage,
+    /// As in `LogLineage`.
+    pub forgotten_lsn: Lsn,
+}
+
+impl History {
+    fn set_lineage(&mut self, lineage: &Lineage, forgotten_lsn: Lsn) {
+        self.forgotten_lsn = self.forgotten_lsn.max(forgotten_lsn);
+        self.lineage = lineage.keep_from(Lsn(self.forgotten_lsn.0.saturating_add(1)));
+    }
 }
 
 impl Observation {
@@ -43,13 +63,15 @@ impl Observation {
     }
 
     pub fn encode(&self) -> LogObservation {
+        let durable = *self.durable_position.lock();
         let history = self.history.read();
         LogObservation {
             client: self.client.clone(),
-            committed_lsn: self.committed_lsn.load(Ordering::Relaxed).max(history.position.lsn.0),
+            durable_lsn: durable.lsn.0,
+            durable_epoch_id: durable.epoch_id.0,
             epoch_id: history.position.epoch_id.0,
             position_lsn: history.position.lsn.0,
-            is_saved: history.lineage.epochs().is_empty(),
+            is_saved: history.lineage.is_empty(),
         }
     }
 
@@ -68,31 +90,84 @@ impl Observation {
         self.leader_id.load(Ordering::Relaxed) == index as u64 + 1
     }
 
-    /// Records an LSN that is committed, but whose history is not known.
-    pub fn observe_lsn(&self, committed_lsn: Lsn) {
-        self.committed_lsn.fetch_max(committed_lsn.0, Ordering::Relaxed);
+    /// Records a position that a page node has in its runs.
+    pub fn observe_durable_position(&self, position: LogPosition) {
+        let mut highest = self.durable_position.lock();
+        if position.lsn > highest.lsn {
+            *highest = position;
+        }
     }
 
-    /// Records a reply that shows `lsn` as committed. Its stream must have sent `lineage`, or an
-    /// earlier one that describes `lsn`.
-    pub fn observe_reply(&self, lsn: Lsn, lineage: Option<&LogLineage>) -> Result<()> {
-        let History { lineage: own, position } = &mut *self.history.write();
-        let mut lsn = lsn;
-        // An older lineage may lack an epoch that another stream has sent.
-        if let Some(LogLineage { epochs, end_lsn, gaps }) = lineage
-            && *end_lsn >= position.lsn.0
-        {
-            let lineage = decode_epochs(epochs).with_gaps(decode_gaps(gaps));
-            // The node has checked the position of the request, but not one seen since.
-            if !own.epochs().is_empty() && !lineage.contains(*position) {
-                return Err(Error::Diverged(format!("it lacks lsn={}", position.lsn)));
-            }
-            (*own, lsn) = (lineage, lsn.max(Lsn(*end_lsn)));
-        }
+    /// Returns the highest LSN that the log has shown to this process.
+    pub fn get_seen_lsn(&self) -> Lsn {
+        let history = self.history.read();
+        if history.lineage.is_empty() { Lsn(0) } else { history.position.lsn }
+    }
+
+    /// Records a reply that shows `lsn` as committed, after every lineage of its stream.
+    pub fn observe_lsn(&self, lsn: Lsn) {
+        let History { lineage, position, .. } = &mut *self.history.write();
         if lsn > position.lsn {
-            *position = own.locate(lsn).unwrap_or(*position);
+            *position = lineage.locate(lsn).unwrap_or(*position);
         }
+    }
+
+    /// Continues the lineage through `end_lsn`. `part` must reach back to [`Self::get_seen_lsn`],
+    /// or else to the oldest epoch that the log remembers.
+    pub(super) fn append_epochs(
+        &self,
+        part: &LineagePart,
+        gaps: LsnGaps,
+        end_lsn: Lsn,
+    ) -> Result<()> {
+        let history = &mut *self.history.write();
+        let lineage = if history.lineage.is_empty() {
+            // The log has accepted the saved position, or has given it up in a restore.
+            part.epochs.clone()
+        } else if end_lsn < history.position.lsn {
+            return Ok(());
+        } else if part.epochs.contradicts(history.position) {
+            // The node has checked the position of the request, but not one seen since.
+            return Err(Error::Diverged(format!("it lacks lsn={}", history.position.lsn)));
+        } else if history.position.lsn > Lsn(0) && part.epochs.contains(history.position) {
+            history.lineage.with_lineage(&part.epochs.keep_from(history.position.lsn))
+        } else {
+            // Nothing proves the earlier positions, so their users start cold.
+            part.epochs.clone()
+        };
+        history.position = lineage.locate(end_lsn).unwrap_or_default();
+        history.set_lineage(&lineage.with_gaps(gaps), part.forgotten_lsn);
         Ok(())
+    }
+
+    /// Adds older epochs. The last of `part` must have been the first of the lineage.
+    pub(super) fn prepend_epochs(&self, part: &LineagePart) {
+        let history = &mut *self.history.write();
+        let lineage = part.epochs.with_lineage(&history.lineage);
+        history.set_lineage(&lineage.with_gaps(history.lineage.gaps().clone()), part.forgotten_lsn);
+    }
+
+    /// Fails with [`Error::TooOld`] if the log has forgotten the epoch of `lsn`, which is not 0.
+    pub fn check_remembered(&self, lsn: Lsn) -> Result<()> {
+        let horizon = Lsn(self.history.read().forgotten_lsn.0.saturating_add(1));
+        if lsn < horizon { Err(Error::TooOld { lsn, horizon }) } else { Ok(()) }
+    }
+
+    /// Asks the log client to extend the lineage back to `lsn`, in the background.
+    pub fn request_epoch(&self, lsn: Lsn) {
+        let missing_lsn = &mut *self.missing_lsn.lock();
+        *missing_lsn = Some(missing_lsn.map_or(lsn, |other| other.min(lsn)));
+        self.lsn_missed.notify_one();
+    }
+
+    /// Waits for [`Self::request_epoch`], and returns the lowest LSN since the last call.
+    pub(super) async fn wait_for_missing_lsn(&self) -> Lsn {
+        loop {
+            if let Some(lsn) = self.missing_lsn.lock().take() {
+                return lsn;
+            }
+            self.lsn_missed.notified().await;
+        }
     }
 
     /// Records a committed `position` that a relay has sent, unless the lineage lacks it.

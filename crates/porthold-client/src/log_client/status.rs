@@ -49,15 +49,16 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
                 continue;
             }
         };
-        let status = reply.and_then(|reply| {
-            let outcome =
-                nodes.observation.observe_reply(Lsn(reply.end_lsn), reply.lineage.as_ref());
-            outcome.inspect_err(|_| leader = None)?;
+        let status = async {
+            let mut reply = reply?;
+            nodes.observe_lineage(reply.lineage.take()).await.inspect_err(|_| leader = None)?;
+            nodes.observation.observe_lsn(Lsn(reply.end_lsn));
             nodes.observation.observe_leader(reply.leader_id);
             *nodes.expired_commit.lock() =
                 (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
             decode_status_reply(reply)
-        });
+        }
+        .await;
         for waiter in waiters.drain(..) {
             waiter.send(status.clone()).ok();
         }

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, count_bytes};
 use porthold_protocol::log_codec::PacketReader;
-use porthold_protocol::wire::{LogInterval, LogShardRequest};
+use porthold_protocol::wire::{LogInterval, LogLineage, LogShardRequest};
 
 /// A node follows its last records with a heartbeat within 10 ms, so this much silence after
 /// records starts a connection to another node. The first of the two to send anything is kept.
@@ -30,6 +30,8 @@ const REBALANCE_INTERVAL: Duration = Duration::from_secs(3);
 struct Source {
     index: usize,
     packets: PacketReader<LogInterval>,
+    /// The lineage in the first packet, until it is recorded.
+    lineage: Option<LogLineage>,
     silence_timeout: Duration,
 }
 
@@ -96,10 +98,9 @@ async fn open_source(
     };
     let mut packets = nodes.create_reader(response)?;
     let (heartbeat, _): (LogInterval, _) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
-    nodes.observation.observe_reply(Lsn(0), heartbeat.lineage.as_ref())?;
     nodes.observation.observe_leader(heartbeat.leader_id);
     nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
-    Ok(Source { index, packets, silence_timeout: SILENCE_TIMEOUT })
+    Ok(Source { index, packets, lineage: heartbeat.lineage, silence_timeout: SILENCE_TIMEOUT })
 }
 
 async fn find_source(
@@ -128,6 +129,7 @@ impl Subscription {
                 );
                 continue;
             };
+            nodes.observe_lineage(source.lineage.take()).await?;
             let next_index = source.index + 1;
             let silence_timeout =
                 MAX_SILENCE_TIMEOUT.min(source.silence_timeout * self.backoff_factor);
@@ -148,14 +150,17 @@ impl Subscription {
             source.silence_timeout = SILENCE_TIMEOUT;
             match fragment {
                 Ok(None) => {}
-                Ok(Some((interval, bytes))) if interval.after_lsn <= position.0 => {
+                Ok(Some((mut interval, bytes))) if interval.after_lsn <= position.0 => {
                     count_bytes(&nodes.subscription_bytes, &bytes);
                     nodes.observation.observe_leader(interval.leader_id);
                     // A heartbeat does not show that its position is committed.
                     let is_heartbeat = interval.after_lsn == interval.through_lsn;
                     let end_lsn = Lsn(if is_heartbeat { 0 } else { interval.through_lsn });
-                    nodes.observation.observe_reply(end_lsn, interval.lineage.as_ref())?;
+                    nodes.observe_lineage(interval.lineage.take()).await?;
+                    nodes.observation.observe_lsn(end_lsn);
                     if end_lsn > position {
+                        // The lineage must describe these records and the position that they continue.
+                        nodes.fetch_epoch_id(position.max(Lsn(1))).await?;
                         // The stream of a shard has no early heartbeat.
                         if shard.is_none() {
                             source.silence_timeout = BUSY_SILENCE_TIMEOUT;

@@ -121,7 +121,7 @@ impl Writer {
             limits: limits.clone(),
             observation: nodes.observation.clone(),
         };
-        pipeline.acknowledge(first)?;
+        pipeline.acknowledge(first);
         let _task = AbortOnDropHandle::new(tokio::spawn(pipeline.run(nodes, claim, connection)));
         Ok(Self { epoch, start_lsn, end_lsn: Mutex::new(start_lsn), appends, limits, _task })
     }
@@ -212,6 +212,8 @@ async fn connect_to_leader(
         Ok((packets, acknowledgements, first))
     };
     let ((packets, acknowledgements, first), route) = reach_leader(nodes, attempt).await?;
+    let LogAcknowledgement { lineage, .. } = &first;
+    nodes.observe_lineage(lineage.clone()).await?;
     Ok((Connection { packets, acknowledgements, route }, first))
 }
 
@@ -241,9 +243,7 @@ impl Pipeline {
                     connection = replacement;
                     self.sent_count = 0;
                     self.packet_ends.clear();
-                    if let Err(error) = self.acknowledge(first) {
-                        break error;
-                    }
+                    self.acknowledge(first);
                 }
                 Err(error) => break error,
             }
@@ -285,7 +285,7 @@ impl Pipeline {
                 fragment = connection.acknowledgements.read_fragment() => {
                     received_at = Instant::now();
                     if let Some((acknowledgement, _)) = fragment? {
-                        self.acknowledge(acknowledgement)?;
+                        self.acknowledge(acknowledgement);
                     }
                 }
                 append = self.appends.next(), if unsent_bytes < Some(MAX_PACKET_BYTES as u64) => {
@@ -325,9 +325,9 @@ impl Pipeline {
         (LogWrite { start_lsn: first.start_lsn.0, ..LogWrite::default() }, payload)
     }
 
-    fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) -> Result<()> {
+    fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) {
         let durable_lsn = Lsn(acknowledgement.durable_lsn);
-        self.observation.observe_reply(durable_lsn, acknowledgement.lineage.as_ref())?;
+        self.observation.observe_lsn(durable_lsn);
         self.limits.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
         self.limits.is_id_budget_full.store(acknowledgement.is_id_budget_full, Ordering::Relaxed);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
@@ -339,6 +339,5 @@ impl Pipeline {
         {
             completion.send(Ok(())).ok();
         }
-        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use porthold_config::{NodeConfig, Role};
-use porthold_core::{Error, Lineage, LogPosition, Result};
+use porthold_core::{Error, Lineage, Result};
 use porthold_net::{FramedConnection, LazyTimer, Transport, describe_connection_error};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
@@ -20,6 +20,7 @@ use rand::Rng;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::client::Lane;
+use crate::log_client::Observation;
 
 /// After this many heartbeat intervals of silence, a node that owes a reply has unknown progress and
 /// its requests move. Intervals are counted, not timed, so a pause of this process is not silence.
@@ -178,10 +179,12 @@ impl<'a> Connection<'a> {
     fn handle_frame(&mut self, mut frame: Bytes) -> Result<()> {
         let header = ReplyHeader::decode(&mut frame)?;
         let observation = self.lane.observation.as_ref().filter(|_| !frame.is_empty());
-        let lineage = observation.map(|observation| observation.get_lineage());
+        let history = observation.map(|observation| (observation, observation.get_lineage()));
         while !frame.is_empty() {
-            let reply = ReplyMessage::decode(&mut frame)?;
-            lineage.as_ref().map_or(Ok(()), |lineage| check_history(lineage, &reply))?;
+            let mut reply = ReplyMessage::decode(&mut frame)?;
+            if let Some((observation, lineage)) = &history {
+                check_history(observation, lineage, &mut reply)?;
+            }
             self.replies.push(reply);
         }
         if let Some(echo_micros) = header.echo_micros {
@@ -222,17 +225,25 @@ impl<'a> Connection<'a> {
     }
 }
 
-/// Refuses a reply from another history (invariant 12).
-fn check_history(lineage: &Lineage, reply: &ReplyMessage) -> Result<()> {
-    match &reply.outcome {
-        Ok(reply)
-            if lineage
-                .contradicts(LogPosition { epoch_id: reply.epoch_id, lsn: reply.high_lsn }) =>
-        {
-            Err(Error::Unavailable(format!(
-                "the node has another history at lsn={}",
-                reply.high_lsn
-            )))
+/// Refuses a reply that `lineage` does not prove to be of this history (invariant 12).
+fn check_history(
+    observation: &Observation,
+    lineage: &Lineage,
+    reply: &mut ReplyMessage,
+) -> Result<()> {
+    let Ok(page) = &reply.outcome else { return Ok(()) };
+    let lsn = page.high_lsn;
+    match lineage.locate(lsn) {
+        Some(position) if position.epoch_id != page.epoch_id => {
+            Err(Error::Unavailable(format!("the node has another history at lsn={lsn}")))
+        }
+        None if !lineage.is_empty() => {
+            if let Err(error) = observation.check_remembered(lsn) {
+                reply.outcome = Err(error);
+                return Ok(());
+            }
+            observation.request_epoch(lsn);
+            Err(Error::Unavailable(format!("waiting for the log to name the epoch of lsn={lsn}")))
         }
         _ => Ok(()),
     }

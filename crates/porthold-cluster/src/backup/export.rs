@@ -101,6 +101,7 @@ impl Cluster {
         } else if log.get_lineage().gaps().check_readable(lsn).is_err() {
             return Err(Error::Invalid(format!("lsn={lsn} was skipped by a restore")));
         }
+        log.fetch_epoch_id(lsn, Instant::now() + LOG_TIMEOUT).await?;
         Ok((log, lsn))
     }
 

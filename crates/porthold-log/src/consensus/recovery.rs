@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use porthold_core::{Error, Result};
+use porthold_core::{EpochId, Error, Lsn, Result};
 use porthold_net::Channel;
 use porthold_net::TrafficClass;
 use porthold_protocol::log_codec::{PacketReader, encode_database};
@@ -31,7 +31,7 @@ use tonic::{Response, Status};
 
 use super::messages::decode_entries;
 use super::snapshot::fetch_snapshot;
-use crate::observations::LOSS_MESSAGE;
+use crate::observations::describe_loss;
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, WriteRequest};
 
@@ -58,7 +58,11 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         term_ends: table.list_term_ends(),
         is_recovering: shared.consensus.get().is_none(),
         end_lsn: table.get_end_lsn(table.get_last_index()),
-        observed_lsn: shared.observations.get_highest_lsn(),
+        observed_lsn: shared.observations.replicated_lsn.load(Ordering::SeqCst),
+        client_lsns: (shared.observations.list_client_positions().iter())
+            .map(|position| (position.epoch_id.0, position.lsn.0))
+            .collect(),
+        restore_id: table.find_last_restore_id(),
     })
 }
 
@@ -109,7 +113,7 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     .await?;
     let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
     check_failure_budget(&summaries)?;
-    check_observations(&summaries, missing_report)?;
+    check_observations(shared, &summaries, missing_report)?;
     for samples in answers.iter().flat_map(|(_, summary)| &summary.retention_samples) {
         shared.retention_clocks.lock().merge_samples(samples);
     }
@@ -155,19 +159,26 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
 }
 
 /// Fails if a majority has restarted, and the most up-to-date log may end before a commit.
-fn check_observations(summaries: &[&LogSummary], missing_report: Option<String>) -> Result<()> {
+fn check_observations(
+    shared: &Shared,
+    summaries: &[&LogSummary],
+    missing_report: Option<String>,
+) -> Result<()> {
+    let mut lost_after_lsn = shared.observations.lost_after_lsn.lock();
+    *lost_after_lsn = None;
     if summaries.iter().filter(|summary| summary.is_recovering).count() <= summaries.len() / 2 {
         return Ok(());
     }
-    let observed_lsn = summaries.iter().map(|summary| summary.observed_lsn).max().unwrap_or(0);
     let best = summaries.iter().max_by_key(|summary| get_last_entry(summary));
-    if let Some(end_lsn) = best.map(|summary| summary.end_lsn)
-        && end_lsn < observed_lsn
-    {
-        return Err(Error::Unavailable(format!(
-            "{LOSS_MESSAGE}: observed_lsn={observed_lsn}, but the most up-to-date log has \
-             end_lsn={end_lsn}"
-        )));
+    let (end_lsn, restore_id) = best.map_or((0, 0), |best| (best.end_lsn, best.restore_id));
+    let client_lsns = (summaries.iter().flat_map(|summary| &summary.client_lsns))
+        .filter(|(id, _)| !EpochId(**id).precedes_restore(EpochId(restore_id)))
+        .map(|(_, lsn)| *lsn);
+    let observed_lsn =
+        summaries.iter().map(|summary| summary.observed_lsn).chain(client_lsns).max();
+    if let Some(observed_lsn) = observed_lsn.filter(|lsn| *lsn > end_lsn) {
+        *lost_after_lsn = Some(Lsn(end_lsn));
+        return Err(Error::Unavailable(describe_loss(Lsn(observed_lsn), Lsn(end_lsn))));
     }
     // The nodes of a new database start before its computes.
     match missing_report.filter(|_| summaries.iter().any(|summary| summary.term > 0)) {

@@ -37,6 +37,7 @@ use self::replies::{FragmentStream, Replies, StreamResult, spawn_handler};
 pub(crate) use self::shard_cache::ShardCache;
 use self::subscribe::Content;
 pub(crate) use self::subscribe::wake_subscribers;
+use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
 struct LogService {
@@ -53,20 +54,45 @@ pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
 impl LogService {
     /// Runs `handler` with the bounds of `request`, if it is for this database and history and the
     /// node has recovered.
-    fn serve_request<Handler: Future<Output = porthold_core::Result<()>> + Send>(
+    async fn serve_request<Handler: Future<Output = porthold_core::Result<()>> + Send>(
         &self,
         request: Request<LogRequest>,
         handler: impl FnOnce(Arc<Shared>, Lsn, Lsn, Replies) -> Handler + Send + 'static,
     ) -> StreamResult {
-        let is_trusted = require_write_access(&request).is_ok();
-        let LogRequest { database, after_lsn, through_lsn, observation } = request.into_inner();
-        check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
-        let observation = self.shared.record_observation(observation, is_trusted);
-        self.shared.get_consensus().map_err(encode_status)?;
+        let LogRequest { after_lsn, through_lsn, .. } = *request.get_ref();
+        let observation =
+            self.admit_client(forward::is_trusted(&request), request.into_inner()).await?;
         spawn_handler(&self.shared, |shared, replies| async move {
             verify_client(&shared, &observation).await?;
             handler(shared, Lsn(after_lsn), Lsn(through_lsn), replies).await
         })
+    }
+
+    async fn serve_subscription(
+        &self,
+        request: Request<LogRequest>,
+        content: Content,
+    ) -> StreamResult {
+        let start_lsn = Lsn(request.get_ref().after_lsn);
+        let observation =
+            self.admit_client(forward::is_trusted(&request), request.into_inner()).await?;
+        spawn_handler(&self.shared, |shared, replies| {
+            subscribe::serve_subscription(shared, observation, content, start_lsn, replies)
+        })
+    }
+
+    /// Records the observation in the first `request` of a call. Fails if the client is of another
+    /// database or history, or if the node is not serving.
+    async fn admit_client(
+        &self,
+        is_trusted: bool,
+        request: LogRequest,
+    ) -> Result<ClientObservation, Status> {
+        check_database(&request.database, self.shared.cluster.database).map_err(encode_status)?;
+        let observation = self.shared.record_observation(request.observation, is_trusted);
+        observation.check_history(&self.shared).await.map_err(encode_status)?;
+        self.shared.get_consensus().map_err(encode_status)?;
+        Ok(observation)
     }
 }
 
@@ -80,6 +106,7 @@ impl Log for LogService {
     type ExportCommitIdsStream = FragmentStream;
     type FindCommitIdsStream = FragmentStream;
     type ReadChangedPagesStream = FragmentStream;
+    type ReadLineageStream = FragmentStream;
 
     async fn read_status(&self, request: Request<Streaming<LogRequest>>) -> StreamResult {
         if forward::is_forwarding_requested(&request) {
@@ -92,27 +119,18 @@ impl Log for LogService {
         }
         let is_trusted = forward::is_trusted(&request);
         let (mut requests, presence) = (request.into_inner(), self.presence.clone());
+        let first_request = requests.message().await?.unwrap_or_default();
+        let observation = self.admit_client(is_trusted, first_request).await?;
         spawn_handler(&self.shared, |shared, replies| async move {
-            let (mut is_first, mut sent_epochs) = (true, SentEpochs::default());
-            while let Some(request) = requests.message().await.map_err(decode_status)? {
-                let mut observation = None;
-                if std::mem::take(&mut is_first) {
-                    check_database(&request.database, shared.cluster.database)?;
-                    observation = Some(shared.record_observation(request.observation, is_trusted));
-                    shared.get_consensus()?.wait_for_leadership().await?;
-                }
-                let view = shared.read_verified_view().await?;
-                observation
-                    .map_or(Ok(()), |client| client.check_history(&shared, &view.committed))?;
+            let mut sent_epochs = SentEpochs::new(&observation);
+            let mut view = observation.read_first_view(&shared).await?;
+            loop {
                 let writer_state = presence.get_writer_state(&view)?;
                 let reply = LogStatusReply {
                     end_lsn: view.committed.end_lsn,
-                    lineage: sent_epochs.take_update(&view.committed),
-                    state: view.committed.state.map(|state| LogState {
-                        epochs: Bytes::new(),
-                        gaps: Vec::new(),
-                        ..state
-                    }),
+                    lineage: sent_epochs.take_update(&shared),
+                    state: (view.committed.state)
+                        .map(|state| LogState { gaps: Vec::new(), ..state }),
                     is_writer_active: writer_state == presence::WriterState::Active,
                     is_writer_silent: writer_state == presence::WriterState::Silent,
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
@@ -120,8 +138,11 @@ impl Log for LogService {
                     retention_ms: shared.cluster.settings.retention.as_millis() as u64,
                 };
                 replies.send(reply, Bytes::new()).await?;
+                if requests.message().await.map_err(decode_status)?.is_none() {
+                    return Ok(());
+                }
+                view = shared.read_verified_view().await?;
             }
-            Ok(())
         })
     }
 
@@ -142,25 +163,21 @@ impl Log for LogService {
     }
 
     async fn subscribe(&self, request: Request<LogRequest>) -> StreamResult {
-        self.serve_request(request, |shared, start_lsn, _, replies| {
-            subscribe::serve_subscription(shared, Content::Records, start_lsn, replies)
-        })
+        self.serve_subscription(request, Content::Records).await
     }
 
     async fn subscribe_shard(&self, request: Request<LogShardRequest>) -> StreamResult {
         let shard = Shard { index: request.get_ref().shard, count: request.get_ref().shard_count };
         let request = request.map(|outer| outer.request.unwrap_or_default());
-        self.serve_request(request, move |shared, start_lsn, _, replies| {
-            subscribe::serve_subscription(shared, Content::Shard(shard), start_lsn, replies)
-        })
+        self.serve_subscription(request, Content::Shard(shard)).await
     }
 
     async fn read_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
-        self.serve_request(request, commit_ids::serve_commit_ids)
+        self.serve_request(request, commit_ids::serve_commit_ids).await
     }
 
     async fn export_commit_ids(&self, request: Request<LogRequest>) -> StreamResult {
-        self.serve_request(request, id_export::serve_export)
+        self.serve_request(request, id_export::serve_export).await
     }
 
     async fn find_commit_ids(&self, request: Request<Streaming<LogFragment>>) -> StreamResult {
@@ -171,7 +188,11 @@ impl Log for LogService {
     }
 
     async fn read_changed_pages(&self, request: Request<LogRequest>) -> StreamResult {
-        self.serve_request(request, page_sets::serve_page_set)
+        self.serve_request(request, page_sets::serve_page_set).await
+    }
+
+    async fn read_lineage(&self, request: Request<LogRequest>) -> StreamResult {
+        self.serve_request(request, history::serve_lineage).await
     }
 
     async fn report_durable_lsn(
@@ -187,13 +208,7 @@ impl Log for LogService {
         // In this order, so that recovery sees the observation of every node that has reported.
         let observation = self.shared.record_observation(observation, true);
         self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
-        let committed =
-            self.shared.storage.get().map(|storage| storage.table.read().get_committed().clone());
-        if let Some(committed) =
-            committed.filter(|committed| committed.end_lsn >= observation.get_position_lsn().0)
-        {
-            observation.check_history(&self.shared, &committed).map_err(encode_status)?;
-        }
+        observation.check_history(&self.shared).await.map_err(encode_status)?;
         Ok(Response::new(LogEmpty {}))
     }
 }

@@ -11,9 +11,10 @@ use porthold_protocol::wire::LogInterval;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::history::SentEpochs;
+use super::history::{SentEpochs, verify_client};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use super::shard_cache::ShardCache;
+use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
 const MAX_BATCH_BYTES: u64 = 512 << 10;
@@ -103,10 +104,12 @@ pub(super) async fn wait_for_lsn(shared: &Shared, lsn: Lsn) -> Result<()> {
 
 pub(super) async fn serve_subscription(
     shared: Arc<Shared>,
+    observation: ClientObservation,
     content: Content,
     mut position: Lsn,
     replies: Replies,
 ) -> Result<()> {
+    verify_client(&shared, &observation).await?;
     let storage = shared.get_storage()?;
     let shard_count = shared.cluster.shard_count;
     let (mut released_lsn, first_heartbeat_delay) = match content {
@@ -122,10 +125,10 @@ pub(super) async fn serve_subscription(
             )));
         }
     };
-    let mut sent_epochs = SentEpochs::default();
+    let mut sent_epochs = SentEpochs::new(&observation);
     let mut send_batch = |(Lsn(after_lsn), Lsn(through_lsn), bytes)| {
         // Read after the records, so that it has their epochs.
-        let lineage = sent_epochs.take_update(storage.table.read().get_committed());
+        let lineage = sent_epochs.take_update(&shared);
         let leader_id = shared.get_leader_id();
         replies
             .send(LogInterval { after_lsn, through_lsn, lineage, leader_id, earlier_age: 0 }, bytes)

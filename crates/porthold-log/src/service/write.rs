@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use porthold_core::{Epoch, Error, LogBatch, Lsn, MAX_ABOVE_LSN, Record, Result};
 use porthold_protocol::log_codec::PacketReader;
-use porthold_protocol::wire::{LogAcknowledgement, LogFragment, LogWrite, LogWriterClaim};
+use porthold_protocol::wire::{
+    LogAcknowledgement, LogFragment, LogLineage, LogWrite, LogWriterClaim,
+};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::Streaming;
@@ -48,10 +50,12 @@ pub(super) async fn serve_writer(
     }
     let mut views = shared.get_consensus()?.view.clone();
     let session = open_session(&shared, &mut views, claim, &observation).await?;
+    // No acknowledgement passes the writer's epoch, so it needs no later one.
+    let lineage = SentEpochs::new(&observation).take_update(&shared);
     let guard = presence.add_stream(session.term, session.epoch);
     tokio::select! {
         outcome = receive_appends(&shared, session, packets, guard) => outcome,
-        outcome = send_acknowledgements(&shared, session, views, &replies) => outcome,
+        outcome = send_acknowledgements(&shared, session, lineage, views, &replies) => outcome,
     }
 }
 
@@ -61,16 +65,13 @@ async fn open_session(
     claim: LogWriterClaim,
     observation: &ClientObservation,
 ) -> Result<Session> {
-    let consensus = shared.get_consensus()?;
-    consensus.wait_for_leadership().await?;
     // A deposed leader could know an older epoch, and would fence the rightful writer.
-    let mut view = shared.read_verified_view().await?;
-    observation.check_history(shared, &view.committed)?;
+    let mut view = observation.read_first_view(shared).await?;
     let term = view.get_leadership()?.term;
     let is_in_term =
         |view: &View| view.leadership.is_some_and(|leadership| leadership.term == term);
     if view.get_epoch() + 1 == claim.epoch {
-        consensus.send_event(Event::OpenEpoch(claim.clone())).await?;
+        shared.get_consensus()?.send_event(Event::OpenEpoch(claim.clone())).await?;
         let changed = views.wait_for(|view| view.get_epoch() >= claim.epoch || !is_in_term(view));
         view = changed.await.map_err(|_| describe_not_leader())?.clone();
     }
@@ -138,10 +139,10 @@ fn validate_batch(batch: &LogBatch) -> Result<Bytes> {
 async fn send_acknowledgements(
     shared: &Shared,
     session: Session,
+    mut lineage: Option<LogLineage>,
     mut views: watch::Receiver<View>,
     replies: &Replies,
 ) -> Result<()> {
-    let mut sent_epochs = SentEpochs::default();
     loop {
         let view = views.borrow_and_update().clone();
         let epoch = view.get_epoch();
@@ -156,7 +157,7 @@ async fn send_acknowledgements(
             durable_lsn,
             is_overloaded: view.is_overloaded,
             is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
-            lineage: sent_epochs.take_update(&view.committed),
+            lineage: lineage.take(),
         };
         replies.send(acknowledgement, Bytes::new()).await?;
         if epoch != session.epoch {

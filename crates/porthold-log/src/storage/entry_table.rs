@@ -8,7 +8,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result, count_skipped_lsns};
 use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
-use porthold_protocol::wire::log_state::Writer;
 use porthold_protocol::wire::log_summary::TermEnd;
 use porthold_protocol::wire::{LogCheckpoint, LogState};
 use prost::Message;
@@ -40,9 +39,9 @@ pub(super) enum Source {
 pub(crate) struct EntryTable {
     /// The state after the last truncated entry.
     checkpoint: LogCheckpoint,
-    /// The state after the last entry known to be committed.
+    /// The state after the last entry known to be committed, without its epochs.
     committed: LogCheckpoint,
-    /// The epochs of `committed`, decoded.
+    /// The epochs of `committed`.
     lineage: Lineage,
     /// The entries after `checkpoint`.
     rows: VecDeque<Row>,
@@ -50,6 +49,8 @@ pub(crate) struct EntryTable {
     effects: BTreeMap<u64, Bytes>,
     /// The length of the gap before the record of each entry that has one.
     gap_lengths: BTreeMap<u64, u64>,
+    /// The epoch id of each entry that starts a restore.
+    restore_ids: BTreeMap<u64, u64>,
     /// The payloads of the last entries: at least those not yet written.
     payloads: VecDeque<Bytes>,
     payload_bytes: u64,
@@ -62,13 +63,16 @@ pub(crate) struct EntryTable {
 
 impl EntryTable {
     pub fn new(checkpoint: LogCheckpoint, cursor: Position) -> Self {
+        let mut committed = checkpoint.clone();
+        committed.state.iter_mut().for_each(|state| state.epochs = Bytes::new());
         Self {
             lineage: decode_epochs(checkpoint.get_epochs()),
-            committed: checkpoint.clone(),
+            committed,
             checkpoint,
             rows: VecDeque::new(),
             effects: BTreeMap::new(),
             gap_lengths: BTreeMap::new(),
+            restore_ids: BTreeMap::new(),
             payloads: VecDeque::new(),
             payload_bytes: 0,
             segments: BTreeMap::new(),
@@ -87,6 +91,12 @@ impl EntryTable {
 
     pub fn get_lineage(&self) -> &Lineage {
         &self.lineage
+    }
+
+    /// Returns the epoch id of the last restore, which may not be committed, or 0.
+    pub fn find_last_restore_id(&self) -> u64 {
+        let uncommitted = self.restore_ids.range(self.committed.index + 1..).next_back();
+        uncommitted.map_or(self.committed.get_restore_id().0, |(_, id)| *id)
     }
 
     pub fn get_cursor(&self) -> Position {
@@ -223,6 +233,7 @@ impl EntryTable {
         while self.get_last_index() >= frame.index {
             self.effects.remove(&self.get_last_index());
             self.gap_lengths.remove(&self.get_last_index());
+            self.restore_ids.remove(&self.get_last_index());
             self.rows.pop_back();
             if let Some(payload) = self.payloads.pop_back() {
                 self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
@@ -230,6 +241,11 @@ impl EntryTable {
         }
         if !frame.effects.is_empty() {
             self.effects.insert(frame.index, Bytes::copy_from_slice(frame.effects));
+            if let Ok(LogState { writer: Some(writer), .. }) = LogState::decode(frame.effects)
+                && let Some(gap) = writer.get_gap()
+            {
+                self.restore_ids.insert(frame.index, gap.epoch_id);
+            }
         }
         let gap_length = count_skipped_lsns(frame.payload);
         if gap_length > 0 {
@@ -264,10 +280,12 @@ impl EntryTable {
     pub fn commit_through(&mut self, index: u64) {
         if index > self.committed.index {
             let committed = std::mem::take(&mut self.committed);
-            let has_effects = self.effects.range(committed.index + 1..=index).next().is_some();
-            self.committed = self.advance_checkpoint(committed, index);
-            if has_effects {
-                self.lineage = decode_epochs(self.committed.get_epochs());
+            let mut epochs = Vec::new();
+            self.committed = self.advance_checkpoint(committed, index, |epoch| epochs.push(epoch));
+            if !epochs.is_empty() {
+                let lineage = self.lineage.with_lineage(&Lineage::from_iter(epochs));
+                self.lineage =
+                    drop_unreadable_epochs(&lineage, &self.committed, self.checkpoint.end_lsn);
             }
         }
     }
@@ -282,8 +300,13 @@ impl EntryTable {
     ) -> Option<(LogCheckpoint, Position)> {
         let index = self.find_last_index_through(lsn).min(applied_index);
         let start = (index > self.checkpoint.index).then(|| self.get_row(index).frame_end)?;
-        (start.get_segment() > *self.segments.first_key_value()?.0)
-            .then(|| (self.advance_checkpoint(self.checkpoint.clone(), index), start))
+        (start.get_segment() > *self.segments.first_key_value()?.0).then(|| {
+            let mut checkpoint = self.advance_checkpoint(self.checkpoint.clone(), index, drop);
+            let lineage = self.lineage.keep_through(Lsn(checkpoint.end_lsn));
+            let lineage = drop_unreadable_epochs(&lineage, &checkpoint, checkpoint.end_lsn);
+            checkpoint.state.get_or_insert_default().epochs = encode_epochs(&lineage);
+            (checkpoint, start)
+        })
     }
 
     /// Applies a result of [`Self::plan_truncation`], unless a snapshot has overtaken it. Returns
@@ -297,6 +320,7 @@ impl EntryTable {
             }
             self.effects = self.effects.split_off(&(checkpoint.index + 1));
             self.gap_lengths = self.gap_lengths.split_off(&(checkpoint.index + 1));
+            self.restore_ids = self.restore_ids.split_off(&(checkpoint.index + 1));
             self.checkpoint = checkpoint;
         }
         let retained = self.segments.split_off(&start.get_segment());
@@ -326,31 +350,24 @@ impl EntryTable {
         self.checkpoint.index + row_count as u64
     }
 
-    /// Returns the epochs of `state` with that of `writer`, and without the oldest unreadable ones.
-    fn add_epoch(&self, state: &LogState, writer: &Writer) -> Bytes {
-        let id = EpochId(writer.claim.as_ref().map_or(0, |claim| claim.epoch_id));
-        if id == EpochId::default() {
-            return state.epochs.clone();
-        }
-        let epoch = EpochStart { after_lsn: Lsn(writer.previous_end_lsn), id };
-        let lineage = decode_epochs(&state.epochs).with_epoch(epoch);
-        let epochs = lineage.epochs();
-        let horizon = match Record::decode(&state.retention_record) {
-            Ok((Record::Retention(retention), _)) => retention.horizon,
-            _ => Lsn(0),
-        };
-        let readable_lsn = horizon.min(Lsn(self.checkpoint.end_lsn));
-        let old_count = epochs.partition_point(|epoch| epoch.after_lsn < readable_lsn);
-        encode_epochs(&epochs[old_count.saturating_sub(KEPT_OLD_EPOCHS)..])
-    }
-
-    fn advance_checkpoint(&self, mut checkpoint: LogCheckpoint, index: u64) -> LogCheckpoint {
+    /// Applies the entries through `index`, and passes their epochs to `add_epoch`.
+    fn advance_checkpoint(
+        &self,
+        mut checkpoint: LogCheckpoint,
+        index: u64,
+        mut add_epoch: impl FnMut(EpochStart),
+    ) -> LogCheckpoint {
         for (_, effects) in self.effects.range(checkpoint.index + 1..=index) {
             let effects = LogState::decode(&effects[..]).expect("effects are checked on entry");
             let state = checkpoint.state.get_or_insert_default();
             if let Some(writer) = effects.writer {
-                state.epochs = self.add_epoch(state, &writer);
                 state.gaps.extend(writer.get_gap());
+                let restore_id = EpochId(state.gaps.last().map_or(0, |gap| gap.epoch_id));
+                // The epochs of version 1 have no id.
+                if let Some(claim) = writer.claim.as_ref().filter(|claim| claim.epoch_id != 0) {
+                    let id = EpochId(claim.epoch_id).with_restore(restore_id);
+                    add_epoch(EpochStart { after_lsn: Lsn(writer.previous_end_lsn), id });
+                }
                 state.writer = Some(writer);
             }
             if !effects.retention_record.is_empty() {
@@ -360,4 +377,19 @@ impl EntryTable {
         let Row { term, end_lsn, .. } = self.get_row(index);
         LogCheckpoint { index, term, end_lsn, state: checkpoint.state }
     }
+}
+
+/// Returns `lineage` without most epochs below both `start_lsn` and the horizon of `checkpoint`.
+fn drop_unreadable_epochs(
+    lineage: &Lineage,
+    checkpoint: &LogCheckpoint,
+    start_lsn: u64,
+) -> Lineage {
+    let record = checkpoint.state.as_ref().map(|state| Record::decode(&state.retention_record));
+    let horizon = match record {
+        Some(Ok((Record::Retention(retention), _))) => retention.horizon,
+        _ => Lsn(0),
+    };
+    let readable_count = lineage.keep_from(horizon.min(Lsn(start_lsn))).count_epochs();
+    lineage.keep_last(readable_count + KEPT_OLD_EPOCHS)
 }

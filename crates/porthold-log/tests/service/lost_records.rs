@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_client::LogClient;
-use porthold_core::{Epoch, LogService, Lsn};
+use porthold_core::{Epoch, Error, LogService, Lsn, Result};
 use porthold_protocol::{AdminCommand, NodeState};
 use tempfile::TempDir;
 use tokio::time::timeout;
@@ -68,6 +68,12 @@ async fn wait_until_majority_fails(cluster: &TestCluster) {
     let has_failed = |index: &usize| cluster.get_status(*index).state == NodeState::Failed;
     wait_until("a majority fails", || (0..NODE_COUNT).filter(has_failed).count() >= 2).await;
     assert_refuses_service(cluster, &[]).await;
+}
+
+#[track_caller]
+fn assert_diverged<T>(result: Result<T>) {
+    let result = result.map(drop);
+    assert!(matches!(result, Err(Error::Diverged(_))), "{result:?}");
 }
 
 /// Writes other commits on a log that has only the first 100, until it is longer than before.
@@ -195,30 +201,108 @@ async fn recovery_of_a_majority_waits_for_every_page_node_and_refuses_if_one_is_
 async fn a_compute_that_reports_a_later_lsn_after_recovery_stops_the_log() {
     let mut fixture = Fixture::start().await;
     fixture.history.write_commits(100).await;
-    let compute = fixture.cluster.connect("replica-0");
+    let [compute, late_compute] =
+        ["replica-0", "replica-1"].map(|name| fixture.cluster.connect(name));
     compute.read_status(create_deadline()).await.unwrap();
+    late_compute.read_status(create_deadline()).await.unwrap();
     let (mut cluster, _) = fixture.restore_old_disks().await;
     cluster.start_all().await;
     cluster.wait_until_running().await;
-    tokio::select! {
-        status = compute.read_status(create_deadline() + TIMEOUT) => panic!("{status:?}"),
-        () = wait_until_majority_fails(&cluster) => {}
+    assert_diverged(compute.read_status(create_deadline()).await);
+    wait_until_majority_fails(&cluster).await;
+    // The failed nodes still refuse a compute that comes later.
+    assert_diverged(late_compute.read_status(create_deadline()).await);
+}
+
+#[tokio::test]
+async fn a_compute_is_refused_by_nodes_that_cannot_recover_what_it_has_seen() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let compute = fixture.cluster.connect("replica-0");
+    compute.read_status(create_deadline()).await.unwrap();
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.options.observation_timeout = 10 * TIMEOUT;
+    cluster.start_all().await;
+    assert_diverged(compute.read_status(create_deadline()).await);
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+}
+
+/// Opens epoch 2 after a gap that is shorter than the lost history.
+async fn open_after_short_gap(cluster: &TestCluster, backup_lsn: Lsn) -> History {
+    let (log, above_lsn) = (cluster.connect("restore"), Lsn(backup_lsn.0 + 100));
+    let identity = create_identity("restore");
+    let writer =
+        log.open_writer_above(Epoch(1), identity, backup_lsn, above_lsn, create_deadline());
+    History::resume(writer.await.unwrap())
+}
+
+#[tokio::test]
+async fn observers_from_before_a_deliberate_restore_never_stop_the_log() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let (lost_lsn, backup_lsn) = (fixture.history.get_end_lsn(), fixture.backup_lsn);
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("last-record");
+    let running = fixture.cluster.connect("replica-0").with_observation_file(directory.path());
+    running.read_status(create_deadline()).await.unwrap();
+    let lost_position = running.get_lineage().locate(lost_lsn).unwrap();
+    let read_file = || std::fs::read(&path).unwrap_or_default();
+    wait_until("the position is saved", || !read_file().is_empty()).await;
+    let saved_bytes = read_file();
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.start_all().await;
+    let mut history = open_after_short_gap(&cluster, backup_lsn).await;
+    let page_node = cluster.connect("page-0");
+    page_node.report_durable_position("page-0", lost_position);
+
+    // The new history ends below `lost_lsn`, and then above it.
+    for commit_count in [1, 300] {
+        history.write_commits(commit_count).await;
+        assert_diverged(running.read_status(create_deadline()).await);
+        cluster.stop_all().await;
+        cluster.options.observation_timeout = REFUSAL_PERIOD;
+        cluster.start_all().await;
+        std::fs::write(&path, &saved_bytes).unwrap();
+        let restarted = cluster.connect("primary").with_observation_file(directory.path());
+        let end_lsn = restarted.read_status(create_deadline()).await.unwrap().end_lsn;
+        assert_eq!(end_lsn, history.get_end_lsn());
+        assert!(restarted.get_lineage().contradicts(lost_position));
+        history.write_commits(1).await;
+        history.check_log(&restarted, end_lsn).await;
+        cluster.wait_until_running().await;
     }
+}
+
+#[tokio::test]
+async fn old_disks_from_after_a_deliberate_restore_are_refused() {
+    let Fixture { mut cluster, history, backup_lsn, .. } = Fixture::start().await;
+    drop(history);
+    let mut history = open_after_short_gap(&cluster, backup_lsn).await;
+    cluster.stop_all().await;
+    let backups = [0, 1, 2].map(|index| cluster.save_disk(index));
+    cluster.start_all().await;
+    let compute = cluster.connect("replica-0");
+    history.open_next_epoch(&compute).await;
+    let (mut cluster, _) =
+        Fixture { cluster, history, backups, backup_lsn }.restore_old_disks().await;
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+    assert_diverged(compute.read_status(create_deadline()).await);
+    wait_until_majority_fails(&cluster).await;
 }
 
 #[tokio::test]
 async fn a_subscriber_of_the_lost_history_gets_no_record_of_a_longer_new_one() {
     let mut fixture = Fixture::start().await;
     fixture.history.write_commits(100).await;
-    let mut batches = fixture.cluster.connect("replica-0").subscribe(Lsn(0));
+    let compute = fixture.cluster.connect("replica-0");
+    let mut batches = compute.subscribe(Lsn(0));
     fixture.history.check_stream(&mut batches, Lsn(0)).await;
     let (mut cluster, _) = fixture.restore_old_disks().await;
     cluster.start_all().await;
     write_new_history(&cluster).await;
-    tokio::select! {
-        batch = batches.next() => panic!("{:?}", batch.map(|batch| batch.map(drop))),
-        () = wait_until_majority_fails(&cluster) => {}
-    }
+    assert_diverged(timeout(TIMEOUT, batches.next()).await.unwrap().unwrap());
+    wait_until_majority_fails(&cluster).await;
 }
 
 #[tokio::test]

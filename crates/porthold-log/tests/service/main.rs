@@ -6,6 +6,7 @@ mod failover;
 mod history;
 mod id_backups;
 mod lost_records;
+mod many_epochs;
 mod page_index;
 mod page_sets;
 mod priorities;

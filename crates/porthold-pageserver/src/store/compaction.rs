@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use porthold_core::{Lsn, Result};
+use porthold_core::{Error, Lsn, Result};
 
 use super::discards::Discards;
 use super::merge::{RunSummary, choose_merge, merge_entries};
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_MEMTABLES, Store};
+use super::{MAX_MEMTABLES, Store, join_lineages};
 
 impl Store {
     /// Makes the oldest memtable durable, freezing it first if it is the only one.
@@ -70,6 +70,8 @@ impl Store {
     }
 
     pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<()> {
+        let lineage = join_lineages(inputs)
+            .map_err(|lsn| Error::Corrupt(format!("the runs mix two histories at lsn={lsn}")))?;
         let mut discards = Discards::default();
         inputs.iter().for_each(|run| discards.append(&run.index.discards));
         let plan = RunPlan {
@@ -77,7 +79,7 @@ impl Store {
             end_lsn: inputs[inputs.len() - 1].index.end_lsn,
             // An input may have been installed, with a higher horizon, since `horizon` was read.
             horizon: inputs.iter().map(|run| run.index.horizon).fold(horizon, Lsn::max),
-            lineage: &inputs[inputs.len() - 1].index.lineage,
+            lineage: &lineage,
             max_page_count: inputs.iter().map(|run| run.index.page_count).sum(),
             discards: &discards,
         };

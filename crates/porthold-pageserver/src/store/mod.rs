@@ -26,7 +26,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
 use porthold_core::{
-    DatabaseId, EpochId, Error, Lineage, Lsn, PageId, PageImage, Result, ShardBatch, ShardEntry,
+    DatabaseId, EpochId, Error, Lineage, LogPosition, Lsn, PageId, PageImage, Result, ShardBatch,
+    ShardEntry,
 };
 use porthold_protocol::log_codec::decode_epochs;
 use porthold_protocol::page_reads::Progress;
@@ -70,6 +71,20 @@ impl Layers {
     }
 }
 
+/// Joins the lineages of adjacent `runs`, or returns the LSN at which two of them disagree.
+fn join_lineages(runs: &[Arc<Run>]) -> Result<Lineage, Lsn> {
+    let Some((first, later_runs)) = runs.split_first() else { return Ok(decode_epochs(&[])) };
+    later_runs.iter().try_fold(first.index.lineage.clone(), |joined, run| {
+        let (lineage, start_lsn) = (&run.index.lineage, run.index.start_lsn);
+        match lineage.locate(start_lsn) {
+            Some(start) if joined.contradicts(start) => Err(start_lsn),
+            Some(_) => Ok(joined.with_lineage(&lineage.keep_from(start_lsn))),
+            // The log had forgotten the earlier epochs, so they are below the horizon.
+            None => Ok(lineage.clone()),
+        }
+    })
+}
+
 /// What [`Store::apply_batch`] did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Applied {
@@ -103,17 +118,12 @@ impl Store {
         let runs = directory.load_chain()?;
         let durable_lsn = runs.last().map_or(Lsn(0), |run| run.index.end_lsn);
         let horizon = runs.iter().map(|run| run.index.horizon.0).max().unwrap_or(0);
-        let lineage =
-            runs.last().map_or_else(|| decode_epochs(&[]), |run| run.index.lineage.clone());
-        let is_foreign = |run: &&Arc<Run>| {
-            run.index.lineage.locate(run.index.end_lsn).is_some_and(|end| lineage.contradicts(end))
-        };
-        if let Some(run) = runs.iter().find(is_foreign) {
-            let (path, lsn) = (path.display(), run.index.end_lsn);
-            return Err(Error::Invalid(format!(
+        let lineage = join_lineages(&runs).map_err(|lsn| {
+            let path = path.display();
+            Error::Invalid(format!(
                 "{path} mixes two histories at lsn={lsn}: empty it, to rebuild it"
-            )));
-        }
+            ))
+        })?;
         let memtables = vec![Arc::new(Memtable::new(durable_lsn))];
         Ok(Self {
             cluster,
@@ -147,20 +157,33 @@ impl Store {
         self.layers.read().lineage.find_epoch_id(lsn)
     }
 
-    /// Adopts the log's `lineage`, which must reach the applied LSN and the next batch.
+    /// Returns the position of the end of the runs.
+    pub fn get_durable_position(&self) -> LogPosition {
+        let layers = self.layers.read();
+        let end = layers.runs.last().and_then(|run| run.index.lineage.locate(run.index.end_lsn));
+        end.unwrap_or_default()
+    }
+
+    /// Adopts the new epochs of the log's `lineage`, which must reach the next batch.
     ///
-    /// Fails with `Diverged` if the store holds another history.
+    /// Fails with `Diverged` if the store holds another history, and with `TooOld` if `lineage`
+    /// starts after the applied LSN.
     pub fn follow_lineage(&self, lineage: Lineage) -> Result<()> {
         let layers = self.layers.read().clone();
-        if lineage == layers.lineage || lineage.epochs().is_empty() {
+        let own_last = layers.lineage.get_last_epoch();
+        if lineage.is_empty() || lineage.get_last_epoch() == own_last {
             return Ok(());
         }
         let lsn = layers.get_active().get_end_lsn();
-        if !layers.lineage.locate(lsn).is_some_and(|position| lineage.contains(position)) {
+        if lineage.find_epoch_id(lsn)? != layers.lineage.find_epoch_id(lsn)? {
             return Err(Error::Diverged(format!(
                 "this node has other records at or below lsn={lsn}"
             )));
         }
+        let new_epochs = lineage.keep_from(own_last.map_or(lsn, |epoch| epoch.after_lsn.max(lsn)));
+        // Reads need the epochs from the horizon on, and flushes those of the memtables.
+        let oldest_lsn = layers.memtables[0].start_lsn.min(Lsn(self.horizon.load(Relaxed)));
+        let lineage = layers.lineage.with_lineage(&new_epochs).keep_from(oldest_lsn);
         Arc::make_mut(&mut self.layers.write()).lineage = lineage;
         Ok(())
     }

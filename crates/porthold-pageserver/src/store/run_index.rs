@@ -29,7 +29,7 @@ pub(super) struct RunIndex {
     pub end_lsn: Lsn,
     /// Versions below this LSN may have been folded. At most `end_lsn`.
     pub horizon: Lsn,
-    /// The history through `end_lsn` (invariant 12).
+    /// The epochs from `start_lsn`, or from `horizon` in the first run, to `end_lsn` (invariant 12).
     pub lineage: Lineage,
     pub page_count: u64,
     /// The size of each page's first entry, summed: an estimate of the run's size once folded.
@@ -49,7 +49,7 @@ impl RunIndex {
 
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::new();
-        let epochs = encode_epochs(self.lineage.epochs());
+        let epochs = encode_epochs(&self.lineage);
         output.put_u32_le(epochs.len() as u32);
         output.put_slice(&epochs);
         output.put_u32_le(self.shard);

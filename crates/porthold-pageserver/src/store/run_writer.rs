@@ -37,19 +37,16 @@ impl<'a> RunWriter<'a> {
         let mut file = directory.create_file()?;
         file.append(&RUN_FORMAT.encode_header(directory.identity.database))?;
         let horizon = plan.horizon.min(plan.end_lsn);
+        // A later run keeps the epoch of its start, which proves that it continues the one before.
+        let oldest_lsn = if plan.start_lsn == Lsn(0) { horizon } else { plan.start_lsn };
+        let lineage = plan.lineage.keep_through(plan.end_lsn).keep_from(oldest_lsn);
         let index = RunIndex {
             shard: directory.identity.shard,
             shard_count: directory.identity.shard_count,
             start_lsn: plan.start_lsn,
             end_lsn: plan.end_lsn,
             horizon,
-            lineage: plan
-                .lineage
-                .epochs()
-                .iter()
-                .copied()
-                .filter(|epoch| epoch.after_lsn < plan.end_lsn)
-                .collect(),
+            lineage: Lineage::from_iter(lineage.list_epochs()),
             page_count: 0,
             folded_bytes: 0,
             block_keys: Vec::new(),

@@ -11,6 +11,7 @@ mod faults;
 mod fixture;
 mod late_attempts;
 mod lifecycle;
+mod many_epochs;
 mod prewarm;
 mod readiness;
 mod relays;

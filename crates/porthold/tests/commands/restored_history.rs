@@ -237,3 +237,38 @@ fn commits_without_page_nodes_only_after_skip_page_nodes() {
     workspace.run("fault start");
     assert_eq!([ACCOUNT, 8].map(|page| workspace.read_number("primary", page)), [100, b'x'.into()]);
 }
+
+/// Returns a read at the lost `lsn`, which each of `replicas` has cached.
+fn cache_lost_balance(workspace: &Workspace, replicas: &[&str], lsn: u64) -> String {
+    let read = format!("PAGE.READ AT {lsn} TIMEOUT 3000 FORMAT I64 {ACCOUNT} 0 8");
+    for name in replicas {
+        assert_eq!(parse_slice(&retry_until_ok(|| workspace.call(name, &read))), 1000);
+    }
+    read
+}
+
+fn wait_until_stopped(workspace: &Workspace, name: &str, read: &str) {
+    retry_until_ok(|| match workspace.call(name, read) {
+        Err(error) if error.contains("has stopped") && error.contains("another history") => Ok(()),
+        reply => Err(format!("{name}: {reply:?}")),
+    });
+}
+
+#[test]
+fn stops_every_running_compute_that_finds_unmarked_old_disks() {
+    let (workspace, lsn) = start_history_to_lose(2);
+    let read = cache_lost_balance(&workspace, &["replica-0", "replica-1"], lsn);
+    workspace.run("fault pause replica-0 replica-1");
+    workspace.run(&format!("fault kill {CORE_NODES}"));
+    copy_disks(&workspace, CORE_NODES, "old", DATA);
+    workspace.run(&format!("fault start {CORE_NODES}"));
+    workspace.commit_addition("primary", ACCOUNT, 5);
+    extend_log(&workspace, lsn);
+
+    workspace.run("fault resume replica-0");
+    wait_until_stopped(&workspace, "replica-0", &read);
+    let has_failed = |name: &&str| fetch_status(&workspace, name)["state"] == "failed";
+    wait_until(|| LOG_NODES.split(' ').filter(has_failed).count() >= 2);
+    workspace.run("fault resume replica-1");
+    wait_until_stopped(&workspace, "replica-1", &read);
+}
