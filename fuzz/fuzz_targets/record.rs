@@ -4,16 +4,17 @@
 
 use libfuzzer_sys::fuzz_target;
 use porthold_core::{
-    LogBatch, Lsn, PAGE_SIZE, PatchRedo, PatchView, Record, Redo, compute_checksum, encode_epoch,
-    encode_outcome, encode_retention,
+    LogBatch, Lsn, PAGE_SIZE, PatchRedo, PatchView, Record, Redo, compute_checksum,
+    count_skipped_lsns, encode_epoch_after_gap, encode_outcome, encode_retention,
 };
 
 fn check_batch(bytes: Vec<u8>) {
     let batch = LogBatch { start_lsn: Lsn(0), bytes: bytes.into() };
+    let gap_length = count_skipped_lsns(&batch.bytes);
     let mut encoded = Vec::new();
     for (lsn, record) in batch.records().flatten() {
         match record {
-            Record::Epoch(epoch) => encode_epoch(&mut encoded, epoch),
+            Record::Epoch(epoch) => encode_epoch_after_gap(&mut encoded, epoch, gap_length),
             Record::Retention(retention) => encode_retention(&mut encoded, &retention),
             Record::Commit(commit) => {
                 let discards: Vec<_> = commit.discards().collect();
@@ -24,7 +25,7 @@ fn check_batch(bytes: Vec<u8>) {
                 encode_outcome(&mut encoded, commit.outcome, &discards, pages)
             }
         };
-        assert_eq!(encoded, batch.bytes[..lsn.0 as usize]);
+        assert_eq!(encoded, batch.bytes[..(lsn.0 - gap_length) as usize]);
     }
 }
 

@@ -74,7 +74,8 @@ impl CatchUp {
             return Some(PageSetReply::Unavailable);
         };
         let _closed_gate = self.gate.close();
-        let factor = 1.0 + ((through_lsn.0 - after_lsn.0) / BYTES_PER_TIMEOUT) as f64;
+        let log_bytes = self.shared.upgrade()?.gaps.lock().count_log_bytes(after_lsn, through_lsn);
+        let factor = 1.0 + (log_bytes / BYTES_PER_TIMEOUT) as f64;
         let deadline = Deadline::now() + REQUEST_TIMEOUT.mul_f64(factor).min(MAX_REQUEST_TIMEOUT);
         Some(match log.read_compact_changed_pages(after_lsn, through_lsn, deadline).await {
             Ok(set) if set.through_lsn == through_lsn && set.after_lsn < through_lsn => {

@@ -63,17 +63,9 @@ impl DataDirectory {
         create: bool,
     ) -> Result<Self> {
         let name = &node.name;
-        let refuse =
-            |text: String| Error::Invalid(format!("data directory {} {text}", path.display()));
+        let refuse = |text: String| describe_refusal(path, &text);
         fs::create_dir_all(path).describe("create", path)?;
-        let lock = try_lock_directory(path)?
-            .ok_or_else(|| refuse("is in use by another process".into()))?;
-        let identity_path = path.join(IDENTITY_FILE);
-        let owner = match fs::read(&identity_path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            bytes => decode_identity(&bytes.describe("read", &identity_path)?)
-                .map_err(|error| refuse(format!("is unreadable: {}", Error::from(error))))?,
-        };
+        let (lock, owner) = (lock_directory(path)?, read_owner(path)?);
         if let Some((actual_database, actual_name)) = &owner {
             if *actual_database != database {
                 return Err(refuse(format!(
@@ -87,7 +79,7 @@ impl DataDirectory {
         }
         let has_data = has_role_files(path);
         // The identity file is written first. A cold start would delete these files unread.
-        if has_data && node.role.is_compute() && !identity_path.exists() {
+        if has_data && node.role.is_compute() && !path.join(IDENTITY_FILE).exists() {
             return Err(refuse(format!(
                 "is not a node's directory: it holds {ROLE_DIRECTORY:?} but not {IDENTITY_FILE:?}"
             )));
@@ -146,6 +138,52 @@ impl DataDirectory {
         sync_parent(&role_directory)?;
         sync_parent(&fs::canonicalize(&self.path).describe("resolve", &self.path)?)?;
         Ok(role_directory)
+    }
+}
+
+/// The locked directory of a stopped node, of any database. Dropping it releases the lock.
+#[derive(Debug)]
+pub struct StoppedDirectory {
+    /// The database that the directory belongs to.
+    pub database: DatabaseId,
+    /// The node that the directory belongs to.
+    pub node_name: String,
+    /// The subdirectory of the role's own files.
+    pub role_path: PathBuf,
+    _lock: File,
+}
+
+impl StoppedDirectory {
+    /// Locks the directory `path`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is in use, or is not a node's directory.
+    pub fn lock(path: &Path) -> Result<Self> {
+        let owner = if path.is_dir() { read_owner(path)? } else { None };
+        let reason = format!("is not a node's directory: it has no valid {IDENTITY_FILE:?} file");
+        let (database, node_name) = owner.ok_or_else(|| describe_refusal(path, &reason))?;
+        let role_path = path.join(ROLE_DIRECTORY);
+        Ok(Self { database, node_name, role_path, _lock: lock_directory(path)? })
+    }
+}
+
+fn describe_refusal(path: &Path, reason: &str) -> Error {
+    Error::Invalid(format!("data directory {} {reason}", path.display()))
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    try_lock_directory(path)?.ok_or_else(|| describe_refusal(path, "is in use by another process"))
+}
+
+/// Returns the database and the node name in the identity file of the node directory `path`.
+fn read_owner(path: &Path) -> Result<Option<(DatabaseId, String)>> {
+    let identity_path = path.join(IDENTITY_FILE);
+    match fs::read(&identity_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => decode_identity(&bytes.describe("read", &identity_path)?).map_err(|error| {
+            describe_refusal(path, &format!("is unreadable: {}", Error::from(error)))
+        }),
     }
 }
 

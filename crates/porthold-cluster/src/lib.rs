@@ -24,7 +24,7 @@ mod supervisor_client;
 
 pub use backup::{ExportSummary, ImportFile, Manifest, TransferProgress};
 pub use cluster::{Cluster, write_cluster_file};
-pub use data_directory::{DataDirectory, RebuildMarker};
+pub use data_directory::{DataDirectory, RebuildMarker, StoppedDirectory};
 pub use error::{Error, Result};
 pub use fault::{Fault, FaultAction};
 pub use files::write_file;

@@ -43,7 +43,9 @@ impl Compute {
         add_metric("is_primary", status.is_primary.into());
         add_metric("is_stale", (!shared.is_fresh()).into());
         add_metric("epoch", status.log.epoch.0);
-        add_metric("replay_lag_bytes", status.log.end_lsn.0.saturating_sub(status.visible_lsn.0));
+        let lag_bytes =
+            shared.log.get_lineage().gaps().count_log_bytes(status.visible_lsn, status.log.end_lsn);
+        add_metric("replay_lag_bytes", lag_bytes);
         add_metric("retention_horizon_lsn", status.log.retention.horizon.0);
         add_metric("pins", status.log.retention.pins.len() as u64);
         // A large commit can hold the lock for a second, and a status request must not wait.

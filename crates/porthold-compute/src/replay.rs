@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_cache::CacheWriter;
-use porthold_core::{Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention};
+use porthold_core::{
+    Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention,
+    count_skipped_lsns,
+};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
@@ -128,7 +131,11 @@ impl Replayer {
             }
             self.apply_changes(&changes, end_lsn).await?;
             changes.clear();
-            self.publish(retention, |writer| writer.publish(end_lsn));
+            // A skip restarts the last-written index, whose bounds a gap would make coarse.
+            let has_gap = count_skipped_lsns(&batch.bytes) > 0;
+            let raise_visible_lsn =
+                if has_gap { CacheWriter::skip_to } else { CacheWriter::publish };
+            self.publish(retention, |writer| raise_visible_lsn(writer, end_lsn));
             self.commit_lsn = commit_lsn;
             self.shared.counters.applied_commits.fetch_add(commit_count, Ordering::Relaxed);
             chunk_count += 1;

@@ -10,6 +10,7 @@ mod maintenance;
 mod node;
 mod observations;
 mod options;
+mod restore;
 mod retention_clock;
 mod service;
 mod shared;
@@ -17,5 +18,6 @@ mod storage;
 
 pub use node::{start_node, start_node_with_options};
 pub use options::LogOptions;
+pub use restore::RestoredDisk;
 #[doc(hidden)]
 pub use storage::fuzz_file_parsers;

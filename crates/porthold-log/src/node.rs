@@ -141,7 +141,7 @@ async fn run_node(
 ) -> Result<()> {
     let storage = porthold_net::run_blocking(|| load_storage(directory, manifest)).await?;
     shared.storage.get_or_init(|| storage);
-    let disk = consensus::recover(shared).await?;
+    let (disk, restore_gap) = consensus::recover(shared).await?;
     let interval = shared.options.maintenance_interval;
     let mut maintenance = Maintenance::default();
     shared.spawn_periodic("log-maintenance", interval, move |shared, storage| {
@@ -155,7 +155,7 @@ async fn run_node(
     let is_leader = || shared.get_leader_id() == shared.id;
     let pacing = shared.transport.pace_egress(peer_addresses, is_leader);
     tokio::try_join!(
-        consensus::run_driver(shared, disk),
+        consensus::run_driver(shared, disk, restore_gap),
         progress,
         service::wake_subscribers(shared),
         pacing.map(Ok)
@@ -192,6 +192,9 @@ impl Node for LogNode {
             let table = storage.table.read();
             lsn = Lsn(table.get_committed().end_lsn);
             values.push(("log_start_lsn", table.get_checkpoint().end_lsn));
+            let gap = table.get_committed().get_gaps().last();
+            values.push(("log_gap_after_lsn", gap.map_or(0, |gap| gap.after_lsn)));
+            values.push(("log_gap_through_lsn", gap.map_or(0, |gap| gap.through_lsn)));
             values.push(("log_entries_total", table.get_committed().index));
             values.push(("log_segments", table.count_segments() as u64));
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use porthold_core::{
     ChangedPages, CommitIdEntry, Epoch, Error, LogBatch, Lsn, PageId, PageRange, PageRecord,
-    Record, Result, Retention,
+    Record, Result, Retention, count_skipped_lsns,
 };
 
 /// Every record ever appended. Truncation only hides records from clients of the log, so that the
@@ -46,9 +46,10 @@ impl History {
                 self.end_lsn()
             )));
         }
+        let base_lsn = batch.start_lsn.0 + count_skipped_lsns(&batch.bytes);
         for (lsn, record) in batch.records().collect::<Result<Vec<_>>>()? {
             let [start, end] =
-                [self.end_lsn(), lsn].map(|lsn| (lsn.0 - batch.start_lsn.0) as usize);
+                [self.end_lsn(), lsn].map(|lsn| lsn.0.saturating_sub(base_lsn) as usize);
             self.records.push((lsn, batch.bytes.slice(start..end)));
             match record {
                 Record::Epoch(epoch) => self.epoch = epoch,
@@ -66,11 +67,13 @@ impl History {
         Ok(())
     }
 
-    /// Returns up to `max_records` records in `(start_lsn, through_lsn]`.
+    /// Returns up to `max_records` records in `(start_lsn, through_lsn]`. One with a gap is alone.
     pub fn read_batch(&self, start_lsn: Lsn, through_lsn: Lsn, max_records: usize) -> LogBatch {
         let records = select_interval(&self.records, start_lsn, through_lsn).iter();
         let parts: Vec<&[u8]> = records.take(max_records).map(|(_, bytes)| &bytes[..]).collect();
-        LogBatch { start_lsn, bytes: parts.concat().into() }
+        let gap_index = parts.iter().position(|bytes| count_skipped_lsns(bytes) > 0);
+        let count = gap_index.map_or(parts.len(), |index| index.max(1));
+        LogBatch { start_lsn, bytes: parts[..count].concat().into() }
     }
 
     pub fn get_retention(&self, lsn: Lsn) -> Retention {

@@ -5,9 +5,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use porthold_core::{
-    Change, CommitId, Epoch, EpochId, EpochStart, Error, Lineage, LogBatch, LogStatus, Lsn,
+    Change, CommitId, Epoch, EpochId, EpochStart, Error, Lineage, LogBatch, LogStatus, Lsn, LsnGap,
     PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record,
-    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_retention,
+    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_epoch_after_gap,
+    encode_retention,
 };
 
 use crate::history::History;
@@ -161,10 +162,13 @@ impl MemoryLog {
         let restored = self.state.modify(|state| {
             state.is_replaced = true;
             let mut history = History::default();
-            let records = state.history.read_batch(Lsn(0), lsn, usize::MAX);
-            history.append(&records).expect("the records were validated");
-            let end_lsn = history.end_lsn();
-            let lineage = state.lineage.keep_through(end_lsn).with_gaps(Default::default());
+            let end_lsn = state.history.round_down(lsn);
+            while history.end_lsn() < end_lsn {
+                let records = state.history.read_batch(history.end_lsn(), end_lsn, usize::MAX);
+                history.append(&records).expect("the records were validated");
+            }
+            let gaps = state.lineage.gaps().as_slice().iter().filter(|gap| gap.after_lsn < end_lsn);
+            let lineage = state.lineage.keep_through(end_lsn).with_gaps(gaps.copied().collect());
             LogState {
                 options: state.options,
                 start_lsn: state.start_lsn.min(end_lsn),
@@ -177,6 +181,23 @@ impl MemoryLog {
             }
         });
         Self { state: Arc::new(Monitor::new(restored)), gates: Arc::default() }
+    }
+
+    /// As [`Self::restore`], followed by `porthold mark-restored`: a new epoch starts above
+    /// `above_lsn`, which is at most [`MAX_ABOVE_LSN`](porthold_core::MAX_ABOVE_LSN), after a gap.
+    #[must_use]
+    pub fn restore_above(&self, lsn: Lsn, above_lsn: Lsn) -> Self {
+        let restored = self.restore(lsn);
+        restored.state.modify(|state| {
+            let (after_lsn, epoch) = (state.history.end_lsn(), Epoch(state.history.epoch.0 + 1));
+            let through_lsn = above_lsn.max(after_lsn);
+            let gap = LsnGap { after_lsn, restored_lsn: after_lsn, through_lsn };
+            let gaps = state.lineage.gaps().as_slice().iter().copied().chain([gap]).collect();
+            state.lineage = state.lineage.clone().with_gaps(gaps);
+            let skipped_count = through_lsn.0 - after_lsn.0;
+            state.append_record(|output| encode_epoch_after_gap(output, epoch, skipped_count));
+        });
+        restored
     }
 
     /// Returns the gates of this connection.
@@ -209,6 +230,7 @@ impl MemoryLog {
     }
 
     /// Returns the records from the boundary `start_lsn` through `through_lsn`, truncated or not.
+    /// The batch ends early at the gap of a restore.
     pub fn read_records(&self, start_lsn: Lsn, through_lsn: Lsn) -> LogBatch {
         self.state.lock().history.read_batch(start_lsn, through_lsn, usize::MAX)
     }
@@ -216,13 +238,17 @@ impl MemoryLog {
     /// Passes the changes of each commit after the boundary `start_lsn` to `apply`, oldest first,
     /// and returns the LSN that it read through.
     pub fn replay_commits(&self, start_lsn: Lsn, mut apply: impl FnMut(&[Change<'_>])) -> Lsn {
-        let batch = self.read_records(start_lsn, self.end_lsn());
-        for record in batch.records() {
-            if let (lsn, Record::Commit(commit)) = record.expect("appends are validated") {
-                apply(&Vec::from_iter(commit.changes(lsn)));
+        let (mut position, end_lsn) = (start_lsn, self.end_lsn());
+        while position < end_lsn {
+            let batch = self.read_records(position, end_lsn);
+            for record in batch.records() {
+                if let (lsn, Record::Commit(commit)) = record.expect("appends are validated") {
+                    apply(&Vec::from_iter(commit.changes(lsn)));
+                }
             }
+            position = batch.end_lsn();
         }
-        batch.end_lsn()
+        position
     }
 
     /// Returns every change to `page` at or below `through_lsn`, oldest first, truncated or not.

@@ -1,4 +1,4 @@
-//! The fault that replaces the services with an old copy of their disks (invariant 12).
+//! The fault that replaces the services with an old copy of their disks (invariants 12 and 15).
 //!
 //! Each history has its own [`World`]. The nodes that keep running, and their clients, stay in the
 //! old one and are checked against it.
@@ -26,9 +26,12 @@ impl Simulation {
                 self.world.checker.lock().get_past_end_lsn(age)
             }
         };
-        trace!(context, "services are restored to lsn={lsn}");
         let lost_lsn = self.world.log.end_lsn();
-        self.world = Arc::new(self.world.restore(lsn));
+        // A short gap need not cover the lost LSNs, and fits within the byte limit of a batch.
+        let above_lsn = (context.draw_fault("restore.marked", 0.4))
+            .then(|| Lsn(lsn.0 + context.draw(0..=context.choose(&[100, 10_000, 1 << 45]))));
+        trace!(context, "services are restored to lsn={lsn} with above_lsn={above_lsn:?}");
+        self.world = Arc::new(self.world.restore(lsn, above_lsn));
         self.start_sessions();
         // Until a primary opens an epoch, relays of both histories send the same epoch id.
         let is_primary_late =

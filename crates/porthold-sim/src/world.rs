@@ -50,13 +50,17 @@ impl World {
     }
 
     /// Ends this history, and returns one that continues it from `lsn` with no node running.
-    pub fn restore(&self, lsn: Lsn) -> Self {
-        let log = self.log.restore(lsn);
+    /// A marked restore has an `above_lsn`.
+    pub fn restore(&self, lsn: Lsn, above_lsn: Option<Lsn>) -> Self {
+        let log = match above_lsn {
+            Some(above_lsn) => self.log.restore_above(lsn, above_lsn),
+            None => self.log.restore(lsn),
+        };
         Self {
             page_copies: create_page_copies(&log, &self.parameters),
             shared_memory: self.shared_memory.clone(),
             relay_ports: self.relay_ports.clone(),
-            checker: Mutex::new(self.checker.lock().restore(log.clone())),
+            checker: Mutex::new(self.checker.lock().restore(log.clone(), lsn)),
             endpoints: Mutex::new(vec![None; self.parameters.node_count]),
             context: self.context.clone(),
             parameters: self.parameters.clone(),

@@ -21,7 +21,7 @@ const EXPECTED_EVENTS: &str = "
     read.ok read.overloaded read.timeout read.too_old read.without_waiting read_page.ok
     shared_memory.damaged_block shared_memory.other_database shared_memory.truncated
     fault.restore restore.compute_stopped restore.empty_log snapshot.diverged
-    restore.late_primary restore.unreachable_log
+    restore.late_primary restore.unreachable_log restore.marked restore.read_in_gap
     restore.relay_of_older_history restore.relay_of_newer_history
     fault.id_budget_full commit.id_budget_full expired.since expired.uuid_v7
     forgotten.dated.expired forgotten.undated.conflict forgotten.undated.ok

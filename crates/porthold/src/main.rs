@@ -14,7 +14,9 @@ use clap::Parser;
 use porthold_protocol::version::BuildVersions;
 
 use crate::arguments::{Directory, Target};
-use crate::commands::{backup, credentials, explain, fault, init, manage, status, top, up};
+use crate::commands::{
+    backup, credentials, explain, fault, init, manage, mark_restored, status, top, up,
+};
 use crate::process::run_async;
 
 static VERSION_TEXT: LazyLock<String> = LazyLock::new(|| {
@@ -70,6 +72,8 @@ enum Command {
     /// Restore a backup into a new database, or import raw pages. A missing DIR is created
     #[command(visible_alias = "restore")]
     Import(backup::ImportArguments),
+    /// Mark the directories of stopped log nodes as copied back on purpose, so that no LSN repeats
+    MarkRestored(mark_restored::MarkRestoredArguments),
     /// Write the cluster file of a new database on several machines
     Init(init::InitArguments),
     /// Create the tokens and TLS certificates that a cluster file names
@@ -108,6 +112,7 @@ fn main() -> ExitCode {
         Command::Explain(arguments) => run_async(explain::run_explain(arguments)),
         Command::Export(arguments) => run_async(backup::run_export(arguments)),
         Command::Import(arguments) => run_async(backup::run_import(arguments)),
+        Command::MarkRestored(arguments) => mark_restored::run_mark_restored(arguments),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Credentials(arguments) => credentials::run_credentials(arguments),
         Command::Node(arguments) => node::run_node(arguments),

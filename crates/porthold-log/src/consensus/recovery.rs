@@ -24,7 +24,7 @@ use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_summary::TermEnd;
 use porthold_protocol::wire::{
-    LogDiskCondition, LogEntries, LogEntriesRequest, LogRequest, LogSummary, decode_status,
+    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogSummary, decode_status,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
@@ -32,6 +32,7 @@ use tonic::{Response, Status};
 use super::messages::decode_entries;
 use super::snapshot::fetch_snapshot;
 use crate::observations::describe_loss;
+use crate::restore::{check_not_abandoned, find_pending_gap};
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, WriteRequest};
 
@@ -45,12 +46,14 @@ const MAX_QUEUED_WRITES: u64 = 64;
 /// Describes this node's disk to a recovering node.
 pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let storage = shared.get_storage()?;
-    let condition = storage.manifest.get_contents().condition;
+    let manifest = storage.manifest.get_contents();
     let retention_samples = Some(shared.retention_clocks.lock().encode());
     let table = storage.table.read();
     Ok(LogSummary {
         retention_samples,
-        condition,
+        condition: manifest.condition,
+        restore_mark: manifest.restore_mark,
+        marked_gaps: table.list_gaps().filter(|gap| !gap.mark_ids.is_empty()).collect(),
         // Read under the table's lock, so that it is at least the term of every entry.
         term: shared.term.load(Ordering::SeqCst),
         checkpoint_index: table.get_checkpoint().index,
@@ -66,13 +69,15 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     })
 }
 
-/// Retries until this node may vote and acknowledge, and returns its disk's writer.
-pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<DiskWriter> {
+/// Retries until this node may vote and acknowledge, and returns its disk's writer and the gap of
+/// the last marked restore, which may not be committed.
+pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(DiskWriter, Option<LogGap>)> {
     let mut disk = None;
     let mut warn_at = Instant::now() + WARNING_INTERVAL;
     loop {
-        let Err(error) = try_recover(shared, &mut disk).await else {
-            return Ok(disk.expect("recovery has written the manifest"));
+        let error = match try_recover(shared, &mut disk).await {
+            Ok(gap) => return Ok((disk.expect("recovery has written the manifest"), gap)),
+            Err(error) => error,
         };
         if Instant::now() >= warn_at {
             tracing::warn!(%error, "the log node cannot finish recovery yet");
@@ -98,7 +103,10 @@ fn get_last_entry(summary: &LogSummary) -> (u64, u64) {
     summary.term_ends.last().map_or((0, 0), |end| (end.term, end.last_index))
 }
 
-async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Result<()> {
+async fn try_recover(
+    shared: &Arc<Shared>,
+    disk: &mut Option<DiskWriter>,
+) -> Result<Option<LogGap>> {
     // In this order, so that `own` includes the observation of every node that has reported.
     let missing_report = shared.find_missing_report();
     let own = summarize_log(shared)?;
@@ -113,7 +121,7 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     .await?;
     let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
     check_failure_budget(&summaries)?;
-    check_observations(shared, &summaries, missing_report)?;
+    let restore_gap = check_history(shared, &summaries, missing_report)?;
     for samples in answers.iter().flat_map(|(_, summary)| &summary.retention_samples) {
         shared.retention_clocks.lock().merge_samples(samples);
     }
@@ -134,7 +142,7 @@ async fn try_recover(shared: &Arc<Shared>, disk: &mut Option<DiskWriter>) -> Res
     let number = disk.submit(WriteRequest { condition, ..WriteRequest::default() });
     disk.wait_until_durable(number).await?;
     tracing::info!(term, "the log node has recovered");
-    Ok(())
+    Ok(restore_gap)
 }
 
 /// Fails if so many disks are lost that a committed entry may be on none of the others.
@@ -158,19 +166,38 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a majority has restarted, and the most up-to-date log may end before a commit.
-fn check_observations(
+/// Checks the marks of a deliberate restore, or else the observations. `summaries` are those of the
+/// peers and then this node's. Returns the gap of the last marked restore.
+fn check_history(
     shared: &Shared,
     summaries: &[&LogSummary],
     missing_report: Option<String>,
-) -> Result<()> {
+) -> Result<Option<LogGap>> {
     let mut lost_after_lsn = shared.observations.lost_after_lsn.lock();
     *lost_after_lsn = None;
+    let names = shared.peers.values().map(|peer| &*peer.name).chain([&*shared.name]);
+    let nodes = Vec::from_iter(names.zip(summaries.iter().copied()));
+    let own = summaries[summaries.len() - 1];
+    let best = summaries.iter().max_by_key(|summary| get_last_entry(summary)).unwrap_or(&own);
+    if let Some(gap) = find_pending_gap(&nodes, best)? {
+        return Ok(Some(gap));
+    }
+    check_not_abandoned(own, best)?;
+    check_observations(summaries, best, missing_report, &mut lost_after_lsn)?;
+    Ok(best.marked_gaps.last().cloned())
+}
+
+/// Fails if a majority has restarted, and the most up-to-date log may end before a commit.
+fn check_observations(
+    summaries: &[&LogSummary],
+    best: &LogSummary,
+    missing_report: Option<String>,
+    lost_after_lsn: &mut Option<Lsn>,
+) -> Result<()> {
     if summaries.iter().filter(|summary| summary.is_recovering).count() <= summaries.len() / 2 {
         return Ok(());
     }
-    let best = summaries.iter().max_by_key(|summary| get_last_entry(summary));
-    let (end_lsn, restore_id) = best.map_or((0, 0), |best| (best.end_lsn, best.restore_id));
+    let LogSummary { end_lsn, restore_id, .. } = *best;
     let client_lsns = (summaries.iter().flat_map(|summary| &summary.client_lsns))
         .filter(|(id, _)| !EpochId(**id).precedes_restore(EpochId(restore_id)))
         .map(|(_, lsn)| *lsn);

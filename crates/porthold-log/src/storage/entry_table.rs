@@ -9,7 +9,7 @@ use bytes::Bytes;
 use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result, count_skipped_lsns};
 use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
 use porthold_protocol::wire::log_summary::TermEnd;
-use porthold_protocol::wire::{LogCheckpoint, LogState};
+use porthold_protocol::wire::{LogCheckpoint, LogGap, LogState};
 use prost::Message;
 use raft::eraftpb::Entry;
 
@@ -97,6 +97,15 @@ impl EntryTable {
     pub fn find_last_restore_id(&self) -> u64 {
         let uncommitted = self.restore_ids.range(self.committed.index + 1..).next_back();
         uncommitted.map_or(self.committed.get_restore_id().0, |(_, id)| *id)
+    }
+
+    /// Returns every gap, committed or not, oldest first.
+    pub fn list_gaps(&self) -> impl Iterator<Item = LogGap> {
+        let uncommitted =
+            self.restore_ids.range(self.committed.index + 1..).filter_map(|(index, _)| {
+                LogState::decode(&self.effects[index][..]).ok()?.writer?.get_gap()
+            });
+        self.committed.get_gaps().iter().cloned().chain(uncommitted)
     }
 
     pub fn get_cursor(&self) -> Position {

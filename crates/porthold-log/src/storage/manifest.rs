@@ -12,7 +12,7 @@ use prost::Message;
 use super::directory::describe_io;
 use super::{Directory, Position, list_files};
 
-const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 2 };
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 3 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {
     LogManifest::decode(MANIFEST_FORMAT.select_version(bytes).decode_file(bytes, database)?)

@@ -13,6 +13,7 @@ mod priorities;
 mod random_faults;
 mod recovery;
 mod refusals;
+mod restores;
 mod shard_streams;
 mod truncation;
 mod writing;

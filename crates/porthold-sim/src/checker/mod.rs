@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_compute::Position;
-use porthold_core::{Error, Lsn, PageId, Record, Retention};
+use porthold_core::{Error, LogBatch, LogService, Lsn, PageId, Record, Retention};
 use porthold_memory::MemoryLog;
 
 use self::outcomes::Outcomes;
@@ -78,10 +78,10 @@ impl Checker {
         }
     }
 
-    /// Ends this history, and returns the checker of `log`, which is a prefix of it.
-    pub fn restore(&mut self, log: MemoryLog) -> Self {
+    /// Ends this history, and returns the checker of `log`, which shares it through `end_lsn`.
+    pub fn restore(&mut self, log: MemoryLog, end_lsn: Lsn) -> Self {
         self.replaced_at = Some(self.context.now());
-        let (end_lsn, mut model) = (log.end_lsn(), self.model.clone());
+        let mut model = self.model.clone();
         model.truncate_versions(end_lsn);
         Self {
             context: self.context.clone(),
@@ -133,10 +133,17 @@ impl Checker {
 
     /// Checks the records appended since the last call and applies them to the model.
     pub fn follow_log(&mut self) {
-        if self.log.end_lsn() == self.end_lsn {
-            return;
+        while self.end_lsn < self.log.end_lsn() {
+            self.apply_batch(&self.log.read_records(self.end_lsn, Lsn(u64::MAX)));
         }
-        let batch = self.log.read_records(self.end_lsn, Lsn(u64::MAX));
+    }
+
+    fn is_in_gap(&self, lsn: Lsn) -> bool {
+        let lineage = self.log.get_lineage();
+        lineage.gaps().as_slice().iter().any(|gap| gap.after_lsn < lsn && lsn <= gap.through_lsn)
+    }
+
+    fn apply_batch(&mut self, batch: &LogBatch) {
         for record in batch.records() {
             let (lsn, record) = record.expect("the log validated the record");
             match record {
@@ -227,6 +234,7 @@ impl Checker {
 
     /// Checks that a read at `lsn` was allowed to succeed, wherever its pages were.
     pub fn check_retained(&self, start: CallStart, lsn: Lsn) {
+        require!(self.context, !self.is_in_gap(lsn), "invariant 15: read at {lsn}, in a gap");
         let horizon = self.get_horizon(start.node_lsn);
         require!(
             self.context,
@@ -260,6 +268,10 @@ impl Checker {
         let horizon = self.get_horizon(self.end_lsn);
         let is_allowed = match error {
             Error::Timeout { .. } | Error::Overloaded { .. } | Error::Unavailable(_) => true,
+            Error::TooOld { .. } if lsn.is_some_and(|lsn| self.is_in_gap(lsn)) => {
+                self.context.count("restore.read_in_gap");
+                true
+            }
             Error::TooOld { .. } => lsn.is_some_and(|lsn| lsn < horizon),
             Error::Diverged(_) => self.is_replaced(),
             _ => false,
@@ -273,6 +285,7 @@ impl Checker {
         let horizon = self.get_horizon(self.end_lsn);
         let is_valid = lsn >= horizon || expiry <= self.context.now();
         require!(self.context, is_valid, "invariant 10: pin at {lsn} is below horizon {horizon}");
+        require!(self.context, !self.is_in_gap(lsn), "invariant 15: pin at {lsn} is in a gap");
         self.pins.insert(id, (lsn, expiry));
     }
 

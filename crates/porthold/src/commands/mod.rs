@@ -6,6 +6,7 @@ pub mod explain;
 pub mod fault;
 pub mod init;
 pub mod manage;
+pub mod mark_restored;
 mod output;
 pub mod status;
 pub mod top;

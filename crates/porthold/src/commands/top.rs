@@ -8,6 +8,7 @@ use clap::Args;
 use console::Term;
 use porthold_cluster::{NodeReport, ProcessState};
 use porthold_config::Role;
+use porthold_core::{Lsn, LsnGap, LsnGaps};
 use tokio::time::{Instant, sleep};
 
 use super::output::{create_table, format_optional, print_line};
@@ -140,9 +141,19 @@ fn format_sizes(rows: Vec<Row<'_>>) -> String {
     table.trim_fmt()
 }
 
+/// Returns the LSNs that the last restore has skipped, if `report` is a log node's.
+fn get_last_gap(report: &NodeReport) -> Option<LsnGap> {
+    let get_lsn = |name: &str| report.metrics.get(name).map(|lsn| Lsn(*lsn as u64));
+    let (after_lsn, through_lsn) = (get_lsn("log_gap_after_lsn")?, get_lsn("log_gap_through_lsn")?);
+    Some(LsnGap { after_lsn, restored_lsn: after_lsn, through_lsn })
+}
+
 fn format_fleet(current: &[NodeReport], mut rows: Vec<Row<'_>>) -> String {
     let end_lsn = current.iter().filter_map(|report| report.lsn).max();
-    let get_lag = |report: &NodeReport| Some(ByteSize(end_lsn?.0 - report.lsn?.0));
+    let gaps = LsnGaps::from_iter(
+        current.iter().filter_map(get_last_gap).max_by_key(|gap| gap.through_lsn),
+    );
+    let get_lag = |report: &NodeReport| Some(ByteSize(gaps.count_log_bytes(report.lsn?, end_lsn?)));
     let get_max_lag = |role| {
         format_optional(
             current.iter().filter(|report| report.role == role).filter_map(get_lag).max(),

@@ -12,6 +12,7 @@ mod fixture;
 mod late_attempts;
 mod lifecycle;
 mod many_epochs;
+mod mark_restored;
 mod prewarm;
 mod readiness;
 mod relays;

@@ -8,14 +8,14 @@ use serde_json::Value;
 
 use crate::fixture::{Workspace, parse_slice, retry_until_ok, send_http_get, wait_until};
 
-const DATA: &str = "porthold-data";
+pub const DATA: &str = "porthold-data";
 const ACCOUNT: u64 = 7;
-const LOG_NODES: &str = "log-0 log-1 log-2";
+pub const LOG_NODES: &str = "log-0 log-1 log-2";
 /// Every node but the replica.
-const CORE_NODES: &str = "log-0 log-1 log-2 page-0 page-1 primary";
+pub const CORE_NODES: &str = "log-0 log-1 log-2 page-0 page-1 primary";
 
 /// Replaces the directories of the stopped nodes `names` in `destination` with those in `source`.
-fn copy_disks(workspace: &Workspace, names: &str, source: &str, destination: &str) {
+pub fn copy_disks(workspace: &Workspace, names: &str, source: &str, destination: &str) {
     for name in names.split(' ') {
         let [source, destination] =
             [source, destination].map(|root| workspace.locate(root).join(name));

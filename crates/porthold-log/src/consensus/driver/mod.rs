@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::log_codec::Packet;
-use porthold_protocol::wire::RaftMessage;
+use porthold_protocol::wire::{LogGap, RaftMessage};
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -21,6 +21,7 @@ use super::peer_link::PeerLink;
 use super::raft_storage::RaftStorage;
 use super::sequencer::Sequencer;
 use super::{ConsensusHandle, Event, Leadership, View};
+use crate::restore::create_restore_claim;
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, PinnedSnapshot, Storage};
 
@@ -65,6 +66,9 @@ struct Driver<'a> {
     /// The contents of the snapshot that the library has accepted and not yet handed back.
     snapshot: Option<PinnedSnapshot>,
     leader: Option<Leader>,
+    /// The gap of the last marked restore, and the last term in which this node proposed it.
+    restore_gap: Option<LogGap>,
+    restore_term: u64,
     /// Never reused, so that a late heartbeat response cannot confirm a later round.
     read_round: u64,
     /// A commit index of the leader that this node has not reached, and when it learned of it.
@@ -74,7 +78,11 @@ struct Driver<'a> {
 }
 
 /// Takes part in Raft until the disk fails. Call it only after [`recover`](super::recover).
-pub(crate) async fn run_driver(shared: &Arc<Shared>, disk: DiskWriter) -> Result<()> {
+pub(crate) async fn run_driver(
+    shared: &Arc<Shared>,
+    disk: DiskWriter,
+    restore_gap: Option<LogGap>,
+) -> Result<()> {
     let storage = shared.get_storage()?;
     let election_ticks = shared.options.election_timeout.div_duration_f64(TICK).round() as usize;
     let config = raft::Config {
@@ -107,6 +115,8 @@ pub(crate) async fn run_driver(shared: &Arc<Shared>, disk: DiskWriter) -> Result
         unwritten_bytes: 0,
         snapshot: None,
         leader: None,
+        restore_gap,
+        restore_term: 0,
         read_round: 0,
         leader_commit: None,
         tick_count: 0,
@@ -296,6 +306,20 @@ impl Driver<'_> {
         }
     }
 
+    /// Returns whether the log of this leader, which has committed in its term, still lacks the gap
+    /// of a marked restore (invariant 15). If so, it proposes the gap, once in each term.
+    fn propose_missing_restore(&mut self, view: &View) -> bool {
+        let gap = self.restore_gap.as_ref();
+        let Some(claim) = gap.and_then(|gap| create_restore_claim(gap, view)) else {
+            self.restore_gap = None;
+            return false;
+        };
+        if std::mem::replace(&mut self.restore_term, view.committed.term) != view.committed.term {
+            self.propose(Sequencer::new(view).open_epoch(claim).expect("it claims the next epoch"));
+        }
+        true
+    }
+
     /// Publishes the committed state and the role, and starts or ends the leadership.
     fn publish_view(&mut self) {
         let committed = self.storage.table.read().get_committed().clone();
@@ -320,7 +344,7 @@ impl Driver<'_> {
         let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
         self.leader.take_if(|leader| !is_leader || leader.leadership.term != term);
         // Invariant 9: until it commits in its own term, a leader may not know the log's end.
-        if is_leader && view.committed.term == term {
+        if is_leader && view.committed.term == term && !self.propose_missing_restore(&view) {
             let leader = self.leader.get_or_insert_with(|| {
                 tracing::info!(term, %end_lsn, "the log node is now the leader");
                 let leadership = Leadership { term, changed_at: Instant::now() };

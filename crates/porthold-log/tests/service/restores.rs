@@ -1,0 +1,224 @@
+//! Marked restores, and the gaps that they leave (invariant 15).
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use porthold_client::LogClient;
+use porthold_core::{
+    CommitId, Epoch, Error, LogBatch, LogIndex, LogService, LogWriter, Lsn, MAX_ABOVE_LSN, PageId,
+    Record, Shard, encode_commit,
+};
+use porthold_log::RestoredDisk;
+use porthold_protocol::NodeState;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{
+    NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
+};
+use crate::history::{create_identity, create_patch, read_commit_ids};
+use crate::page_index::create_request;
+
+fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
+    let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
+    disk.unwrap().write_mark(Lsn(above_lsn)).unwrap();
+}
+
+async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
+    cluster.stop_all().await;
+    (0..NODE_COUNT).for_each(|index| mark_disk(cluster, index, above_lsn));
+    cluster.start_all().await;
+}
+
+/// Returns the bounds of each gap, as a new client learns them.
+async fn list_gaps(cluster: &TestCluster) -> Vec<(u64, u64)> {
+    let log = cluster.connect("reader");
+    log.read_status(create_deadline()).await.unwrap();
+    let lineage = log.get_lineage();
+    lineage.gaps().as_slice().iter().map(|gap| (gap.after_lsn.0, gap.through_lsn.0)).collect()
+}
+
+async fn open_next_writer(log: &LogClient) -> Box<dyn LogWriter> {
+    let epoch = log.read_status(create_deadline()).await.unwrap().epoch;
+    log.open_writer(epoch, create_identity("writer"), create_deadline()).await.unwrap()
+}
+
+/// Returns a commit whose page and id are both the number `start_lsn`.
+fn create_commit(start_lsn: Lsn) -> LogBatch {
+    let (id, patch) =
+        (CommitId(u128::from(start_lsn.0).to_le_bytes()), create_patch(0, &[7; 4000]));
+    let mut bytes = Vec::new();
+    encode_commit(&mut bytes, id, 0, &[], [(PageId(start_lsn.0), patch.view())]);
+    LogBatch { start_lsn, bytes: bytes.into() }
+}
+
+/// Writes `count` commits in a new epoch, and returns the page and the LSN of each.
+async fn write_commits(cluster: &TestCluster, count: usize) -> Vec<(PageId, Lsn)> {
+    let log = cluster.connect("writer");
+    let writer = open_next_writer(&log).await;
+    let (mut commits, mut end_lsn) = (Vec::new(), writer.start_lsn());
+    for _ in 0..count {
+        let batch = create_commit(end_lsn);
+        end_lsn = batch.end_lsn();
+        commits.push((PageId(batch.start_lsn.0), end_lsn));
+        timeout(TIMEOUT, writer.append(batch)).await.unwrap().unwrap();
+    }
+    commits
+}
+
+/// Asserts that every kind of read of the whole log returns exactly `commits`.
+async fn check_reads(log: &LogClient, commits: &[(PageId, Lsn)]) {
+    let (pages, lsns): (Vec<_>, Vec<_>) = commits.iter().copied().unzip();
+    let end_lsn = lsns[lsns.len() - 1];
+    let (mut batches, mut position, mut streamed) = (log.subscribe(Lsn(0)), Lsn(0), Vec::new());
+    while position < end_lsn {
+        let batch = timeout(TIMEOUT, batches.try_next()).await.unwrap().unwrap().unwrap();
+        assert_eq!(batch.start_lsn, std::mem::replace(&mut position, batch.end_lsn()));
+        let records = batch.records().map(Result::unwrap);
+        streamed.extend(
+            records.filter(|(_, record)| matches!(record, Record::Commit(_))).map(|(lsn, _)| lsn),
+        );
+    }
+    assert_eq!(std::mem::take(&mut streamed), lsns);
+    let mut batches = log.subscribe_shard(Lsn(0), Shard { index: 0, count: 1 });
+    while streamed.len() < lsns.len() {
+        let batch = timeout(TIMEOUT, batches.try_next()).await.unwrap().unwrap().unwrap();
+        streamed.extend(batch.entries().map(|(lsn, _)| lsn));
+    }
+    assert_eq!(streamed, lsns);
+    let entries = read_commit_ids(log, Lsn(0), end_lsn).await;
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.lsn)), lsns);
+    assert_eq!(
+        log.read_changed_pages(Lsn(0), end_lsn, create_deadline()).await.unwrap().pages,
+        pages
+    );
+    for &(page, lsn) in commits {
+        let changes = log.read_page_changes(create_request(page, Lsn(0), end_lsn)).await.unwrap();
+        assert_eq!(Vec::from_iter(changes.records.iter().map(|record| record.lsn)), [lsn]);
+    }
+}
+
+#[tokio::test]
+async fn reads_cross_small_and_large_gaps_which_outlive_truncation_and_lost_disks() {
+    let mut cluster =
+        TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
+            .await;
+    let (mut commits, mut expected_gaps) = (write_commits(&cluster, 20).await, Vec::new());
+    for gap_length in [100, 1 << 45, 0] {
+        let Lsn(end_lsn) = commits[commits.len() - 1].1;
+        restart_with_marks(&mut cluster, end_lsn + gap_length).await;
+        expected_gaps.push((end_lsn, end_lsn + gap_length));
+        commits.extend(write_commits(&cluster, 20).await);
+        assert_eq!(list_gaps(&cluster).await, expected_gaps);
+        check_reads(&cluster.connect("reader"), &commits).await;
+    }
+
+    let (log, (_, end_lsn)) = (cluster.connect("reader"), commits[commits.len() - 1]);
+    log.report_durable_lsn("page-0", end_lsn);
+    log.report_durable_lsn("page-1", end_lsn);
+    let is_truncated = |index| cluster.get_metric(index, "log_start_lsn") > expected_gaps[2].1;
+    wait_until("the gaps are truncated", || (0..NODE_COUNT).all(is_truncated)).await;
+    for index in 0..NODE_COUNT {
+        cluster.stop_all().await;
+        cluster.wipe_disk(index);
+        cluster.start_all().await;
+        cluster.wait_until_running().await;
+        assert_eq!(list_gaps(&cluster).await, expected_gaps);
+    }
+}
+
+#[tokio::test]
+async fn no_node_serves_until_every_disk_is_marked_and_the_highest_mark_counts() {
+    let mut cluster = TestCluster::start().await;
+    let Lsn(end_lsn) = write_commits(&cluster, 1).await[0].1;
+    cluster.stop_all().await;
+    for (index, above_lsn) in [(0, 10_000), (1, 30_000)] {
+        cluster.stop_node(index).await;
+        mark_disk(&cluster, index, above_lsn);
+        cluster.start_all().await;
+        sleep(REFUSAL_PERIOD).await;
+        assert!((0..NODE_COUNT).all(|index| cluster.get_status(index).state == NodeState::Loading));
+    }
+    cluster.stop_node(2).await;
+    mark_disk(&cluster, 2, 20_000);
+    cluster.start_all().await;
+    assert_eq!(list_gaps(&cluster).await, [(end_lsn, 30_000)]);
+}
+
+#[tokio::test]
+async fn restore_starts_once_whichever_disks_have_its_entry_after_a_crash() {
+    let mut cluster = TestCluster::start().await;
+    let Lsn(end_lsn) = write_commits(&cluster, 1).await[0].1;
+    let save_disks = |cluster: &TestCluster| -> [TempDir; NODE_COUNT] {
+        std::array::from_fn(|index| cluster.save_disk(index))
+    };
+    cluster.stop_all().await;
+    (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 40));
+    let without_entry = save_disks(&cluster);
+    cluster.start_all().await;
+    let has_entry = |index| cluster.get_status(index).lsn > Lsn(1 << 40);
+    wait_until("every node has the gap", || (0..NODE_COUNT).all(has_entry)).await;
+    cluster.stop_all().await;
+    let with_entry = save_disks(&cluster);
+    for mask in 0..1 << NODE_COUNT {
+        for index in 0..NODE_COUNT {
+            let disks = if mask >> index & 1 == 1 { &with_entry } else { &without_entry };
+            cluster.restore_disk(index, &disks[index]);
+        }
+        cluster.start_all().await;
+        assert_eq!(list_gaps(&cluster).await, [(end_lsn, 1 << 40)], "mask={mask}");
+        cluster.wait_until_running().await;
+        cluster.stop_all().await;
+    }
+}
+
+#[tokio::test]
+async fn restore_fences_the_writer_and_excludes_a_disk_of_the_abandoned_history() {
+    let mut cluster = TestCluster::start().await;
+    let mut commits = write_commits(&cluster, 1).await;
+    cluster.stop_all().await;
+    let copies = [0, 1, 2].map(|index| cluster.save_disk(index));
+    // The abandoned history reaches a higher term than the restored one would by itself.
+    for _ in 0..4 {
+        cluster.start_all().await;
+        write_commits(&cluster, 1).await;
+        cluster.wait_until_running().await;
+        cluster.stop_all().await;
+    }
+    let abandoned = cluster.save_disk(0);
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &copies[index]));
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    let log = cluster.connect("writer");
+    let writer = open_next_writer(&log).await;
+    restart_with_marks(&mut cluster, 1 << 41).await;
+    let result = timeout(TIMEOUT, writer.append(create_commit(writer.start_lsn()))).await.unwrap();
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+    commits.extend(write_commits(&cluster, 1).await);
+
+    cluster.stop_all().await;
+    cluster.restore_disk(0, &abandoned);
+    cluster.start_all().await;
+    check_reads(&cluster.connect("reader"), &commits).await;
+    sleep(REFUSAL_PERIOD).await;
+    assert_eq!(cluster.get_status(0).state, NodeState::Loading);
+}
+
+#[tokio::test]
+async fn writer_opens_above_a_gap_only_below_the_limit() {
+    let cluster = TestCluster::start().await;
+    let log = cluster.connect("import");
+    let open_above = |above_lsn| {
+        log.open_writer_above(
+            Epoch(0),
+            create_identity("import"),
+            Lsn(500),
+            above_lsn,
+            create_deadline(),
+        )
+    };
+    assert!(matches!(open_above(Lsn(MAX_ABOVE_LSN.0 + 1)).await, Err(Error::Invalid(_))));
+    assert!(open_above(MAX_ABOVE_LSN).await.unwrap().start_lsn() > MAX_ABOVE_LSN);
+    let gaps = log.get_lineage().gaps().clone();
+    assert!(gaps.check_readable(Lsn(500)).is_err());
+    assert_eq!([500, 501].map(|lsn| gaps.check_restored(Lsn(lsn)).is_ok()), [true, false]);
+}
