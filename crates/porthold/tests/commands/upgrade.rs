@@ -1,4 +1,4 @@
-//! Opens the files that the first release wrote. `tests/fixtures/generate.py` made them.
+//! Opens the files that earlier releases wrote. `tests/fixtures/generate.py` made them.
 
 use std::collections::HashMap;
 use std::fs;
@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::backup::{assert_error, create_uuid_v7, settle_command};
 use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
 
+const DIRECTORIES: [&str; 3] = ["version-1", "version-1/dated-ids", "version-2"];
 const PAGES_PER_READ: u64 = 128;
 
 /// Each changed page's LSN, and the offset and hexadecimal text of its nonzero part.
@@ -24,6 +25,8 @@ struct Expected {
     page_count: u64,
     pages: Pages,
     commits: Vec<Commit>,
+    #[serde(default)]
+    conflicts: Vec<Conflict>,
     pin: Pin,
     backup_pages: Option<Pages>,
 }
@@ -35,6 +38,12 @@ struct Commit {
 }
 
 #[derive(Deserialize)]
+struct Conflict {
+    command: String,
+    reply: String,
+}
+
+#[derive(Deserialize)]
 struct Pin {
     id: u64,
     lsn: u64,
@@ -42,7 +51,7 @@ struct Pin {
 }
 
 fn locate_fixture(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
 }
 
 /// Copies a cluster file with a random loopback host, so that its fixed ports do not collide.
@@ -84,11 +93,19 @@ fn assert_images(address: &str, position: &str, page_count: u64, pages: &Pages) 
     page_lsns
 }
 
+/// Resends every recorded commit, and checks that it gets its original reply.
+fn assert_outcomes(address: &str, expected: &Expected) {
+    for Commit { command, lsn } in &expected.commits {
+        assert_eq!(settle_command(address, command), Ok(json!(lsn)), "{command}");
+    }
+    for Conflict { command, reply } in &expected.conflicts {
+        assert_eq!(settle_command(address, command).as_ref(), Err(reply), "{command}");
+    }
+}
+
 /// Checks every page on both computes, the pin, and the outcome of every recorded commit id.
 fn assert_database(workspace: &Workspace, writer: &str, expected: &Expected) {
-    for Commit { command, lsn } in &expected.commits {
-        assert_eq!(retry_until_ok(|| workspace.call(writer, command)), *lsn, "{command}");
-    }
+    assert_outcomes(&workspace.get_address(writer, "address"), expected);
     let Pin { id, lsn, pages: pinned_pages } = &expected.pin;
     let pins = retry_until_ok(|| workspace.call(writer, "SNAPSHOT.LIST"));
     assert_eq!([&pins[0][0], &pins[0][1]], [&json!(id), &json!(lsn)]);
@@ -127,17 +144,44 @@ fn assert_opens_database(archive: &str) {
 
 #[test]
 fn opens_a_database_whose_nodes_were_killed() {
-    assert_opens_database("crashed.tar.xz");
+    for directory in DIRECTORIES {
+        assert_opens_database(&format!("{directory}/crashed.tar.xz"));
+    }
 }
 
 #[test]
 fn opens_a_database_whose_log_was_truncated() {
-    assert_opens_database("truncated.tar.xz");
+    for directory in DIRECTORIES {
+        assert_opens_database(&format!("{directory}/truncated.tar.xz"));
+    }
 }
 
 #[test]
 fn restores_a_backup() {
-    let (workspace, expected) = extract_archive("crashed.tar.xz");
+    for directory in DIRECTORIES {
+        assert_restores_backup(&format!("{directory}/crashed.tar.xz"));
+    }
+}
+
+#[test]
+fn a_backup_of_an_upgraded_database_has_its_ids() {
+    for directory in DIRECTORIES {
+        let (workspace, expected) = extract_archive(&format!("{directory}/truncated.tar.xz"));
+        workspace.run("up --detach");
+        workspace.run("export backup");
+        workspace.run("down");
+        fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
+        workspace.run("import backup");
+        workspace.run(&format!("up --detach --replicas 0 {SMALL_CACHE}"));
+        let address = workspace.get_address("primary", "address");
+        assert_outcomes(&address, &expected);
+        assert_images(&address, "LATEST", expected.page_count, &expected.pages);
+    }
+}
+
+/// Both releases wrote backups of version 1, which have no commit ids.
+fn assert_restores_backup(archive: &str) {
+    let (workspace, expected) = extract_archive(archive);
     fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
     let old_id = create_uuid_v7();
     assert!(workspace.run("restore backup").contains("An undated id would run again"));
@@ -148,17 +192,26 @@ fn restores_a_backup() {
     let commit = |id: &str| settle_command(&primary, &format!("TXN.COMMIT {id} ADD 3 0 42"));
     assert_error(commit(&old_id), "EXPIRED");
     assert_error(commit("payment SINCE 17"), "EXPIRED");
+    for Commit { command, .. } in &expected.commits {
+        // The fourth round was committed after the backup.
+        let has_old_since = command.contains("SINCE") && !command.contains("fourth");
+        if has_old_since || command.to_lowercase().contains("-7abc-") {
+            assert_error(settle_command(&primary, command), "EXPIRED");
+        }
+    }
     commit(&create_uuid_v7()).unwrap();
     assert_eq!(workspace.read_number("replica-0", 3), 42);
 }
 
 #[test]
 fn runs_the_cluster_files_that_init_wrote() {
-    // `init --no-tls` omitted `tls`, which now means TLS. The last case is its upgrade step.
+    // Version 1's `--no-tls` omitted `tls`, which now means TLS. The third case is its upgrade step.
     for (name, first_line, has_tls) in [
-        ("init-tls.toml", "", true),
-        ("init-no-tls.toml", "", true),
-        ("init-no-tls.toml", "tls = false", false),
+        ("version-1/init-tls.toml", "", true),
+        ("version-1/init-no-tls.toml", "", true),
+        ("version-1/init-no-tls.toml", "tls = false", false),
+        ("version-2/init-tls.toml", "", true),
+        ("version-2/init-no-tls.toml", "", false),
     ] {
         let workspace = Workspace::new();
         let cluster_file = workspace.locate("cluster.toml");
