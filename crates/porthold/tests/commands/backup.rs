@@ -101,6 +101,8 @@ fn a_resend_after_an_import_returns_the_original_outcome() {
     workspace.run("down --dir first");
     start_import(&workspace, "--dir second", "second.backup");
     assert_restored("--dir second", &replies, 621);
+    let command = format!("TXN.COMMIT lost SINCE {} ADD 1 0 1", backup_lsn + 1);
+    assert_error(call_primary(&workspace, "--dir second", &command), "TOOOLD");
 }
 
 #[test]

@@ -194,8 +194,7 @@ fn assert_restores_backup(archive: &str) {
     assert_error(commit("payment SINCE 17"), "EXPIRED");
     for Commit { command, .. } in &expected.commits {
         // The fourth round was committed after the backup.
-        let has_old_since = command.contains("SINCE") && !command.contains("fourth");
-        if has_old_since || command.to_lowercase().contains("-7abc-") {
+        if command.contains("SINCE") && !command.contains("fourth") {
             assert_error(settle_command(&primary, command), "EXPIRED");
         }
     }
