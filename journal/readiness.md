@@ -32,6 +32,22 @@ The checks ignore the `isolate` fault's flag, so tests with that fault exercise 
 
 `/primary` ignores the page service. No other node could take the commits, and those on cached pages succeed.
 
+## A shard that is down for everyone
+
+Requiring every shard was a mistake. With one shard down every replica failed `/ready`, so a load balancer served nothing while 57% of
+direct reads succeeded. The rejected option above lacked only a second point of view, and the log has one: page nodes already report to it
+every 250 ms. Each report now says whether the node serves, and the leader's status lists the shards with no such report for 2 s.
+A compute that lacks only those shards stays ready.
+
+| Option | Verdict |
+|---|---|
+| Any report counts, with no new field | A copy that waits to be rebuilt reports but does not serve, so starting it would take every replica out of the pool |
+| Put the list in `LogStatus`, and relay it | It changes a public type and the relay's messages for a rare case. Instead a compute asks the log itself, five times a second, and only while it lacks a shard |
+| The log probes the page nodes | The same test as the compute's, but a new direction of connections to allow in firewalls |
+
+A replica that lacks a shard and reaches the log only through a relay is not ready. A shard that is cut off from both the leader and one
+compute leaves that compute ready. Both need two faults. On faf9f36's code the two `keeps_replicas_ready_` tests get 503 from `/ready`.
+
 ## The timeout
 
 The first guess was 3 s, since an election takes 400 to 600 ms. Measured, as the time from isolating the log's leader until a `LATEST`
@@ -54,5 +70,5 @@ clients timeouts only, since it cannot commit.
 |---|---|---|
 | `reports_one_primary_after_a_partition` | 200, 200, 200 on both primaries | 200, 503, 503 on the old one |
 | `reports_every_role_as_isolated_without_a_log_majority` | 200, 200, 200 | 200, 503, 503 |
-| `reports_a_compute_without_a_shard_as_not_ready_but_still_the_writer` | 200, 200, 200 | 200, 503, 200 |
+| `reports_a_compute_without_a_shard_as_not_ready_but_still_the_writer` (since replaced by one in which only the compute lacks the shard) | 200, 200, 200 | 200, 503, 200 |
 | `keeps_every_other_node_ready_through_an_election_under_load` | 200, 200, 503 on the isolated leader | 200, 503, 503 |

@@ -70,6 +70,13 @@ impl PageClient {
             shard.collect_metrics("page_client", &mut totals);
         }
         metrics.append(&mut totals);
+        metrics.insert("unreachable_shards".into(), self.list_unreachable_shards().len() as f64);
+    }
+
+    /// Returns the shards of which this client reaches no serving copy.
+    pub fn list_unreachable_shards(&self) -> Vec<u32> {
+        let is_unreachable = |shard: &u32| self.shards[*shard as usize].get_progress().is_none();
+        (0..self.cluster.shard_count).filter(is_unreachable).collect()
     }
 
     fn find_shard(&self, page: PageId) -> &ReadClient {

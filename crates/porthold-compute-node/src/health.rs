@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_client::PageClient;
+use porthold_client::{LogClient, PageClient};
 use porthold_compute::Compute;
 use porthold_core::PageService;
 use porthold_net::{IsolationCause, LastContact};
 use tokio::time::{Instant, sleep};
 
 const PAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One evaluation of a [`HealthMonitor`].
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +34,7 @@ impl Health {
 pub(crate) struct HealthMonitor {
     /// `None` if the compute uses another page service, whose reachability is unknown.
     pages: Option<Arc<PageClient>>,
-    /// When every shard last had a serving copy.
+    /// When every shard last had a serving copy, or was down for the log too.
     page_contact: LastContact,
 }
 
@@ -42,11 +43,21 @@ impl HealthMonitor {
         Self { pages: Some(pages), page_contact: LastContact::default() }
     }
 
-    /// Keeps the last contact with the page service current between health checks.
-    pub(crate) async fn watch_pages(self: Arc<Self>) {
+    /// Keeps the last contact with the page service current between health checks. A shard that is
+    /// down for `log` too does not isolate this compute, since no other would do better.
+    pub(crate) async fn watch_pages(self: Arc<Self>, log: Arc<LogClient>) {
+        let Some(pages) = &self.pages else { return };
         loop {
-            self.check_pages();
             sleep(PAGE_CHECK_INTERVAL).await;
+            let (checked_at, mut shards) = (Instant::now(), pages.list_unreachable_shards());
+            if !shards.is_empty()
+                && let Ok(down_shards) = log.fetch_down_shards(checked_at + STATUS_TIMEOUT).await
+            {
+                shards.retain(|shard| !down_shards.contains(shard));
+            }
+            if shards.is_empty() {
+                self.page_contact.record_contact(checked_at);
+            }
         }
     }
 
@@ -61,7 +72,7 @@ impl HealthMonitor {
         Health { is_primary: confirmation.is_some_and(|last| last.is_writer), isolation }
     }
 
-    /// Returns whether every shard has recently had a serving copy.
+    /// Returns whether every shard has recently had a serving copy, or was down for the log too.
     fn check_pages(&self) -> bool {
         let Some(pages) = &self.pages else { return true };
         if pages.get_durable_lsn().is_some() {

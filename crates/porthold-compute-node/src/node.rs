@@ -85,7 +85,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     })?;
     let prewarm = (prewarmer.map(Arc::new))
         .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
-    let health_task = tokio::spawn(health.clone().watch_pages()).abort_handle();
+    let health_task = tokio::spawn(health.clone().watch_pages(log.clone())).abort_handle();
     Ok(Arc::new(ComputeNode {
         log,
         relay,

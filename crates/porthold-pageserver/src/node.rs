@@ -35,8 +35,8 @@ use crate::supervisor::supervise;
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let log =
         LogClient::new(context.cluster.clone(), context.transport.clone(), &context.node.name)?;
-    let log = log.with_observation_file(&context.data_directory);
-    start_node_with_log(context, Arc::new(log)).await
+    let log = Arc::new(log.with_observation_file(&context.data_directory));
+    start_page_node(context, log.clone(), Some(log)).await
 }
 
 /// Starts a page node that follows `log`. It is `Loading` until it has caught up.
@@ -50,6 +50,14 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
 pub async fn start_node_with_log(
     context: NodeContext,
     log: Arc<dyn LogService>,
+) -> Result<Arc<dyn Node>> {
+    start_page_node(context, log, None).await
+}
+
+async fn start_page_node(
+    context: NodeContext,
+    log: Arc<dyn LogService>,
+    log_client: Option<Arc<LogClient>>,
 ) -> Result<Arc<dyn Node>> {
     let NodeContext { cluster, node, data_directory, transport, listener, .. } = context;
     let shard = node.shard.ok_or_else(|| Error::Invalid(format!("{} has no shard", node.name)))?;
@@ -73,6 +81,7 @@ pub async fn start_node_with_log(
         data_directory,
         transport: transport.clone(),
         log,
+        log_client,
         store,
         server,
         state: Mutex::new(NodeState::Loading),

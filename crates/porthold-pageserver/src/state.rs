@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{LogService, Result};
 use porthold_net::Transport;
@@ -76,6 +77,8 @@ pub(crate) struct Shared {
     pub data_directory: PathBuf,
     pub transport: Transport,
     pub log: Arc<dyn LogService>,
+    /// `log`, if it is the bundled service, which tells computes whether a shard is down.
+    pub log_client: Option<Arc<LogClient>>,
     pub store: Arc<CurrentStore>,
     pub server: ReadServer,
     /// Reads are served only while this is `Running`. Held while progress is published, so that
@@ -106,6 +109,7 @@ impl Shared {
     pub fn publish_progress(&self) {
         let state = self.state.lock();
         let is_serving = *state == NodeState::Running;
+        self.log_client.iter().for_each(|client| client.set_serving(is_serving));
         self.server.set_progress(is_serving.then(|| self.store.get().get_progress()));
     }
 

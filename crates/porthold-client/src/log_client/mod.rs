@@ -146,6 +146,21 @@ impl LogClient {
         }
     }
 
+    /// Sets whether the page node that this client reports for serves reads.
+    pub fn set_serving(&self, is_serving: bool) {
+        self.nodes.is_serving.store(is_serving, Ordering::Relaxed);
+    }
+
+    /// Returns the shards of which the log's leader hears from no serving copy.
+    ///
+    /// # Errors
+    ///
+    /// As [`LogService::read_status`].
+    pub async fn fetch_down_shards(&self, deadline: Deadline) -> Result<Vec<u32>> {
+        self.read_status(deadline).await?;
+        Ok(self.nodes.down_shards.lock().clone())
+    }
+
     /// Applies the injected stream delay.
     fn delay_batches<Batch: Send + 'static>(
         &self,
@@ -321,7 +336,9 @@ async fn send_reports(nodes: &Nodes, index: usize, reports: &Reports) {
             for (node, Lsn(durable_lsn)) in latest {
                 let (database, observation) =
                     (nodes.database.clone(), Some(nodes.observation.encode()));
-                let report = LogDurableReport { database, node, durable_lsn, observation };
+                let is_serving = nodes.is_serving.load(Ordering::Relaxed);
+                let report =
+                    LogDurableReport { database, node, durable_lsn, is_serving, observation };
                 let outcome = timeout(ATTEMPT_TIMEOUT, stub.report_durable_lsn(report)).await;
                 is_healthy &= matches!(outcome, Ok(Ok(_)));
             }

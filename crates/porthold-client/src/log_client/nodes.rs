@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +38,10 @@ pub(super) struct Nodes {
     pub observation: Arc<Observation>,
     /// From the last status: a retention period, and a commit that is at least that old.
     pub expired_commit: Mutex<(Duration, Lsn)>,
+    /// From the last status.
+    pub down_shards: Mutex<Vec<u32>>,
+    /// Sent with each durable report.
+    pub is_serving: AtomicBool,
     pub subscription_bytes: AtomicU64,
     pub subscription_connects: AtomicU64,
     pub page_set_bytes: AtomicU64,
@@ -72,6 +76,8 @@ impl Nodes {
             addresses,
             transport,
             expired_commit: Mutex::default(),
+            down_shards: Mutex::default(),
+            is_serving: false.into(),
             subscription_bytes: AtomicU64::new(0),
             subscription_connects: AtomicU64::new(0),
             page_set_bytes: AtomicU64::new(0),

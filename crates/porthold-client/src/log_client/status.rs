@@ -54,6 +54,7 @@ pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<W
             nodes.observe_lineage(reply.lineage.take()).await.inspect_err(|_| leader = None)?;
             nodes.observation.observe_lsn(Lsn(reply.end_lsn));
             nodes.observation.observe_leader(reply.leader_id);
+            nodes.down_shards.lock().clone_from(&reply.down_shards);
             *nodes.expired_commit.lock() =
                 (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
             decode_status_reply(reply)

@@ -10,6 +10,7 @@ mod peer;
 mod presence;
 mod replies;
 mod shard_cache;
+mod shard_liveness;
 mod subscribe;
 mod write;
 
@@ -35,6 +36,7 @@ pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_pro
 use self::presence::WriterPresence;
 use self::replies::{FragmentStream, Replies, StreamResult, spawn_handler};
 pub(crate) use self::shard_cache::ShardCache;
+use self::shard_liveness::ShardLiveness;
 use self::subscribe::Content;
 pub(crate) use self::subscribe::wake_subscribers;
 use crate::observations::ClientObservation;
@@ -43,10 +45,12 @@ use crate::shared::Shared;
 struct LogService {
     shared: Arc<Shared>,
     presence: Arc<WriterPresence>,
+    shards: Arc<ShardLiveness>,
 }
 
 pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
-    let service = LogService { shared: shared.clone(), presence: Arc::default() };
+    let service =
+        LogService { shared: shared.clone(), presence: Arc::default(), shards: Arc::default() };
     Routes::new(LogServer::new(service))
         .add_service(LogPeerServer::new(peer::PeerService(shared.clone())))
 }
@@ -117,6 +121,7 @@ impl Log for LogService {
                 |mut stub, request| async move { stub.read_status(request).await },
             );
         }
+        let shards = self.shards.clone();
         let is_trusted = forward::is_trusted(&request);
         let (mut requests, presence) = (request.into_inner(), self.presence.clone());
         let first_request = requests.message().await?.unwrap_or_default();
@@ -133,6 +138,7 @@ impl Log for LogService {
                         .map(|state| LogState { gaps: Vec::new(), ..state }),
                     is_writer_active: writer_state == presence::WriterState::Active,
                     is_writer_silent: writer_state == presence::WriterState::Silent,
+                    down_shards: shards.list_down_shards(shared.cluster.shard_count),
                     expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                     leader_id: shared.id,
                     retention_ms: shared.cluster.settings.retention.as_millis() as u64,
@@ -200,10 +206,15 @@ impl Log for LogService {
         request: Request<LogDurableReport>,
     ) -> Result<Response<LogEmpty>, Status> {
         require_write_access(&request)?;
-        let LogDurableReport { database, node, durable_lsn, observation } = request.into_inner();
+        let LogDurableReport { database, node, durable_lsn, is_serving, observation } =
+            request.into_inner();
         check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
-        if !self.shared.cluster.list_nodes(Role::Page).any(|page_node| page_node.name == node) {
+        let page_node = self.shared.cluster.list_nodes(Role::Page).find(|other| other.name == node);
+        let Some(shard) = page_node.and_then(|page_node| page_node.shard) else {
             return Err(encode_status(Error::Invalid(format!("{node:?} is not a page node"))));
+        };
+        if is_serving {
+            self.shards.record_serving_copy(shard);
         }
         // In this order, so that recovery sees the observation of every node that has reported.
         let observation = self.shared.record_observation(observation, true);

@@ -1,8 +1,11 @@
 //! What load balancers and operators are told by nodes that are cut off.
 
+use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
-use porthold_net::Credentials;
+use porthold_net::{Credentials, LastContact};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{Workspace, call, retry_until_ok, send_http_get, wait_until};
 
@@ -30,6 +33,16 @@ impl Probe {
         retry_until_ok(|| {
             let codes = self.get_codes();
             (codes == expected).then_some(()).ok_or(format!("{codes:?}, expected {expected:?}"))
+        });
+    }
+
+    /// Asserts the codes for longer than a node takes to find itself isolated.
+    #[track_caller]
+    fn assert_codes_persist(&self, expected: [u16; 3]) {
+        let start = Instant::now();
+        wait_until(|| {
+            assert_eq!(self.get_codes(), expected);
+            start.elapsed() > LastContact::TIMEOUT * 3 / 2
         });
     }
 
@@ -102,15 +115,69 @@ fn reports_every_role_as_isolated_without_a_log_majority() {
 }
 
 #[test]
-fn reports_a_compute_without_a_shard_as_not_ready_but_still_the_writer() {
+fn reports_a_compute_that_alone_lacks_a_shard_as_not_ready_but_still_the_writer() {
     let workspace = Workspace::start_cluster("--replicas 0");
     let probe = Probe::new(&workspace, "primary");
-    workspace.run("fault pause page-*");
+    let original = std::fs::read_to_string(workspace.locate("porthold-data/cluster.toml")).unwrap();
+    let silent_ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let write_cluster_file = |unreachable_names: &[&str]| {
+        let mut text = original.clone();
+        for (name, port) in unreachable_names.iter().zip(&silent_ports) {
+            let address = port.local_addr().unwrap().to_string();
+            text = text.replace(&workspace.get_address(name, "address"), &address);
+        }
+        std::fs::write(workspace.locate("cluster.toml"), text).unwrap();
+    };
+    write_cluster_file(&["page-0", "page-1"]);
+    workspace.run("fault kill primary");
+    let primary =
+        workspace.spawn("node --cluster cluster.toml primary --data-dir porthold-data/primary");
+    wait_until(|| workspace.get_node("primary")["role"] == "primary");
     probe.wait_for_codes([200, 503, 200]);
     probe.assert_contains("PING", &["LOADING", "isolated", "page"]);
     probe.assert_contains("INFO", &["role:master"]);
-    workspace.run("fault resume page-1");
+    probe.assert_codes_persist([200, 503, 200]);
+
+    write_cluster_file(&["page-0"]);
+    kill_process(Pid::from_child(&primary.0), Signal::HUP).unwrap();
     probe.wait_for_codes([200, 200, 200]);
+}
+
+#[test]
+fn keeps_replicas_ready_while_a_shard_is_down_for_every_node() {
+    let workspace = Workspace::start_cluster("--replicas 1 --shards 2");
+    let probe = Probe::new(&workspace, "replica-0");
+    workspace.run("fault pause page-2");
+    workspace.run("fault kill page-3");
+    probe.assert_codes_persist([200, 200, 503]);
+    probe.assert_contains("PING", &["PONG"]);
+    probe.assert_contains("/metrics", &["\nporthold_unreachable_shards 1\n"]);
+
+    workspace.run("fault restart replica-0");
+    wait_until(|| workspace.get_node("replica-0")["state"] == "running");
+    workspace.run("fault resume");
+    workspace.run("fault start");
+    probe.assert_codes_persist([200, 200, 503]);
+    probe.assert_contains("/metrics", &["\nporthold_unreachable_shards 0\n"]);
+}
+
+#[test]
+fn keeps_replicas_ready_while_the_only_live_copy_of_a_shard_is_loading() {
+    let workspace = Workspace::start_cluster("--replicas 1 --disposable --set log_retention=1ms");
+    let probe = Probe::new(&workspace, "replica-0");
+    workspace.run("fault lag --bytes 80MiB");
+    workspace.run("fault lag --bytes 0B");
+    for name in ["log-0", "log-1", "log-2"] {
+        let address = workspace.get_address(name, "admin_address");
+        let get_metrics = || send_http_get(&address, "/metrics", None).1;
+        wait_until(|| !get_metrics().contains("\nporthold_log_start_lsn 0\n"));
+    }
+    // The log is truncated, so the empty copy waits for the other one.
+    workspace.run("fault kill page-*");
+    workspace.run("fault wipe-disk page-0");
+    workspace.run("fault start page-0");
+    probe.assert_codes_persist([200, 200, 503]);
+    assert_eq!(workspace.get_node("page-0")["state"], "loading");
 }
 
 #[test]
