@@ -1,10 +1,10 @@
 //! A compute's configuration.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use porthold_cache::{CacheConfig, LastWrittenKind};
 use porthold_config::{ClusterConfig, LastWritten, NodeConfig, Role, Settings};
-use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WriterIdentity};
+use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WallClock, WriterIdentity};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::commit_ids::CommitIdTable;
@@ -54,8 +54,8 @@ pub struct ComputeConfig {
     /// How long a candidate sees the writer inactive before it takes over. Ten times as long if it
     /// has never seen an active writer.
     pub takeover_delay: Duration,
-    /// The wall-clock time of the start, in milliseconds since the Unix epoch, for pin expiry.
-    pub start_unix_ms: u64,
+    /// The source of the expiry times that pins state, and of the time that ids are compared with.
+    pub wall_clock: WallClock,
     /// The bytes of unacknowledged records at which new commits get `Overloaded`. So do those that
     /// would wait for the log for half of their timeout.
     pub max_bytes_in_flight: usize,
@@ -69,7 +69,7 @@ pub struct ComputeConfig {
 }
 
 impl ComputeConfig {
-    /// Returns the defaults for a replica called `name`. It reads the wall clock.
+    /// Returns the defaults for a replica called `name`.
     pub fn new(name: &str, page_count: u64) -> Self {
         Self::from_settings(name, page_count, &Settings::default())
     }
@@ -101,7 +101,6 @@ impl ComputeConfig {
     }
 
     fn from_settings(name: &str, page_count: u64, settings: &Settings) -> Self {
-        let since_unix_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             identity: WriterIdentity { name: name.into(), address: None },
             page_count,
@@ -129,7 +128,7 @@ impl ComputeConfig {
             status_interval: (settings.max_staleness / 4)
                 .clamp(Duration::from_millis(10), Duration::from_millis(200)),
             takeover_delay: Duration::from_millis(200),
-            start_unix_ms: since_unix_epoch.as_millis() as u64,
+            wall_clock: WallClock::default(),
             max_bytes_in_flight: 64 << 20,
             max_appends_in_flight: 4,
             max_replay_lag_bytes: 256 << 20,

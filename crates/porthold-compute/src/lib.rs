@@ -2,7 +2,7 @@
 //!
 //! A [`Compute`] replays a [`LogService`](porthold_core::LogService) into its cache, serves
 //! [`Snapshot`]s, and, while it is the log's writer, commits [`Transaction`]s. It opens no sockets
-//! and takes time only from Tokio, so it runs unchanged in a simulation.
+//! and takes time only from Tokio and its configuration, so it runs unchanged in a simulation.
 //!
 //! ```
 //! use std::sync::Arc;

@@ -198,6 +198,6 @@ impl Shared {
 
     /// Returns the wall-clock time in milliseconds since the Unix epoch.
     pub fn get_unix_ms(&self) -> u64 {
-        self.config.start_unix_ms.saturating_add(self.started_at.elapsed().as_millis() as u64)
+        self.config.wall_clock.get_unix_ms()
     }
 }

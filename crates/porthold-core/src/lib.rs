@@ -19,6 +19,7 @@ mod patch;
 mod record;
 mod redo;
 mod shard;
+mod wall_clock;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
 pub use divergence::DivergenceLatch;
@@ -47,6 +48,7 @@ pub use record::{
 };
 pub use redo::{Change, PageMut, Redo};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
+pub use wall_clock::WallClock;
 
 /// Page size of the bundled log service, page service and compute, in bytes.
 pub const PAGE_SIZE: usize = 8192;

@@ -15,9 +15,14 @@ use rustc_hash::FxHasher;
 /// How many times each fault, outcome and read path occurred.
 pub type Coverage = BTreeMap<String, u64>;
 
+/// The true Unix time at the start of every run.
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+
 struct State {
     random: Xoshiro256PlusPlus,
     now: Duration,
+    /// The error of each machine's wall clock, by node index. It outlives the node's process.
+    clock_offsets_ms: BTreeMap<usize, i64>,
     trace_hasher: TraceHasher,
     counts: BTreeMap<(&'static str, &'static str), u64>,
     violation: Option<String>,
@@ -54,6 +59,7 @@ impl Context {
         let state = State {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             now: Duration::ZERO,
+            clock_offsets_ms: BTreeMap::new(),
             trace_hasher: TraceHasher(FxHasher::default()),
             counts: BTreeMap::new(),
             violation: None,
@@ -100,6 +106,13 @@ impl Context {
     /// Returns the simulated time at the end of the current step.
     pub fn now(&self) -> Duration {
         self.state.lock().now
+    }
+
+    /// Returns the reading of the wall clock of the node `node_index`.
+    pub fn get_unix_ms(&self, node_index: usize) -> u64 {
+        let state = self.state.lock();
+        let offset_ms = state.clock_offsets_ms.get(&node_index).copied().unwrap_or(0);
+        (START_UNIX_MS + state.now.as_millis() as u64).saturating_add_signed(offset_ms)
     }
 
     pub fn advance_time(&self, step: Duration) {

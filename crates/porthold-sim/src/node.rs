@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheServices};
 use porthold_compute::Compute;
-use porthold_core::{Epoch, LogIndex, LogService, PatchRedo};
+use porthold_core::{Epoch, LogIndex, LogService, PatchRedo, WallClock};
 use tokio::runtime::Handle;
 
 use crate::context::{Coverage, trace};
@@ -74,6 +74,8 @@ impl Node {
             let mut config = world.parameters.draw_compute_config(context, node_index);
             trace!(context, "{node_name} starts with {config:?}");
             config.cache.shared_memory = shared_memory;
+            let context = context.clone();
+            config.wall_clock = WallClock::from_fn(move || context.get_unix_ms(node_index));
             let log: Arc<dyn LogService> = match &relay_port {
                 Some(port) => Arc::new(port.relay.clone()),
                 None => Arc::new(log),

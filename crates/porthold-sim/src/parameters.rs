@@ -150,7 +150,6 @@ impl Parameters {
         config.retention_interval = context.draw_millis(5..=50);
         config.status_interval = context.draw_millis(10..=50);
         config.takeover_delay = context.draw_millis(0..=50);
-        config.start_unix_ms = 1_800_000_000_000 + context.now().as_millis() as u64;
         config.max_bytes_in_flight = context.choose(&[300, 20_000, 1 << 20]);
         config.max_appends_in_flight = context.choose(&[1, 2, 8]);
         config.max_replay_lag_bytes = context.choose(&[500, 5000, 1 << 30]);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use porthold_compute::{
     Compute, ComputeConfig, Operation, PendingCommit, Position, ReadOptions, StartRole, Transaction,
 };
-use porthold_core::{Deadline, Lsn, PageId, PageRange, Result};
+use porthold_core::{Deadline, Lsn, PageId, PageRange, Result, WallClock};
 use porthold_memory::{MemoryLog, MemoryPages};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -74,7 +74,8 @@ impl Cluster {
         config.cache.capacity_bytes = 1 << 20;
         config.cache.log_memory_bytes = 1 << 20;
         config.remembered_commit_ids = 100_000;
-        config.start_unix_ms = self.created_at.elapsed().as_millis() as u64;
+        let created_at = self.created_at;
+        config.wall_clock = WallClock::from_fn(move || created_at.elapsed().as_millis() as u64);
         configure(&mut config);
         let (log, pages) = (self.log.connect(), self.pages.connect());
         let compute = Compute::start(config, Arc::new(log.clone()), Arc::new(pages.clone()));
