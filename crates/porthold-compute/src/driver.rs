@@ -78,6 +78,9 @@ pub(crate) async fn run_driver(
         let requests = &mut elector.requests;
         let result = write_log(&shared, &*writer, &mut replayer, requests, &mut resignation).await;
         shared.close_sequencer();
+        if resignation.is_some() {
+            writer.close().await;
+        }
         drop(writer);
         if let Err(error) = &result {
             tracing::warn!(%error, "stopped being the primary");

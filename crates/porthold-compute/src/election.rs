@@ -16,7 +16,7 @@ use crate::{Compute, StartRole};
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds a candidate's periodic requests, which delay its next check of the writer.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the log may take to report a writer inactive after its process has died.
+/// How long the log may take to report a writer closed after its process has died.
 const WRITER_EXPIRY: Duration = Duration::from_millis(1500);
 /// Multiplies `takeover_delay` until a writer was seen, so that a starting primary goes first.
 const STARTUP_DELAY_FACTOR: u32 = 10;

@@ -127,6 +127,10 @@ impl LogWriter for Latched<Box<dyn LogWriter>> {
         self.inner.append(batch).map(move |result| latch.check_result(result)).boxed()
     }
 
+    fn close(&self) -> BoxFuture<'_, ()> {
+        self.inner.close()
+    }
+
     fn is_overloaded(&self) -> bool {
         self.inner.is_overloaded()
     }

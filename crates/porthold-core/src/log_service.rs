@@ -262,6 +262,12 @@ pub trait LogWriter: Send + Sync + 'static {
     /// batch. The caller bounds the bytes in flight.
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>>;
 
+    /// Closes the writer as dropping it does. The future resolves once the log has recorded that, or
+    /// after a short timeout. No append may follow.
+    fn close(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Returns whether the log asks the writer to refuse new commits, as when a disk is nearly full.
     fn is_overloaded(&self) -> bool {
         false

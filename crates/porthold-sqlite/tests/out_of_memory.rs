@@ -55,6 +55,8 @@ fn failed_allocation_neither_splits_a_script_nor_loses_the_next_write() {
         let script = format!(
             "UPDATE accounts SET balance = balance - 1 WHERE id = 0; {statement}; {DEPOSIT}"
         );
+        // The first call allocates more, and would use up the indexes.
+        connection.query_row("SELECT porthold_execute(?)", [&script], |_| Ok(())).unwrap();
         for index in 0.. {
             let (total, balance) = (get_total(&connection), get_payer_balance());
             let mut call = connection.prepare("SELECT porthold_execute(?)").unwrap();

@@ -11,9 +11,9 @@ use futures::stream::{BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::LogClient;
 use super::leader_route::{Route, RouteMonitor, reach_leader};
@@ -30,6 +30,8 @@ const MAX_PACKET_BYTES: usize = 1 << 20;
 const EAGER_PACKET_COUNT: usize = 2;
 const FULL_GROUP_BYTES: u64 = 256 << 10;
 const MAX_GROUP_DELAY: Duration = Duration::from_millis(1);
+/// Long enough to find a new leader. A close that the log misses leaves the writer silent.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A batch, split at record boundaries into parts that each fit one packet.
@@ -54,7 +56,11 @@ pub(super) struct Writer {
     /// The caller of `append` bounds the bytes in this queue.
     appends: mpsc::UnboundedSender<Append>,
     limits: Arc<Limits>,
-    _task: AbortOnDropHandle<()>,
+    /// Cancelled by `close`, and by `_drop_guard` through its parent.
+    closing: CancellationToken,
+    /// Cancelled when the writer's task ends.
+    closed: CancellationToken,
+    _drop_guard: DropGuard,
 }
 
 impl LogClient {
@@ -109,7 +115,7 @@ impl Writer {
         let (appends, receiver) = mpsc::unbounded_channel();
         let delayed_appends = Delay::new(nodes.cluster.injection.log_append_delay)
             .delay_stream(UnboundedReceiverStream::new(receiver), usize::MAX)?;
-        let (connection, first) = connect_to_leader(&nodes, &claim).await?;
+        let (mut connection, first) = connect_to_leader(&nodes, &claim).await?;
         let start_lsn = Lsn(first.epoch_lsn);
         let limits = Arc::<Limits>::default();
         let mut pipeline = Pipeline {
@@ -122,8 +128,36 @@ impl Writer {
             observation: nodes.observation.clone(),
         };
         pipeline.acknowledge(first);
-        let _task = AbortOnDropHandle::new(tokio::spawn(pipeline.run(nodes, claim, connection)));
-        Ok(Self { epoch, start_lsn, end_lsn: Mutex::new(start_lsn), appends, limits, _task })
+        let (dropped, closed) = (CancellationToken::new(), CancellationToken::new());
+        let (closing, _drop_guard) = (dropped.child_token(), dropped.clone().drop_guard());
+        let (close_request, closed_guard) = (closing.clone(), closed.clone().drop_guard());
+        tokio::spawn(async move {
+            let _guard = closed_guard;
+            tokio::select! {
+                biased;
+                () = close_request.cancelled() => {}
+                () = pipeline.run(&nodes, &claim, &mut connection) => {}
+            }
+            if timeout(CLOSE_TIMEOUT, report_close(&nodes, &claim, connection, &dropped))
+                .await
+                .is_err()
+            {
+                tracing::warn!(
+                    epoch = claim.epoch,
+                    "the log did not confirm that the writer closed"
+                );
+            }
+        });
+        Ok(Self {
+            epoch,
+            start_lsn,
+            end_lsn: Mutex::new(start_lsn),
+            appends,
+            limits,
+            closing,
+            closed,
+            _drop_guard,
+        })
     }
 
     fn queue_append(&self, batch: &LogBatch) -> Result<oneshot::Receiver<Result<()>>> {
@@ -159,6 +193,11 @@ impl LogWriter for Writer {
             }),
             Err(error) => Box::pin(future::ready(Err(error))),
         }
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        self.closing.cancel();
+        Box::pin(self.closed.cancelled())
     }
 
     fn is_overloaded(&self) -> bool {
@@ -203,7 +242,7 @@ async fn connect_to_leader(
     let attempt = |index, route: Route| async move {
         let (packets, receiver) = mpsc::channel(4);
         let observation = Some(nodes.observation.encode());
-        let header = LogWrite { claim: Some(claim.clone()), start_lsn: 0, observation };
+        let header = LogWrite { claim: Some(claim.clone()), observation, ..LogWrite::default() };
         packets.try_send((header, Bytes::new())).expect("the channel is new");
         let fragments = route.create_request(split_packets(nodes.database.clone(), receiver));
         let mut acknowledgements = nodes
@@ -215,6 +254,31 @@ async fn connect_to_leader(
     let LogAcknowledgement { lineage, .. } = &first;
     nodes.observe_lineage(lineage.clone()).await?;
     Ok((Connection { packets, acknowledgements, route }, first))
+}
+
+/// Tells the log that the writer has closed, which the end of a stream does not prove.
+async fn report_close(
+    nodes: &Arc<Nodes>,
+    claim: &LogWriterClaim,
+    mut connection: Connection,
+    dropped: &CancellationToken,
+) {
+    loop {
+        let packet = (LogWrite { is_closing: true, ..LogWrite::default() }, Bytes::new());
+        if let Ok(Ok(())) = timeout(SILENCE_TIMEOUT, connection.packets.send(packet)).await {
+            while let Ok((reply, _)) =
+                connection.acknowledgements.read_packet(SILENCE_TIMEOUT).await
+            {
+                if reply.is_closed {
+                    return;
+                }
+            }
+        }
+        // A dropped writer opens no connection, and one that the log refuses has no role to give up.
+        let result = dropped.run_until_cancelled(connect_to_leader(nodes, claim)).await;
+        let Some(Ok((replacement, _))) = result else { return };
+        connection = replacement;
+    }
 }
 
 struct Pipeline {
@@ -230,17 +294,22 @@ struct Pipeline {
 }
 
 impl Pipeline {
-    async fn run(mut self, nodes: Arc<Nodes>, claim: LogWriterClaim, mut connection: Connection) {
+    async fn run(
+        mut self,
+        nodes: &Arc<Nodes>,
+        claim: &LogWriterClaim,
+        connection: &mut Connection,
+    ) {
         let error = loop {
-            let Err(error) = self.exchange_packets(&mut connection).await else { return };
+            let Err(error) = self.exchange_packets(connection).await else { return };
             if is_permanent(&error) {
                 break error;
             }
             tracing::info!(%error, "the log writer is reconnecting");
             // The old connection stays open meanwhile: closing it would report the writer as gone.
-            match connect_to_leader(&nodes, &claim).await {
+            match connect_to_leader(nodes, claim).await {
                 Ok((replacement, first)) => {
-                    connection = replacement;
+                    *connection = replacement;
                     self.sent_count = 0;
                     self.packet_ends.clear();
                     self.acknowledge(first);
@@ -248,7 +317,6 @@ impl Pipeline {
                 Err(error) => break error,
             }
         };
-        drop(connection);
         // Any unacknowledged append may be durable, so the error must leave its outcome open.
         let error = match error {
             Error::Fenced { .. } => error,

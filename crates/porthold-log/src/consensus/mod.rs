@@ -34,6 +34,8 @@ pub(crate) enum Event {
     ReadIndex(oneshot::Sender<View>),
     /// Asks for an epoch record. Ignored unless the claim is for the next epoch.
     OpenEpoch(LogWriterClaim),
+    /// Records whether the writer is open. Ignored unless `term` and `epoch` are current.
+    SetWriterOpen { term: u64, epoch: u64, is_open: bool },
     /// Validated records. Ignored unless `term` and `epoch` are current.
     Append { term: u64, epoch: u64, batch: LogBatch, retention_record: Bytes },
 }
@@ -59,6 +61,10 @@ pub(crate) struct View {
 impl View {
     pub fn get_writer(&self) -> Option<&Writer> {
         self.committed.state.as_ref()?.writer.as_ref()
+    }
+
+    pub fn is_writer_open(&self) -> bool {
+        self.committed.state.as_ref().is_some_and(|state| state.is_writer_open())
     }
 
     pub fn get_epoch(&self) -> u64 {
@@ -96,6 +102,11 @@ impl ConsensusHandle {
     /// Hints that node `id` has exited. It never waits.
     pub fn report_closed_peer(&self, id: u64) {
         self.control.try_send(Event::PeerClosed(id)).ok();
+    }
+
+    /// Never waits. If the report is dropped, the writer stays open.
+    pub fn report_lost_writer(&self, term: u64, epoch: u64) {
+        self.control.try_send(Event::SetWriterOpen { term, epoch, is_open: false }).ok();
     }
 
     /// Returns a view that includes every commit made before the call (invariant 9).

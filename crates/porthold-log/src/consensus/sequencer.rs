@@ -14,6 +14,7 @@ use super::View;
 pub(super) struct Sequencer {
     epoch: u64,
     end_lsn: u64,
+    is_writer_open: bool,
 }
 
 fn create_entry(data: Bytes, effects: &LogState) -> Entry {
@@ -23,7 +24,11 @@ fn create_entry(data: Bytes, effects: &LogState) -> Entry {
 impl Sequencer {
     /// Starts from `view`, which must include the leader's whole log.
     pub fn new(view: &View) -> Self {
-        Self { epoch: view.get_epoch(), end_lsn: view.committed.end_lsn }
+        Self {
+            epoch: view.get_epoch(),
+            end_lsn: view.committed.end_lsn,
+            is_writer_open: view.is_writer_open(),
+        }
     }
 
     /// Returns the entry that opens the epoch of `claim`, unless that is not the next one.
@@ -31,7 +36,7 @@ impl Sequencer {
         if claim.epoch != self.epoch + 1 {
             return None;
         }
-        self.epoch = claim.epoch;
+        (self.epoch, self.is_writer_open) = (claim.epoch, true);
         let mut writer =
             Writer { claim: Some(claim), previous_end_lsn: self.end_lsn, epoch_lsn: 0 };
         let skipped_count = writer.get_gap().map_or(0, |gap| gap.through_lsn - gap.after_lsn);
@@ -39,7 +44,20 @@ impl Sequencer {
         let length = encode_epoch_after_gap(&mut record, Epoch(self.epoch), skipped_count);
         self.end_lsn += skipped_count + length as u64;
         writer.epoch_lsn = self.end_lsn;
-        Some(create_entry(record.into(), &LogState { writer: Some(writer), ..LogState::default() }))
+        Some(create_entry(
+            record.into(),
+            &LogState { writer: Some(writer), is_writer_open: Some(true), ..LogState::default() },
+        ))
+    }
+
+    /// Returns an entry with no record, if `epoch` is current and `is_open` is a change.
+    pub fn set_writer_open(&mut self, epoch: u64, is_open: bool) -> Option<Entry> {
+        if epoch != self.epoch || is_open == self.is_writer_open {
+            return None;
+        }
+        self.is_writer_open = is_open;
+        let effects = LogState { is_writer_open: Some(is_open), ..LogState::default() };
+        Some(create_entry(Bytes::new(), &effects))
     }
 
     /// Returns the entry for the part of `batch` that extends the log, if `epoch` is current.

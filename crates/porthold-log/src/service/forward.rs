@@ -20,11 +20,19 @@ use crate::shared::Shared;
 /// Marks a forwarded call of a client with the read-only token, since the follower presents its own.
 const READ_ONLY_HEADER: &str = "porthold-read-only";
 
+/// Marks every forwarded call.
+const FORWARDED_HEADER: &str = "porthold-forwarded";
+
 /// A client's messages, up to its first error.
 type Messages<T> = MapWhile<Streaming<T>, fn(Result<T, Status>) -> Option<T>>;
 
 pub(super) fn is_forwarding_requested<T>(request: &Request<T>) -> bool {
     request.metadata().contains_key(FORWARD_HEADER)
+}
+
+/// Returns whether the call's connection is a follower's, and so can end while the client runs.
+pub(super) fn is_forwarded<T>(request: &Request<T>) -> bool {
+    request.metadata().contains_key(FORWARDED_HEADER)
 }
 
 /// Returns whether the call's original client has the read-write token.
@@ -45,6 +53,7 @@ where
     let is_read_only = !is_trusted(&request);
     let messages: Messages<T> = request.into_inner().map_while(Result::ok);
     let mut request = Request::new(messages);
+    request.metadata_mut().insert(FORWARDED_HEADER, 1.into());
     if is_read_only {
         request.metadata_mut().insert(READ_ONLY_HEADER, 1.into());
     }

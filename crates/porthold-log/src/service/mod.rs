@@ -164,7 +164,7 @@ impl Log for LogService {
         }
         let presence = self.presence.clone();
         spawn_handler(&self.shared, |shared, replies| {
-            write::serve_writer(shared, presence, request.into_inner(), replies)
+            write::serve_writer(shared, presence, request, replies)
         })
     }
 

@@ -1,24 +1,27 @@
 //! Tells from a writer's streams whether it is active, silent or gone.
+//!
+//! A writer is gone only if it said so, or if its own connection to the leader ended and it did not
+//! reconnect. Both are recorded in the Raft state. See journal/sqlite-primary-role.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use porthold_core::Result;
 use porthold_net::KEEPALIVE_TIMEOUT;
 use tokio::time::Instant;
 
 use crate::consensus::View;
 
-/// A writer is inactive after this much silence. It also has this long to find a new leader.
+/// A writer is inactive after this much silence. It also has this long to reconnect, or to find a new leader.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriterState {
     Active,
-    /// It sends nothing but has not closed its stream: it is stalled, cut off, or its machine is lost.
+    /// It sends nothing but has not closed: it is stalled, cut off, or its machine is lost.
     Silent,
-    /// It has closed its stream, or has not connected to this leader.
+    /// It has closed, or its process has ended.
     Absent,
 }
 
@@ -34,7 +37,11 @@ struct Streams {
     stream_count: u64,
     /// By number. A writer tries several routes at once, and keeps whichever answers first.
     open: BTreeMap<u64, Activity>,
-    /// Whether the writer, and not a keepalive timeout, has closed the last stream that it used.
+    /// When a forwarded stream that has since ended was last heard.
+    forwarded_at: Option<Instant>,
+    /// When the writer's side ended the last stream that it used, unless it was heard afterwards.
+    lost_at: Option<Instant>,
+    /// Whether the writer has said that it closes.
     is_closed: bool,
 }
 
@@ -51,14 +58,22 @@ impl Activity {
     }
 }
 
+fn is_recent(instant: Instant) -> bool {
+    instant.elapsed() < WRITER_TIMEOUT
+}
+
 impl Streams {
     fn get_state(&self) -> WriterState {
-        if self.open.values().any(|stream| stream.is_heard_within(WRITER_TIMEOUT)) {
-            WriterState::Active
-        } else if self.is_closed {
+        if self.is_closed {
             WriterState::Absent
-        } else {
+        } else if self.open.values().any(|stream| stream.is_heard_within(WRITER_TIMEOUT))
+            || self.forwarded_at.is_some_and(is_recent)
+        {
+            WriterState::Active
+        } else if self.lost_at.is_none_or(is_recent) {
             WriterState::Silent
+        } else {
+            WriterState::Absent
         }
     }
 }
@@ -68,52 +83,82 @@ pub(super) struct StreamGuard<'a> {
     presence: &'a WriterPresence,
     key: (u64, u64),
     number: u64,
+    is_forwarded: bool,
+    report_loss: &'a (dyn Fn() + Sync),
 }
 
 impl WriterPresence {
     pub fn get_writer_state(&self, view: &View) -> Result<WriterState> {
         let (leadership, streams) = (view.get_leadership()?, self.0.lock());
-        if streams.key != (leadership.term, view.get_epoch()) {
-            let may_connect =
-                view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT;
-            return Ok(if may_connect { WriterState::Active } else { WriterState::Absent });
-        }
-        Ok(streams.get_state())
+        // The epoch of an import or a restore has no application that could return.
+        let is_restore = || view.get_writer().is_some_and(|writer| writer.get_gap().is_some());
+        Ok(if streams.key == (leadership.term, view.get_epoch()) {
+            streams.get_state()
+        } else if view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT {
+            WriterState::Active
+        } else if view.is_writer_open() && !is_restore() {
+            WriterState::Silent
+        } else {
+            WriterState::Absent
+        })
     }
 
-    pub fn add_stream(&self, term: u64, epoch: u64) -> StreamGuard<'_> {
-        let (key, mut streams) = ((term, epoch), self.0.lock());
+    /// `key` is the Raft term and the epoch. `report_loss` runs if the stream's end suggests that the
+    /// writer's process has ended.
+    pub fn add_stream<'a>(
+        &'a self,
+        key: (u64, u64),
+        is_forwarded: bool,
+        report_loss: &'a (dyn Fn() + Sync),
+    ) -> StreamGuard<'a> {
+        let mut streams = self.0.lock();
         if key > streams.key {
             *streams = Streams { key, ..Streams::default() };
         }
         streams.stream_count += 1;
-        let guard = StreamGuard { presence: self, key, number: streams.stream_count };
+        let number = streams.stream_count;
         drop(streams);
+        let guard = StreamGuard { presence: self, key, number, is_forwarded, report_loss };
         guard.record_activity(false);
         guard
     }
 }
 
 impl StreamGuard<'_> {
+    /// Returns `None` once a newer writer or term has a stream.
+    fn lock_streams(&self) -> Option<MutexGuard<'_, Streams>> {
+        Some(self.presence.0.lock()).filter(|streams| streams.key == self.key)
+    }
+
+    pub fn get_writer_state(&self) -> WriterState {
+        self.lock_streams().map_or(WriterState::Absent, |streams| streams.get_state())
+    }
+
     pub fn record_activity(&self, is_busy: bool) {
-        let mut streams = self.presence.0.lock();
-        if streams.key == self.key {
+        if let Some(mut streams) = self.lock_streams() {
             streams.open.insert(self.number, Activity { is_busy, heard_at: Instant::now() });
-            streams.is_closed = false;
+            streams.lost_at = None;
+        }
+    }
+
+    pub fn record_close(&self) {
+        if let Some(mut streams) = self.lock_streams() {
+            streams.is_closed = true;
         }
     }
 }
 
 impl Drop for StreamGuard<'_> {
     fn drop(&mut self) {
-        let mut streams = self.presence.0.lock();
-        if streams.key == self.key
-            && let Some(stream) = streams.open.remove(&self.number)
-            && stream.is_heard_within(KEEPALIVE_TIMEOUT)
-        {
-            streams.is_closed = streams.open.iter().all(|(&number, other)| {
-                number < self.number && !other.is_heard_within(WRITER_TIMEOUT)
-            });
+        let Some(mut streams) = self.lock_streams() else { return };
+        let Some(stream) = streams.open.remove(&self.number) else { return };
+        let is_last_used = (streams.open.iter())
+            .all(|(&number, other)| number < self.number && !other.is_heard_within(WRITER_TIMEOUT));
+        if self.is_forwarded {
+            streams.forwarded_at = streams.forwarded_at.max(Some(stream.heard_at));
+        } else if is_last_used && stream.is_heard_within(KEEPALIVE_TIMEOUT) {
+            streams.lost_at = Some(Instant::now());
+            (self.report_loss)();
         }
     }
 }
@@ -124,16 +169,22 @@ mod tests {
 
     use super::*;
 
+    fn add_direct_stream(presence: &WriterPresence) -> StreamGuard<'_> {
+        presence.add_stream((1, 1), false, &|| ())
+    }
+
     #[tokio::test(start_paused = true)]
     async fn writer_is_present_whichever_of_two_routes_it_closes() {
         for closed_index in [0, 1] {
             let presence = WriterPresence::default();
-            let mut streams = vec![presence.add_stream(1, 1), presence.add_stream(1, 1)];
+            let mut streams = vec![add_direct_stream(&presence), add_direct_stream(&presence)];
             streams.remove(closed_index);
             assert_eq!(presence.0.lock().get_state(), WriterState::Active);
             advance(WRITER_TIMEOUT).await;
             assert_eq!(presence.0.lock().get_state(), WriterState::Silent);
             streams.clear();
+            assert_eq!(presence.0.lock().get_state(), WriterState::Silent);
+            advance(WRITER_TIMEOUT).await;
             assert_eq!(presence.0.lock().get_state(), WriterState::Absent);
         }
     }
@@ -141,11 +192,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stream_that_timed_out_decides_nothing() {
         let presence = WriterPresence::default();
-        let (first, second) = (presence.add_stream(1, 1), presence.add_stream(1, 1));
+        let (first, second) = (add_direct_stream(&presence), add_direct_stream(&presence));
         advance(KEEPALIVE_TIMEOUT).await;
         drop(first);
+        advance(WRITER_TIMEOUT).await;
         assert_eq!(presence.0.lock().get_state(), WriterState::Silent);
-        drop(presence.add_stream(1, 1));
+        drop(add_direct_stream(&presence));
+        advance(WRITER_TIMEOUT).await;
         assert_eq!(presence.0.lock().get_state(), WriterState::Absent);
         drop(second);
         assert_eq!(presence.0.lock().get_state(), WriterState::Absent);

@@ -12,10 +12,11 @@ use porthold_protocol::wire::{
 };
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tonic::Streaming;
+use tonic::{Request, Streaming};
 
+use super::forward::is_forwarded;
 use super::history::SentEpochs;
-use super::presence::{StreamGuard, WriterPresence};
+use super::presence::{StreamGuard, WriterPresence, WriterState};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
@@ -36,9 +37,10 @@ struct Session {
 pub(super) async fn serve_writer(
     shared: Arc<Shared>,
     presence: Arc<WriterPresence>,
-    fragments: Streaming<LogFragment>,
+    request: Request<Streaming<LogFragment>>,
     replies: Replies,
 ) -> Result<()> {
+    let (is_forwarded, fragments) = (is_forwarded(&request), request.into_inner());
     let mut packets = PacketReader::<LogWrite>::new(shared.cluster.database, fragments);
     let (LogWrite { claim, observation, .. }, _) = packets.read_packet(CLAIM_TIMEOUT).await?;
     let observation = shared.record_observation(observation, true);
@@ -52,10 +54,17 @@ pub(super) async fn serve_writer(
     let session = open_session(&shared, &mut views, claim, &observation).await?;
     // No acknowledgement passes the writer's epoch, so it needs no later one.
     let lineage = SentEpochs::new(&observation).take_update(&shared);
-    let guard = presence.add_stream(session.term, session.epoch);
+    let consensus = shared.get_consensus()?;
+    let report_loss = || {
+        // A node that is stopping ends its connections itself.
+        if !shared.stop.is_cancelled() {
+            consensus.report_lost_writer(session.term, session.epoch);
+        }
+    };
+    let guard = presence.add_stream((session.term, session.epoch), is_forwarded, &report_loss);
     tokio::select! {
-        outcome = receive_appends(&shared, session, packets, guard) => outcome,
-        outcome = send_acknowledgements(&shared, session, lineage, views, &replies) => outcome,
+        outcome = receive_appends(&shared, session, packets, &guard) => outcome,
+        outcome = send_acknowledgements(&shared, session, lineage, views, &guard, &replies) => outcome,
     }
 }
 
@@ -88,13 +97,21 @@ async fn receive_appends(
     shared: &Arc<Shared>,
     Session { term, epoch, epoch_lsn }: Session,
     mut packets: PacketReader<LogWrite>,
-    guard: StreamGuard<'_>,
+    guard: &StreamGuard<'_>,
 ) -> Result<()> {
     let mut end_lsn = epoch_lsn;
     loop {
         guard.record_activity(false);
         let packet = packets.read_fragment().await?;
-        let Some((header, bytes)) = packet.filter(|(_, bytes)| !bytes.is_empty()) else { continue };
+        let Some((header, bytes)) = packet else { continue };
+        if header.is_closing {
+            guard.record_close();
+            let event = Event::SetWriterOpen { term, epoch, is_open: false };
+            shared.get_consensus()?.send_event(event).await?;
+        }
+        if bytes.is_empty() {
+            continue;
+        }
         guard.record_activity(true);
         // The writer skips what is acknowledged, which an earlier stream may have just delivered.
         end_lsn = end_lsn.max(shared.committed_lsn.borrow().0);
@@ -141,6 +158,7 @@ async fn send_acknowledgements(
     session: Session,
     mut lineage: Option<LogLineage>,
     mut views: watch::Receiver<View>,
+    guard: &StreamGuard<'_>,
     replies: &Replies,
 ) -> Result<()> {
     loop {
@@ -152,9 +170,16 @@ async fn send_acknowledgements(
             Some(next) if epoch == session.epoch + 1 => next.previous_end_lsn,
             _ => session.epoch_lsn,
         };
+        // The writer has reconnected after its connection ended.
+        if !view.is_writer_open() && guard.get_writer_state() == WriterState::Active {
+            let Session { term, epoch, .. } = session;
+            let event = Event::SetWriterOpen { term, epoch, is_open: true };
+            shared.get_consensus()?.send_event(event).await?;
+        }
         let acknowledgement = LogAcknowledgement {
             epoch_lsn: session.epoch_lsn,
             durable_lsn,
+            is_closed: !view.is_writer_open() && guard.get_writer_state() == WriterState::Absent,
             is_overloaded: view.is_overloaded,
             is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
             lineage: lineage.take(),

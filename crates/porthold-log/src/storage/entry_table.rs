@@ -379,6 +379,7 @@ impl EntryTable {
                 }
                 state.writer = Some(writer);
             }
+            state.is_writer_open = effects.is_writer_open.or(state.is_writer_open);
             if !effects.retention_record.is_empty() {
                 state.retention_record = effects.retention_record;
             }

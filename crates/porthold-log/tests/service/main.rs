@@ -9,6 +9,7 @@ mod lost_records;
 mod many_epochs;
 mod page_index;
 mod page_sets;
+mod presence;
 mod priorities;
 mod random_faults;
 mod recovery;

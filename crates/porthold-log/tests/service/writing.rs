@@ -93,7 +93,7 @@ async fn two_streams_of_one_writer_append_each_record_once() {
     let encode_packet = |claim, start_lsn, bytes| {
         split_packet(
             encode_database(database),
-            (LogWrite { claim, start_lsn, observation: None }, bytes),
+            (LogWrite { claim, start_lsn, ..LogWrite::default() }, bytes),
         )
         .next()
         .unwrap()

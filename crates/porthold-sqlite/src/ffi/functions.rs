@@ -125,7 +125,7 @@ impl Call<'_> {
     }
 
     /// Returns the `token` of a commit. If the calling statement is interrupted, its next step would
-    /// fail with `SQLITE_INTERRUPT`, which means "not committed", and drivers then discard the row.
+    /// fail with `SQLITE_INTERRUPT`, as after a rollback, and drivers then discard the row.
     pub fn report_commit(&self, token: Lsn) -> Result<Lsn> {
         self.connection.check_interrupt().map(|()| token).map_err(|_| {
             let text =

@@ -159,6 +159,61 @@ class ExtensionTest(unittest.TestCase):
         shell.send_signal(signal.SIGCONT)
         self.assertEqual(shell.stdout.readline(), "2\n")
 
+    def test_replaced_primary_reads_each_commit_of_its_successor(self):
+        old = self.enterContext(fixture.start_shell(self.scratch_directory, self.get_uri("primary")))
+        self.addCleanup(old.kill)
+        self.assertEqual(fixture.run_in_shell(old, "CREATE TABLE t AS SELECT 0 AS x; SELECT x FROM t;"), "0")
+        new = self.connect("primary&takeover=1")
+        old_values = []
+        for value in range(1, 2001):
+            with new:
+                new.execute("UPDATE t SET x = ?", [value])
+            if (output := fixture.run_in_shell(old, "SELECT x FROM t;")) != str(value):
+                old_values.append(output)
+        self.assertEqual(len(old_values), 0, old_values[:5])
+
+    def test_role_and_its_release_survive_a_restart_of_the_log(self):
+        def restart_cluster():
+            self.run_porthold("down")
+            self.run_porthold("up", "--detach")
+
+        shell = self.start_stalled_primary()
+        restart_cluster()
+        self.assertRegex(self.run_shell(self.get_uri("primary"), ""), "already has a primary.*takeover=1")
+        shell.send_signal(signal.SIGCONT)
+        self.assertEqual(fixture.run_in_shell(shell, "UPDATE t SET x = 2; SELECT x FROM t;"), "2")
+        shell.kill()
+        shell.wait()
+        time.sleep(1)
+        # The first open follows a crash, and the second a close.
+        for value in ["3", "4"]:
+            restart_cluster()
+            script = "UPDATE t SET x = x + 1; SELECT x FROM t;"
+            self.assertEqual(self.run_shell(self.get_uri("primary"), script), value)
+
+    def test_interrupted_script_is_rolled_back(self):
+        connection = self.connect("primary")
+        connection.executescript("CREATE TABLE t AS SELECT 1000 AS x")
+        connection.create_function("interrupt", 0, connection.interrupt)
+        for statement in ["SAVEPOINT first", "CREATE INDEX t_x ON t (x)"]:
+            script = f"UPDATE t SET x = x - 100; {statement}; SELECT interrupt(); UPDATE t SET x = x + 100"
+            with self.assertRaisesRegex(sqlite3.OperationalError, "interrupted"):
+                connection.execute("SELECT porthold_execute(?)", [script]).fetchall()
+            self.assertFalse(connection.in_transaction)
+            self.assertEqual(query_value(connection, "SELECT x FROM t"), 1000)
+
+        script = """UPDATE t SET x = 0;
+            WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id FROM ids LIMIT 200000000)
+            SELECT count(*) FROM ids"""
+        self.assertEqual(query_value(connection, "SELECT porthold_explain(?)", script), "group commit")
+        with ThreadPoolExecutor() as executor:
+            call = executor.submit(query_value, connection, "SELECT porthold_execute(?)", script)
+            while not call.done():
+                time.sleep(0.2)
+                connection.interrupt()
+        self.assertEqual(call.exception().sqlite_errorcode, sqlite3.SQLITE_INTERRUPT)
+        self.assertEqual(query_value(connection, "SELECT x FROM t"), 1000)
+
     def test_refuses_a_uri_that_the_host_takes_for_a_file_name(self):
         script = """
 import _sqlite3, ctypes, os, sqlite3, sys

@@ -230,6 +230,11 @@ impl Driver<'_> {
                 None
             }
             (Event::OpenEpoch(claim), Some(leader)) => leader.sequencer.open_epoch(claim),
+            (Event::SetWriterOpen { term: writer_term, epoch, is_open }, Some(leader))
+                if writer_term == term =>
+            {
+                leader.sequencer.set_writer_open(epoch, is_open)
+            }
             (Event::Append { term: writer_term, epoch, batch, retention_record }, Some(leader))
                 if writer_term == term =>
             {

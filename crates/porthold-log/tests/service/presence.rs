@@ -1,0 +1,95 @@
+//! Whether the log reports a writer as closed, which lets another take its role without a takeover.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_client::LogClient;
+use porthold_core::LogService;
+use porthold_net::Transport;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline, wait_until};
+use crate::history::History;
+
+/// Longer than the second that a writer has to reconnect.
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+async fn open_writer(cluster: &TestCluster) -> History {
+    History::open(&cluster.connect("writer")).await
+}
+
+/// Returns a client that uses the links of node `index`, so that the writer's can be cut.
+fn connect_observer(cluster: &TestCluster, index: usize) -> LogClient {
+    LogClient::new(Arc::new(cluster.create_config(index)), Transport::default(), "observer")
+        .unwrap()
+}
+
+async fn is_writer_closed(log: &LogClient) -> bool {
+    let status = log.read_status(create_deadline()).await.unwrap();
+    !status.is_writer_active && !status.is_writer_silent
+}
+
+async fn check_writer_stays_open(log: &LogClient) {
+    assert!(!is_writer_closed(log).await);
+    let started_at = Instant::now();
+    while started_at.elapsed() < OBSERVATION_PERIOD {
+        sleep(POLL_INTERVAL).await;
+        assert!(!is_writer_closed(log).await, "closed after {:?}", started_at.elapsed());
+    }
+}
+
+async fn wait_until_closed(log: &LogClient) {
+    let deadline = create_deadline();
+    while !is_writer_closed(log).await {
+        assert!(Instant::now() < deadline, "the writer is still open");
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[tokio::test]
+async fn writer_stays_open_when_the_follower_that_forwards_it_dies() {
+    let mut cluster = TestCluster::start_with_stable_leader().await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    cluster.cut_link(CLIENT, leader);
+    cluster.cut_link(CLIENT, followers[1]);
+    let mut history = open_writer(&cluster).await;
+    let is_forwarding = || cluster.get_metric(followers[0], "log_forwarded_streams") > 0;
+    wait_until("the follower forwards the writer", is_forwarding).await;
+    let log = connect_observer(&cluster, followers[1]);
+    cluster.kill_node(followers[0]).await;
+    check_writer_stays_open(&log).await;
+
+    cluster.start_node(followers[0]).await;
+    history.write_commits(1).await;
+    drop(history);
+    wait_until_closed(&log).await;
+}
+
+#[tokio::test]
+async fn writer_that_cannot_reach_a_new_leader_stays_open() {
+    let mut cluster = TestCluster::start().await;
+    let mut history = open_writer(&cluster).await;
+    // The followers learn meanwhile that the writer has cancelled its attempts on them.
+    for _ in 0..10 {
+        history.write_commits(1).await;
+    }
+    let leader = cluster.find_leader().await;
+    (0..NODE_COUNT).for_each(|index| cluster.cut_link(CLIENT, index));
+    cluster.stop_node(leader).await;
+    check_writer_stays_open(&connect_observer(&cluster, leader)).await;
+    cluster.heal_links();
+    history.write_commits(1).await;
+}
+
+#[tokio::test]
+async fn new_leader_knows_that_the_writer_has_closed() {
+    let mut cluster = TestCluster::start().await;
+    let log = cluster.connect("observer");
+    drop(open_writer(&cluster).await);
+    wait_until_closed(&log).await;
+    // The leader may report the close before it has committed it.
+    sleep(OBSERVATION_PERIOD).await;
+    cluster.kill_node(cluster.find_leader().await).await;
+    wait_until_closed(&log).await;
+}
