@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use porthold_cache::{ReadOptions, Slice};
 use porthold_core::{
-    CommitId, CommitIdSearch, Deadline, Epoch, Error, IdAge, Lsn, Outcome, Priority, Result,
+    CommitId, CommitIdSearch, Deadline, Epoch, Error, Lsn, Outcome, Priority, Result,
     measure_commit,
 };
 use smallvec::{SmallVec, smallvec};
@@ -23,9 +23,6 @@ use crate::{Compute, Transaction};
 
 /// How long past its deadline a commit whose read failed waits for the lookup of its id.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(2);
-/// How far an id's time may be ahead of this clock. Forgetting an id expires every older one, so an
-/// id from the future would expire those of the present.
-const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
 
 impl Compute {
     /// Commits `transaction` and returns its LSN once it is durable and visible here.
@@ -43,7 +40,7 @@ impl Compute {
 
     /// The first half of [`Self::commit`]: resolves once the transaction's position in the serial
     /// order is fixed, without waiting for the log. With only writes and discards it never waits,
-    /// unless its id is undated and must be searched in the log.
+    /// unless its id must be searched in the log.
     ///
     /// It evaluates on the caller's thread, under a lock. Many threads get more throughput from
     /// [`Self::commit`].
@@ -57,21 +54,6 @@ impl Compute {
         deadline: Deadline,
     ) -> Result<PendingCommit> {
         Attempt::prepare(&self.shared, transaction, None, deadline).await?.sequence()
-    }
-}
-
-fn check_clock_skew(shared: &Shared, IdAge(id_seconds): IdAge) -> Result<()> {
-    let is_plausible = |now_seconds| u64::from(id_seconds) <= now_seconds + MAX_CLOCK_SKEW_SECONDS;
-    if id_seconds <= IdAge::SINCE.0 || is_plausible(shared.get_unix_ms() / 1000) {
-        return Ok(());
-    }
-    // The wall clock may have been set since the start.
-    match SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() {
-        now_seconds if is_plausible(now_seconds) => Ok(()),
-        now_seconds => Err(Error::Invalid(format!(
-            "id_unix_seconds={id_seconds} is over {MAX_CLOCK_SKEW_SECONDS} s ahead of the primary's \
-             unix_seconds={now_seconds}: synchronize the clocks, or use SINCE with another kind of id"
-        ))),
     }
 }
 
@@ -134,7 +116,8 @@ impl<'a> Attempt<'a> {
             transaction,
             deadline,
             has_capacity: chain_epoch.is_some(),
-            read_error: check_clock_skew(shared, age).err(),
+            is_id_ahead: age.has_time() && age.is_ahead_of(shared.get_unix_ms() / 1000),
+            read_error: None,
             search: CommitIdSearch::default(),
             pages: PageList::new(),
             bytes: smallvec![0; slices.iter().map(|slice| slice.length).sum()],
@@ -143,14 +126,14 @@ impl<'a> Attempt<'a> {
         let readers = Readers { shared, epoch: chain_epoch, pages: PageList::new() };
         let mut attempt = Self { readers, commit };
         let search_lsn = Lsn(shared.id_search_lsn.load(Ordering::Relaxed));
-        if age == IdAge::UNDATED && search_lsn > Lsn(0) {
+        if attempt.commit.transaction.may_be_archived() && search_lsn > Lsn(0) {
             // Boxing the rare path keeps a commit's future small.
             let ids = attempt.commit.transaction.lookup_ids.clone();
             let search = search_log(shared, &ids, search_lsn, deadline);
             let (search, read) = Box::pin(join(search, attempt.read_slices(&slices))).await;
             attempt.commit.read_error =
                 search.map(|search| attempt.commit.search = search).and(read).err();
-        } else if attempt.commit.read_error.is_none() {
+        } else {
             attempt.commit.read_error = attempt.read_slices(&slices).await.err();
         }
         Ok(attempt)

@@ -50,6 +50,8 @@ pub(crate) struct PreparedCommit {
     pub deadline: Deadline,
     /// Whether the caller has waited for capacity in the queue, and so is not refused for it.
     pub has_capacity: bool,
+    /// Whether the id is dated in the future of this compute's clock.
+    pub is_id_ahead: bool,
     /// Why the commit cannot run, as when its slices could not be read. A resend is still answered,
     /// so that it settles its outcome while the page service is down.
     pub read_error: Option<Error>,
@@ -170,6 +172,12 @@ impl Sequencer {
         Err(Error::Expired(format!("{reason}. An earlier attempt may have committed")))
     }
 
+    /// Returns the age for the commit's record. Forgetting an id expires every older one, so an id
+    /// from the future is kept as undated instead (invariant 16).
+    fn choose_stored_age(&self, commit: &PreparedCommit) -> IdAge {
+        if commit.is_id_ahead { IdAge::UNDATED } else { commit.transaction.outcome.age }
+    }
+
     /// Returns a rejection that depends on everything sequenced so far.
     pub fn reject_request(&self, error: Error) -> Decision {
         let durability = self.queue.watch_lsn(self.queue.end_lsn);
@@ -240,15 +248,17 @@ impl Sequencer {
         if let Some(error) = commit.read_error.take() {
             return Err(error);
         }
-        let (outcome, now) = (commit.transaction.outcome, Deadline::now());
-        if outcome.age == IdAge::UNDATED {
-            // Half of the table was replaced during the search.
-            if commit.search.through_lsn < self.ids.get_forgotten_undated_lsn() {
-                return Err(OVERLOADED);
-            } else if self.writer.is_id_budget_full() {
-                return Err(Error::IdBudgetFull);
-            }
+        // Half of the table was replaced during the search.
+        if commit.transaction.may_be_archived()
+            && commit.search.through_lsn < self.ids.get_forgotten_undated_lsn()
+        {
+            return Err(OVERLOADED);
         }
+        let outcome = Outcome { age: self.choose_stored_age(commit), ..commit.transaction.outcome };
+        if outcome.age == IdAge::UNDATED && self.writer.is_id_budget_full() {
+            return Err(Error::IdBudgetFull);
+        }
+        let now = Deadline::now();
         if now >= commit.deadline {
             return Err(Error::from_no_reply("sequencer", self.queue.end_lsn, None));
         }

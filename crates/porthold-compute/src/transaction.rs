@@ -242,6 +242,12 @@ impl CheckedTransaction {
         Ok(Self { outcome, lookup_ids, since, operations })
     }
 
+    /// Returns whether the log may hold an earlier attempt as an undated id. That includes a
+    /// UUIDv7 that was dated in the future then, or that format 1 stored.
+    pub fn may_be_archived(&self) -> bool {
+        self.outcome.age != IdAge::SINCE
+    }
+
     /// Checks that a log with `gaps` that ends at `end_lsn` has issued each LSN of the transaction
     /// (invariant 15). With any other, `since` would never expire and `CheckLsn` would always pass.
     pub fn check_lsns(&self, end_lsn: Lsn, gaps: &LsnGaps) -> Result<()> {

@@ -6,6 +6,8 @@ use crate::{CommitId, Lsn};
 
 /// The minimum number of recent outcomes that a log service and a primary remember.
 pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
+/// How far an id's time may be ahead of a clock and still count as the present.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
 
 /// What every attempt of an id says about the time of the first. Later times compare greater.
 ///
@@ -14,14 +16,24 @@ pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
 pub struct IdAge(pub u32);
 
 impl IdAge {
-    /// The id is undated, so the log keeps its outcome for a day.
+    /// The id is undated or dated in the future, so the log keeps its outcome for a day.
     pub const UNDATED: Self = Self(0);
     /// Each attempt names an LSN from before the first.
     pub const SINCE: Self = Self(1);
 
     /// Returns the age of an id that contains its own time, unless that is out of range.
     pub fn from_unix_seconds(seconds: u64) -> Option<Self> {
-        u32::try_from(seconds).ok().map(Self).filter(|age| *age > Self::SINCE)
+        u32::try_from(seconds).ok().map(Self).filter(|age| age.has_time())
+    }
+
+    /// Returns whether this is a result of [`Self::from_unix_seconds`].
+    pub fn has_time(self) -> bool {
+        self > Self::SINCE
+    }
+
+    /// Returns whether this is a time over 10 s after `unix_seconds`.
+    pub fn is_ahead_of(self, unix_seconds: u64) -> bool {
+        u64::from(self.0) > unix_seconds.saturating_add(MAX_CLOCK_SKEW_SECONDS)
     }
 }
 

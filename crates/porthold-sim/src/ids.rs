@@ -7,6 +7,8 @@ use crate::world::World;
 
 /// The time of the oldest id, which is in the past of every compute's clock.
 const FIRST_UNIX_SECONDS: u64 = 1_700_000_000;
+/// The time of an id that is in the future of every clock.
+const FUTURE_UNIX_SECONDS: u64 = 4_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IdKind {
@@ -22,7 +24,9 @@ impl World {
         let id = if kind == IdKind::UuidV7 {
             // The clients' clocks are skewed, and fast so that a run spans many seconds.
             let seconds = context.now().as_millis() as u64 / 4 + context.draw(0..=3);
-            let unix_ms = 1000 * (FIRST_UNIX_SECONDS + seconds);
+            let is_future = context.draw_bool(0.03);
+            let unix_ms =
+                1000 * if is_future { FUTURE_UNIX_SECONDS } else { FIRST_UNIX_SECONDS + seconds };
             let (high, low) = (unix_ms >> 16, unix_ms & 0xFFFF);
             format!("{high:08x}-{low:04x}-7000-8000-{session_index:04x}{number:08x}")
         } else {
@@ -34,14 +38,17 @@ impl World {
     }
 }
 
-/// Returns the time in an id from [`World::draw_id`], if it is a UUIDv7.
+/// Returns the time in an id from [`World::draw_id`], if it is a UUIDv7 of the past. One of the
+/// future must behave as an undated id, even with `since`.
 pub(crate) fn parse_unix_seconds(transaction: &Transaction) -> Option<u64> {
     let id = str::from_utf8(&transaction.id).ok().filter(|id| id.len() == 36)?;
     Some(u64::from_str_radix(&id[..13].replace('-', ""), 16).ok()? / 1000)
+        .filter(|seconds| *seconds < FUTURE_UNIX_SECONDS)
 }
 
 pub(crate) fn is_undated(transaction: &Transaction) -> bool {
-    transaction.since.is_none() && parse_unix_seconds(transaction).is_none()
+    let is_uuid = transaction.id.len() == 36;
+    (is_uuid || transaction.since.is_none()) && parse_unix_seconds(transaction).is_none()
 }
 
 /// Returns the highest LSN in the transaction's `since` and checks, or 0.

@@ -2,6 +2,7 @@
 
 use porthold_compute::{Operation, Transaction};
 use porthold_core::{Error, Lsn, PageId};
+use porthold_memory::MemoryPages;
 
 use crate::fixture::*;
 
@@ -89,4 +90,30 @@ async fn transaction_without_resend_neither_expires_nor_searches_the_log() {
         primary.commit(transaction, create_deadline()).await.unwrap();
     }
     assert_eq!(primary.read_latest(1).await, 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lsn_in_the_gap_of_a_restore_is_too_old_unless_the_id_has_an_outcome() {
+    let (mut cluster, above_lsn) = (Cluster::new(), Lsn(1 << 40));
+    let primary = cluster.start_primary().await;
+    let kept_lsn = primary.run_commit("kept", &[create_add(1, 1)]).await.unwrap();
+    let lost_lsn = primary.run_commit("lost", &[create_add(2, 1)]).await.unwrap();
+    drop(primary);
+    cluster.log = cluster.log.restore_above(kept_lsn, above_lsn);
+    cluster.pages = MemoryPages::new(&cluster.log, None);
+    let primary = cluster.start_primary().await;
+    for lsn in [Lsn(kept_lsn.0 + 1), lost_lsn, above_lsn] {
+        for deposit in create_deposits("a", lsn) {
+            let result = primary.commit(deposit, create_deadline()).await;
+            assert_eq!(result, Err(Error::TooOld { lsn, horizon: Lsn(above_lsn.0 + 1) }));
+        }
+        let [resend, _] = create_deposits("kept", lsn);
+        assert_eq!(primary.commit(resend, create_deadline()).await, Ok(kept_lsn));
+    }
+    for (id, lsn) in [("a", kept_lsn), ("b", cluster.log.end_lsn())] {
+        for deposit in create_deposits(id, lsn) {
+            primary.commit(deposit, create_deadline()).await.unwrap();
+        }
+    }
+    assert_eq!(primary.read_latest(1).await, 5);
 }

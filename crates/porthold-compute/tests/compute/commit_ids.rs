@@ -188,12 +188,6 @@ async fn forgotten_uuid_is_found_in_either_letter_case() {
     .await;
 }
 
-/// Returns a UUIDv7 of the time `unix_seconds`.
-fn format_dated_id(unix_seconds: u64, number: u64) -> String {
-    let unix_ms = 1000 * unix_seconds;
-    format!("{:08x}-{:04x}-7000-8000-{number:012x}", unix_ms >> 16, unix_ms & 0xFFFF)
-}
-
 /// Runs `check` on a primary that has forgotten all but the last 4 of `ids`, and on its successor.
 async fn check_after_forgetting(ids: &[String], check: impl AsyncFn(&Node, &[Result<Lsn, Error>])) {
     for has_failover in [false, true] {
@@ -233,7 +227,7 @@ async fn forgotten_undated_id_is_found_in_the_log() {
             Error::Timeout { .. }
         );
         assert_eq!(primary.run_commit(&ids[9], &create_operations(9)).await, outcomes[9]);
-        primary.run_commit(&format_dated_id(5000, 0), &[create_add(2, 1)]).await.unwrap();
+        retry_since(primary, "new", primary.cache().visible_lsn()).await.unwrap();
     })
     .await;
 }
@@ -290,11 +284,15 @@ async fn dated_id_is_refused_once_an_id_as_new_is_forgotten() {
             }
         }
         let deposit = [create_add(1, 100)];
-        assert_error!(primary.run_commit(&format_dated_id(1005, 1), &deposit).await, Error::Expired(_));
-        let future_id = format_dated_id(4_000_000_000, 0);
-        assert_error!(primary.run_commit(&future_id, &deposit).await, Error::Invalid(text) if text.contains("ahead"));
+        assert_error!(
+            primary.run_commit(&format_dated_id(1005, 1), &deposit).await,
+            Error::Expired(_)
+        );
         primary.run_commit(&format_dated_id(1006, 1), &deposit).await.unwrap();
-        primary.commit(Transaction::new(create_commit_id(), deposit.to_vec()), create_deadline()).await.unwrap();
+        primary
+            .commit(Transaction::new(create_commit_id(), deposit.to_vec()), create_deadline())
+            .await
+            .unwrap();
         assert_eq!(primary.read_latest(1).await, 207);
     })
     .await;

@@ -15,6 +15,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 pub const PAGE_COUNT: u64 = 1_000_000;
+/// The wall-clock time at which a cluster is created.
+pub const START_UNIX_SECONDS: u64 = 3_000_000_000;
 pub const TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn create_deadline() -> Deadline {
@@ -51,6 +53,17 @@ pub fn create_discard(first: u64, count: u64) -> Operation {
     Operation::Discard { range: PageRange { first: PageId(first), count } }
 }
 
+/// Returns a clock that shows `unix_seconds` at `start`, and advances with Tokio's.
+pub fn create_clock(start: Instant, unix_seconds: u64) -> WallClock {
+    WallClock::from_fn(move || 1000 * unix_seconds + start.elapsed().as_millis() as u64)
+}
+
+/// Returns a UUIDv7 of the time `unix_seconds`.
+pub fn format_dated_id(unix_seconds: u64, number: u64) -> String {
+    let unix_ms = 1000 * unix_seconds;
+    format!("{:08x}-{:04x}-7000-8000-{number:012x}", unix_ms >> 16, unix_ms & 0xFFFF)
+}
+
 pub fn create_transaction(id: &str, operations: &[Operation]) -> Transaction {
     Transaction::new(id.to_owned(), operations.to_vec())
 }
@@ -74,8 +87,7 @@ impl Cluster {
         config.cache.capacity_bytes = 1 << 20;
         config.cache.log_memory_bytes = 1 << 20;
         config.remembered_commit_ids = 100_000;
-        let created_at = self.created_at;
-        config.wall_clock = WallClock::from_fn(move || created_at.elapsed().as_millis() as u64);
+        config.wall_clock = create_clock(self.created_at, START_UNIX_SECONDS);
         configure(&mut config);
         let (log, pages) = (self.log.connect(), self.pages.connect());
         let compute = Compute::start(config, Arc::new(log.clone()), Arc::new(pages.clone()));

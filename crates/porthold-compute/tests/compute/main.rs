@@ -8,6 +8,7 @@ mod divergence;
 mod failover;
 mod fixture;
 mod fragments;
+mod future_ids;
 mod operations;
 mod pipeline;
 mod replica;

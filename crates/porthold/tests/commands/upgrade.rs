@@ -4,9 +4,11 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use porthold_cluster::Cluster;
-use porthold_core::PAGE_SIZE;
+use porthold_core::{Lsn, PAGE_SIZE, PageId};
+use porthold_embed::{ClusterHandle, OpenMode, Operation, Transaction};
 use porthold_net::Credentials;
 use serde::Deserialize;
 use serde_json::json;
@@ -154,6 +156,40 @@ fn opens_a_database_whose_log_was_truncated() {
     for directory in DIRECTORIES {
         assert_opens_database(&format!("{directory}/truncated.tar.xz"));
     }
+}
+
+/// Resends each UUID of the fixture in both letter cases, to a primary that remembers
+/// `remembered_count` outcomes, and checks that it gets its original LSN.
+fn assert_recognizes_uuids(archive: &str, remembered_count: usize) {
+    let (workspace, expected) = extract_archive(archive);
+    workspace.run("up --detach");
+    let mut cluster = ClusterHandle::load(workspace.locate("porthold-data")).unwrap();
+    cluster.config.remembered_commit_ids = remembered_count;
+    cluster.timeout = Duration::from_secs(60);
+    let primary = cluster.open_blocking(OpenMode::TakeOver).unwrap();
+    let mut uuid_count = 0;
+    for Commit { command, lsn } in &expected.commits {
+        let Some(id) = command.split(' ').nth(1).filter(|id| id.len() == 36) else { continue };
+        for spelling in [id.to_lowercase(), id.to_uppercase()] {
+            let deposit = Operation::Add { page: PageId(9), offset: 0, delta: 100 };
+            let result = primary.commit(Transaction::new(spelling.clone(), vec![deposit]));
+            assert_eq!(result, Ok(Lsn(*lsn)), "{spelling} for {id} in {archive}");
+        }
+        uuid_count += 1;
+    }
+    assert_eq!(uuid_count, 8);
+}
+
+#[test]
+fn a_uuid_v7_of_version_1_is_found_after_the_primary_has_forgotten_it() {
+    for name in ["crashed", "truncated"] {
+        assert_recognizes_uuids(&format!("version-1/dated-ids/{name}.tar.xz"), 2);
+    }
+}
+
+#[test]
+fn a_stored_uuid_is_recognized_in_either_letter_case() {
+    assert_recognizes_uuids("version-2/truncated.tar.xz", 1000);
 }
 
 #[test]
