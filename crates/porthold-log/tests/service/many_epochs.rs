@@ -1,11 +1,14 @@
 //! The cost of the lineage when writers come and go.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use porthold_client::LogClient;
-use porthold_core::{LogService, Lsn, WriterIdentity};
+use porthold_core::{EpochId, FileFormat, LogService, Lsn, WriterIdentity};
+use porthold_protocol::wire::LogManifest;
+use prost::Message;
 
-use crate::cluster::{TestCluster, create_deadline};
+use crate::cluster::{NODE_COUNT, TestCluster, create_deadline, wait_until};
 use crate::history::History;
 
 const EPOCH_BYTES: usize = 16;
@@ -60,4 +63,47 @@ async fn rebuilds_a_node_from_entries_whose_effects_exceed_a_message() {
     cluster.start_node(0).await;
     cluster.wait_until_running().await;
     assert_eq!(cluster.get_status(0).lsn, writer.start_lsn());
+}
+
+#[tokio::test]
+async fn opens_and_copies_a_checkpoint_whose_epochs_exceed_a_message() {
+    const EPOCH_COUNT: u64 = 300_000;
+    let mut cluster =
+        TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
+            .await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    history.write_commits(2000).await;
+    log.report_durable_lsn("page-0", history.get_end_lsn());
+    log.report_durable_lsn("page-1", history.get_end_lsn());
+    for index in 0..NODE_COUNT {
+        let is_truncated = || cluster.get_metric(index, "log_start_lsn") > EPOCH_COUNT;
+        wait_until("the log is truncated", is_truncated).await;
+    }
+    let end_lsn = history.get_end_lsn();
+    drop((history, log));
+    cluster.stop_all().await;
+    // Opening that many epochs takes minutes, so each of the first LSNs gets one, with itself as its id.
+    let epochs = (0..EPOCH_COUNT).flat_map(|lsn| [lsn, lsn + 1]).flat_map(u64::to_le_bytes);
+    for index in 1..NODE_COUNT {
+        let (path, database) =
+            (cluster.locate_directory(index).join("manifest"), cluster.config.database);
+        let bytes = std::fs::read(&path).unwrap();
+        let version = u32::from_le_bytes(bytes[8..12].try_into().unwrap());
+        let format = FileFormat { magic: *b"PHLOGMAN", version };
+        let mut manifest =
+            LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
+        let checkpoint = manifest.snapshot.as_mut().unwrap().checkpoint.as_mut().unwrap();
+        checkpoint.state.as_mut().unwrap().epochs = epochs.clone().collect();
+        std::fs::write(path, format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+    }
+    cluster.wipe_disk(0);
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+    cluster.stop_node(1).await;
+
+    let log = cluster.connect("reader");
+    assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, end_lsn);
+    assert_eq!(log.fetch_epoch_id(Lsn(1), create_deadline()).await, Ok(EpochId(1)));
+    assert!(log.get_lineage().list_epochs().iter().map(|epoch| epoch.id.0).eq(1..=EPOCH_COUNT));
 }

@@ -2,7 +2,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use porthold_config::ClusterSpec;
-use porthold_core::{PAGE_SIZE, PageRange, fill_initial_page};
+use porthold_core::{LogService, PAGE_SIZE, PageRange, fill_initial_page};
 use porthold_memory::MemoryLog;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -345,4 +345,35 @@ fn estimates_the_pages_above_one_across_runs_and_memtables() {
         let estimate = fixture.store.estimate_pages_above(PageId(page));
         assert!(estimate.abs_diff(2499 - page) <= 24, "page={page} estimate={estimate}");
     }
+}
+
+#[test]
+fn each_run_stores_only_its_own_readable_epochs() {
+    let mut fixture = Fixture::new();
+    let mut lsns = Vec::new();
+    for epoch in 0..300 {
+        fixture.log.open_epoch(porthold_core::Epoch(epoch), Default::default()).unwrap();
+        fixture.store.follow_lineage(fixture.log.get_lineage()).unwrap();
+        lsns.push(fixture.commit(&[], &[(1, 0, &epoch.to_le_bytes())]));
+        if epoch % 10 == 9 {
+            fixture.store.flush().unwrap();
+        }
+    }
+    let check_epochs = |fixture: &mut Fixture, lsns: &[Lsn], max_epoch_count| {
+        fixture.reopen();
+        for lsn in lsns {
+            assert_eq!(
+                fixture.store.find_epoch_id(*lsn),
+                fixture.log.get_lineage().find_epoch_id(*lsn)
+            );
+        }
+        let runs = fixture.store.list_runs();
+        assert_eq!(
+            runs.iter().map(|run| run.index.lineage.count_epochs()).max(),
+            Some(max_epoch_count)
+        );
+    };
+    check_epochs(&mut fixture, &lsns, 11);
+    fixture.store.merge_runs(&fixture.store.list_runs()[..29], lsns[250]).unwrap();
+    check_epochs(&mut fixture, &lsns[250..], 40);
 }

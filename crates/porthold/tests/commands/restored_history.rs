@@ -43,7 +43,7 @@ fn start_history_to_lose(replica_count: usize) -> (Workspace, u64) {
 }
 
 /// Returns the node's own status, whose `state` ignores isolation, once its admin port is open.
-fn fetch_status(workspace: &Workspace, name: &str) -> Value {
+pub fn fetch_status(workspace: &Workspace, name: &str) -> Value {
     wait_until(|| !workspace.get_node(name)["lsn"].is_null());
     let (_, body) = send_http_get(&workspace.get_address(name, "admin_address"), "/status", None);
     serde_json::from_str(&body).unwrap()
