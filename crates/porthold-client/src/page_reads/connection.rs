@@ -238,12 +238,14 @@ fn check_history(
             Err(Error::Unavailable(format!("the node has another history at lsn={lsn}")))
         }
         None if !lineage.is_empty() => {
-            if let Err(error) = observation.check_remembered(lsn) {
-                reply.outcome = Err(error);
-                return Ok(());
-            }
-            observation.request_epoch(lsn);
-            Err(Error::Unavailable(format!("waiting for the log to name the epoch of lsn={lsn}")))
+            // Only this read is retried, while the log client fetches the epoch.
+            reply.outcome = observation.check_remembered(lsn).and_then(|()| {
+                observation.request_epoch(lsn);
+                Err(Error::Unavailable(format!(
+                    "waiting for the log to name the epoch of lsn={lsn}"
+                )))
+            });
+            Ok(())
         }
         _ => Ok(()),
     }

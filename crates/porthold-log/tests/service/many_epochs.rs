@@ -52,7 +52,7 @@ async fn rebuilds_a_node_from_entries_whose_effects_exceed_a_message() {
     let mut cluster = TestCluster::start().await;
     let log = cluster.connect("primary");
     let mut writer = History::open(&log).await.writer;
-    // As many bytes of effects as 60,000 epochs with short names have.
+    // A message limits the number of its entries and the size of their records, but not these names.
     let identity = WriterIdentity { name: "w".repeat(60_000), address: None };
     for _ in 0..100 {
         writer =

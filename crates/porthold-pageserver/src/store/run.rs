@@ -17,7 +17,7 @@ use super::ShardIdentity;
 use super::entry::visit_patches;
 use super::run_index::RunIndex;
 
-pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 2 };
+pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 3 };
 /// The `u64` offset of the index, its `u32` checksum, and a `u32` checksum of those two.
 const TRAILER_BYTES: u64 = 16;
 
