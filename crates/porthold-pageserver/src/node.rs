@@ -89,6 +89,7 @@ async fn start_page_node(
         memtable_frozen: Default::default(),
         run_flushed: Default::default(),
         failed_flush_count: 0.into(),
+        failure: Default::default(),
         damage_count: 0.into(),
         rebuild_count: 0.into(),
     });
@@ -135,6 +136,10 @@ impl Node for PageNode {
         // A node that cannot write needs an operator, although it still serves what it has.
         let state = if failed_flush_count > 0 { NodeState::Failed } else { *shared.state.lock() };
         NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn, metrics }
+    }
+
+    fn describe_failure(&self) -> Option<String> {
+        self.shared.failure.lock().clone()
     }
 
     fn find_isolation(&self) -> Option<IsolationCause> {

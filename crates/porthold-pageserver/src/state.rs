@@ -84,6 +84,8 @@ pub(crate) struct Shared {
     /// Reads are served only while this is `Running`. Held while progress is published, so that
     /// publications cannot overtake each other.
     pub state: Mutex<NodeState>,
+    /// Set while the node holds another history than the log.
+    pub failure: Mutex<Option<String>>,
     pub ingest_mode: Mutex<IngestMode>,
     pub memtable_frozen: Notify,
     pub run_flushed: Notify,

@@ -26,6 +26,9 @@ const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_RETRY_DELAY: Duration = Duration::from_millis(50);
 const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(500);
+const DIVERGENCE_ADVICE: &str = "If the log was restored on purpose, stop this page node, and \
+    replace its directory with a copy that is no newer than the log's, or empty it to rebuild it. \
+    Otherwise put the current log disks back";
 
 pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
     loop {
@@ -41,15 +44,12 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
             Ok(log_start_lsn) => log_start_lsn,
             // The runs may be the only copy of commits that the log has lost, so they are kept.
             Err(error) => {
-                tracing::error!(
-                    %error,
-                    "this page node has records that the log lacks. If the log was restored on \
-                     purpose, stop this node and replace its data directory with a copy that is no \
-                     newer than the log's, or empty it to rebuild it from another copy. Otherwise \
-                     put the current log disks back"
-                );
+                let reason = format!("{error}. {DIVERGENCE_ADVICE}");
+                tracing::error!("{reason}");
+                *shared.failure.lock() = Some(reason);
                 shared.set_state(NodeState::Failed);
                 wait_for_own_history(&shared).await;
+                *shared.failure.lock() = None;
                 shared.set_state(NodeState::Loading);
                 reopen_store(&shared).await;
                 continue;

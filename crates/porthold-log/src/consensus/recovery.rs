@@ -40,6 +40,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// A summary has about 10 bytes for each term in the retained log, which can exceed the default limit.
+const MAX_SUMMARY_BYTES: usize = 1 << 30;
 /// Bounds the fetched messages that wait for the disk.
 const MAX_QUEUED_WRITES: u64 = 64;
 
@@ -113,7 +115,8 @@ async fn try_recover(
     let answers = try_join_all(shared.peers.values().map(|peer| async {
         let mut stub = LogPeerClient::new(
             shared.transport.connect_as(TrafficClass::Background, &peer.address)?,
-        );
+        )
+        .max_decoding_message_size(MAX_SUMMARY_BYTES);
         let summary = call(stub.get_summary(create_request(shared))).await;
         let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
         Ok::<_, Error>((stub, summary.map_err(describe)?))
@@ -218,7 +221,8 @@ fn check_observations(
 fn find_last_common_entry(own: &LogSummary, source: &LogSummary) -> Option<(u64, u64)> {
     source.term_ends.iter().rev().find_map(|&TermEnd { term, last_index }| {
         // One leader wrote all the entries of a term, so both logs start it at the same index.
-        let index = own.term_ends.iter().find(|end| end.term == term)?.last_index.min(last_index);
+        let own_index = own.term_ends.binary_search_by_key(&term, |end| end.term).ok()?;
+        let index = own.term_ends[own_index].last_index.min(last_index);
         (index >= own.checkpoint_index.max(source.checkpoint_index)).then_some((index, term))
     })
 }

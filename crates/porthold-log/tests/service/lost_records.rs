@@ -227,6 +227,20 @@ async fn a_compute_is_refused_by_nodes_that_cannot_recover_what_it_has_seen() {
     assert_refuses_service(&cluster, &[0, 1, 2]).await;
 }
 
+#[tokio::test]
+async fn a_compute_is_refused_once_the_nodes_have_another_database() {
+    let mut cluster = TestCluster::start().await;
+    let compute = cluster.connect("replica-0");
+    compute.read_status(create_deadline()).await.unwrap();
+    cluster.stop_all().await;
+    cluster.config.database.0 ^= 1;
+    for index in 0..NODE_COUNT {
+        cluster.wipe_disk(index);
+        cluster.try_start_node(index, true).await.unwrap();
+    }
+    assert_diverged(compute.read_status(create_deadline()).await);
+}
+
 /// Opens epoch 2 after a gap that is shorter than the lost history.
 async fn open_after_short_gap(cluster: &TestCluster, backup_lsn: Lsn) -> History {
     let (log, above_lsn) = (cluster.connect("restore"), Lsn(backup_lsn.0 + 100));

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use porthold_embed::{ClusterHandle, OpenMode};
 use serde_json::Value;
 
 use crate::fixture::{Workspace, parse_slice, retry_until_ok, send_http_get, wait_until};
@@ -271,4 +272,48 @@ fn stops_every_running_compute_that_finds_unmarked_old_disks() {
     wait_until(|| LOG_NODES.split(' ').filter(has_failed).count() >= 2);
     workspace.run("fault resume replica-1");
     wait_until_stopped(&workspace, "replica-1", &read);
+}
+
+#[test]
+fn keeps_the_log_running_when_old_nodes_return_from_above_a_marked_restore() {
+    // Seven replicas use relays.
+    let (workspace, _) = start_history_to_lose(7);
+    let padding = format!("TXN.COMMIT padding WRITE 5000 0 {}", "x".repeat(8000));
+    let lsn = workspace.call("primary", &padding).unwrap().as_u64().unwrap();
+    let replicas = [0, 1, 2, 3, 4, 5, 6].map(|index| format!("replica-{index}"));
+    let replicas = replicas.each_ref().map(String::as_str);
+    let read = cache_lost_balance(&workspace, &replicas, lsn);
+    let cluster = ClusterHandle::load(workspace.locate(DATA).join("cluster.toml")).unwrap();
+    // The embedded compute runs only inside `block_on`.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let embedded = runtime.block_on(cluster.open(OpenMode::Replica)).unwrap();
+    wait_for_runs(&workspace, lsn);
+    let running = replicas[1..].join(" ");
+    workspace.run(&format!("fault pause {running} page-1"));
+    let restored = format!("{LOG_NODES} page-0");
+    workspace.run(&format!("fault kill {restored} primary replica-0"));
+    copy_disks(&workspace, &restored, "old", DATA);
+    workspace.run(&format!("mark-restored {DATA}/log-0 {DATA}/log-1 {DATA}/log-2 --above 1000"));
+    workspace.run(&format!("fault start {restored}"));
+    wait_until(|| is_serving(&workspace, "page-0"));
+
+    workspace.run("fault start primary replica-0");
+    workspace.run("fault resume");
+    replicas[1..].iter().for_each(|name| wait_until_stopped(&workspace, name, &read));
+    wait_until(|| {
+        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(500)).await });
+        embedded.is_stopped()
+    });
+    wait_until(|| fetch_status(&workspace, "page-1")["state"] == "failed");
+    assert!(workspace.commit_addition("primary", ACCOUNT, 5) < lsn);
+
+    // The old copy reports its runs to the recovering log nodes, with no saved position.
+    workspace.run("fault kill *");
+    fs::remove_file(workspace.locate(DATA).join("page-1/data/last-record")).unwrap();
+    workspace.run("fault start");
+    wait_until(|| fetch_status(&workspace, "page-1")["state"] == "failed");
+    assert_eq!(replicas.map(|name| workspace.read_number(name, ACCOUNT)), [105; 7]);
+    wait_until(|| LOG_NODES.split(' ').all(|name| is_serving(&workspace, name)));
+    let text = fs::read_to_string(workspace.locate(DATA).join("logs/page-1.log")).unwrap();
+    assert!(text.contains("empty it to rebuild it"), "{text}");
 }
