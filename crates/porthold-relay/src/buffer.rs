@@ -9,7 +9,7 @@ use porthold_protocol::relay::MAX_CHUNK_BYTES;
 use tokio::sync::Notify;
 
 /// About 1.5 s of the log at 30,000 commits a second. A child that is further behind reads the log.
-const CAPACITY_BYTES: u64 = 16 << 20;
+const CAPACITY_BYTES: usize = 16 << 20;
 /// Bounds the overhead of small batches.
 const MAX_BATCH_COUNT: usize = 4096;
 
@@ -22,16 +22,18 @@ pub(crate) struct RecordBuffer {
 }
 
 /// Adjacent batches that end at `end_lsn`.
+#[derive(Default)]
 struct Records {
     batches: VecDeque<LogBatch>,
     end_lsn: Lsn,
+    /// The length of `batches`, which a gap makes less than that of their interval.
+    size_bytes: usize,
 }
 
 impl RecordBuffer {
     /// Empties the buffer, which then continues from `start_lsn` or is closed.
     pub fn reset(&self, start_lsn: Option<Lsn>) {
-        *self.records.lock() =
-            start_lsn.map(|end_lsn| Records { batches: VecDeque::new(), end_lsn });
+        *self.records.lock() = start_lsn.map(|end_lsn| Records { end_lsn, ..Records::default() });
         self.changed.notify_waiters();
     }
 
@@ -43,16 +45,17 @@ impl RecordBuffer {
     pub fn append_batch(&self, batch: LogBatch) {
         let mut guard = self.records.lock();
         let previous = guard.take().filter(|records| records.end_lsn == batch.start_lsn);
-        let mut batches = previous.map(|records| records.batches).unwrap_or_default();
+        let Records { mut batches, mut size_bytes, .. } = previous.unwrap_or_default();
         let end_lsn = batch.end_lsn();
+        size_bytes += batch.bytes.len();
         batches.push_back(batch);
         // A batch above the capacity stays until that many bytes follow it.
         while batches.len() > MAX_BATCH_COUNT
-            || end_lsn.0 - batches[0].end_lsn().0 >= CAPACITY_BYTES
+            || size_bytes - batches[0].bytes.len() >= CAPACITY_BYTES
         {
-            batches.pop_front();
+            size_bytes -= batches.pop_front().map_or(0, |batch| batch.bytes.len());
         }
-        *guard = Some(Records { batches, end_lsn });
+        *guard = Some(Records { batches, end_lsn, size_bytes });
         drop(guard);
         self.changed.notify_waiters();
     }

@@ -149,6 +149,8 @@ impl RelayNetwork for Network {
 }
 
 pub struct Fleet {
+    /// Where new members subscribe. Default: the log's end.
+    pub start_lsn: Option<Lsn>,
     pub log: MemoryLog,
     pub size: usize,
     members: Arc<Members>,
@@ -159,7 +161,7 @@ impl Fleet {
     pub fn new(size: usize) -> Self {
         let log = MemoryLog::default();
         log.commit_writes(&[(0, 0, &[1])]);
-        Self { log, size, members: Arc::default(), commit_times: Arc::default() }
+        Self { start_lsn: None, log, size, members: Arc::default(), commit_times: Arc::default() }
     }
 
     /// Returns a fleet whose members are all on their parents.
@@ -184,8 +186,9 @@ impl Fleet {
         let network =
             Network { members: Arc::downgrade(&self.members), interface: interface.clone() };
         let relay = RelayedLog::new(Arc::new(log.clone()), Arc::new(network), tree, usize::MAX);
-        let progress = Arc::new(Mutex::new(Progress { lsn: log.end_lsn(), ..Progress::default() }));
-        let mut batches = relay.subscribe(log.end_lsn());
+        let start_lsn = self.start_lsn.unwrap_or(log.end_lsn());
+        let progress = Arc::new(Mutex::new(Progress { lsn: start_lsn, ..Progress::default() }));
+        let mut batches = relay.subscribe(start_lsn);
         let (own_log, own_progress) = (log.clone(), progress.clone());
         let (commit_times, mut tasks) = (self.commit_times.clone(), JoinSet::new());
         let replay = Arc::<tokio::sync::Mutex<()>>::default();

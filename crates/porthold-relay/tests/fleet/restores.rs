@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{Deadline, Error, LogService, LogStatus, Result};
+use porthold_core::{Deadline, Error, LogService, LogStatus, Lsn, Result};
 use tokio::time::sleep;
 
 use crate::fixture::{Fleet, Member};
@@ -11,6 +11,22 @@ const SECOND: Duration = Duration::from_secs(1);
 
 async fn read_status(member: &Member) -> Result<LogStatus> {
     member.relay.read_status(Deadline::now() + SECOND).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_the_records_on_both_sides_of_a_gap() {
+    for gap_length in [10, 1 << 45] {
+        let mut fleet = Fleet::new(4);
+        let backup_lsn = fleet.log.end_lsn();
+        fleet.log = fleet.log.restore_above(backup_lsn, Lsn(backup_lsn.0 + gap_length));
+        let end_lsn = fleet.log.commit_writes(&[(1, 0, &[1])]);
+        fleet.start_lsn = Some(Lsn(0));
+        [0, 3].into_iter().for_each(|index| fleet.start_member(index));
+        fleet.verify_members(&[]).await;
+        let received_bytes = fleet.get_member(3).get_metric("relay_received_bytes_total");
+        assert_eq!(received_bytes, (end_lsn.0 - gap_length) as f64, "gap_length={gap_length}");
+        assert_eq!(fleet.get_member(3).get_metric("relay_switches_total"), 1.0);
+    }
 }
 
 /// The child's position is in both histories, so no position tells them apart.

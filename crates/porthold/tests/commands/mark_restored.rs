@@ -69,6 +69,9 @@ fn query_across_a_restore_fails_instead_of_summing_two_histories() {
         }
     }
     assert_too_old(&workspace, "primary", &format!("SNAPSHOT.PIN {lost_lsn} 60000"));
+    for condition in [format!("SINCE {lost_lsn}"), format!("CHECKLSN {PAYER} {lost_lsn}")] {
+        assert_too_old(&workspace, "primary", &format!("TXN.COMMIT a {condition} ADD {PAYER} 0 1"));
+    }
 
     // A further restore keeps the first gap.
     workspace.run("down");
