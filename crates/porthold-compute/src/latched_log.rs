@@ -135,6 +135,14 @@ impl LogWriter for Latched<Box<dyn LogWriter>> {
         self.inner.is_overloaded()
     }
 
+    fn get_unix_seconds(&self) -> Option<u64> {
+        self.inner.get_unix_seconds()
+    }
+
+    fn get_archive_start_lsn(&self) -> Lsn {
+        self.inner.get_archive_start_lsn()
+    }
+
     fn is_id_budget_full(&self) -> bool {
         self.inner.is_id_budget_full()
     }

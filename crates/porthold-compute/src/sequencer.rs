@@ -173,9 +173,12 @@ impl Sequencer {
     }
 
     /// Returns the age for the commit's record. Forgetting an id expires every older one, so an id
-    /// from the future is kept as undated instead (invariant 16).
+    /// from the future, by this clock or the log's, is kept as undated instead (invariant 16).
     fn choose_stored_age(&self, commit: &PreparedCommit) -> IdAge {
-        if commit.is_id_ahead { IdAge::UNDATED } else { commit.transaction.outcome.age }
+        let age = commit.transaction.outcome.age;
+        let is_ahead_of_log = age.has_time()
+            && self.writer.get_unix_seconds().is_some_and(|now| age.is_ahead_of(now));
+        if commit.is_id_ahead || is_ahead_of_log { IdAge::UNDATED } else { age }
     }
 
     /// Returns a rejection that depends on everything sequenced so far.
@@ -190,7 +193,7 @@ impl Sequencer {
         mut commit: PreparedCommit,
         counters: &Counters,
     ) -> Result<Decision> {
-        let decision = self.decide_commit(&mut commit);
+        let decision = self.decide_commit(&mut commit, counters);
         self.working_set.clear();
         self.remove_readers(&commit.pages);
         let counter = match &decision {
@@ -222,7 +225,12 @@ impl Sequencer {
 
     /// Returns the LSN through which a new commit must search the log for an undated id, or 0.
     pub fn get_search_lsn(&self) -> Lsn {
-        self.ids.get_search_lsn()
+        self.filter_search_lsn(self.ids.get_search_lsn())
+    }
+
+    /// Returns `through_lsn`, or 0 if the log keeps no undated id at or below it.
+    fn filter_search_lsn(&self, through_lsn: Lsn) -> Lsn {
+        if through_lsn > self.writer.get_archive_start_lsn() { through_lsn } else { Lsn(0) }
     }
 
     pub fn get_overlay_page_count(&self) -> usize {
@@ -235,7 +243,11 @@ impl Sequencer {
         }
     }
 
-    fn decide_commit(&mut self, commit: &mut PreparedCommit) -> Result<Decision> {
+    fn decide_commit(
+        &mut self,
+        commit: &mut PreparedCommit,
+        counters: &Counters,
+    ) -> Result<Decision> {
         // A resend is answered even under overload, since it settles an unknown outcome.
         if let Some(decision) = self.find_earlier_attempt(commit) {
             return Ok(decision);
@@ -250,7 +262,8 @@ impl Sequencer {
         }
         // Half of the table was replaced during the search.
         if commit.transaction.may_be_archived()
-            && commit.search.through_lsn < self.ids.get_forgotten_undated_lsn()
+            && commit.search.through_lsn
+                < self.filter_search_lsn(self.ids.get_forgotten_undated_lsn())
         {
             return Err(OVERLOADED);
         }
@@ -273,6 +286,9 @@ impl Sequencer {
             self.working_set.clear();
         }
         let durability = self.append_working_set(Outcome { conflict, ..outcome })?;
+        if outcome.age != commit.transaction.outcome.age {
+            counters.future_ids.fetch_add(1, Ordering::Relaxed);
+        }
         Ok(Decision { durability, verdict: conflict.map_or(Verdict::Appended, Verdict::Conflict) })
     }
 

@@ -273,6 +273,18 @@ pub trait LogWriter: Send + Sync + 'static {
         false
     }
 
+    /// Returns a recent time on the log's wall clock, if it has its own. A primary keeps an id that
+    /// is ahead of it, so that the primary's clock alone cannot expire other ids (invariant 16).
+    fn get_unix_seconds(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns an LSN at or below which every undated id has expired. A primary that has forgotten
+    /// no later one skips [`LogService::find_commit_id`]. It never decreases, and 0 is always right.
+    fn get_archive_start_lsn(&self) -> Lsn {
+        Lsn(0)
+    }
+
     /// Returns whether the log has no space for more undated ids.
     fn is_id_budget_full(&self) -> bool {
         false

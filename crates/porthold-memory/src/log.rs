@@ -5,9 +5,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use porthold_core::{
-    Change, CommitId, Epoch, EpochId, EpochStart, Error, Lineage, LogBatch, LogStatus, Lsn, LsnGap,
-    PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record,
-    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_epoch_after_gap,
+    Change, CommitId, Epoch, EpochId, EpochStart, Error, IdAge, Lineage, LogBatch, LogStatus, Lsn,
+    LsnGap, PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS,
+    Record, Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_epoch_after_gap,
     encode_retention,
 };
 
@@ -79,7 +79,10 @@ pub(crate) struct LogState {
     pub is_writer_active: bool,
     pub is_overloaded: bool,
     pub is_id_budget_full: bool,
+    pub unix_seconds: Option<u64>,
     pub lineage: Lineage,
+    /// How many of the oldest outcomes are known to have an age.
+    dated_prefix_count: usize,
     /// How many epoch ids were drawn.
     epoch_id_count: u64,
     /// Whether a restore has ended the last epoch, so that the next record needs a new epoch id.
@@ -346,6 +349,22 @@ impl MemoryLog {
     /// Sets what [`LogWriter::is_id_budget_full`](porthold_core::LogWriter::is_id_budget_full) returns.
     pub fn set_id_budget_full(&self, is_full: bool) {
         self.state.modify(|state| state.is_id_budget_full = is_full);
+    }
+
+    /// Sets what [`LogWriter::get_unix_seconds`](porthold_core::LogWriter::get_unix_seconds) returns.
+    pub fn set_unix_seconds(&self, unix_seconds: u64) {
+        self.state.modify(|state| state.unix_seconds = Some(unix_seconds));
+    }
+
+    /// Returns the LSN just below the first undated id, or else the log's end. No id expires here.
+    pub fn get_archive_start_lsn(&self) -> Lsn {
+        let state = &mut *self.state.lock();
+        let entries = &state.history.commit_ids;
+        let unchecked = entries[state.dated_prefix_count..].iter();
+        state.dated_prefix_count +=
+            unchecked.take_while(|entry| entry.outcome.age != IdAge::UNDATED).count();
+        let first_undated = entries.get(state.dated_prefix_count);
+        first_undated.map_or(state.history.end_lsn(), |entry| Lsn(entry.lsn.0 - 1))
     }
 
     /// Returns the value of [`Self::set_id_budget_full`].

@@ -252,6 +252,14 @@ impl LogWriter for Writer {
         self.log.state.lock().is_overloaded
     }
 
+    fn get_unix_seconds(&self) -> Option<u64> {
+        self.log.state.lock().unix_seconds
+    }
+
+    fn get_archive_start_lsn(&self) -> Lsn {
+        self.log.get_archive_start_lsn()
+    }
+
     fn is_id_budget_full(&self) -> bool {
         self.log.is_id_budget_full()
     }

@@ -277,6 +277,10 @@ impl LogWriter for RemoteWriter {
         self.link.context.draw_fault("log.overloaded", refusal_probability)
     }
 
+    fn get_archive_start_lsn(&self) -> Lsn {
+        self.log.get_archive_start_lsn()
+    }
+
     fn is_id_budget_full(&self) -> bool {
         self.log.is_id_budget_full()
     }

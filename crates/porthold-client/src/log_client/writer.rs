@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,11 +41,13 @@ struct Append {
     completion: oneshot::Sender<Result<()>>,
 }
 
-/// The commits that the last acknowledgement asked the writer to refuse.
+/// What the last acknowledgement said about admitting commits.
 #[derive(Default)]
 struct Limits {
     is_overloaded: AtomicBool,
     is_id_budget_full: AtomicBool,
+    unix_seconds: AtomicU64,
+    archive_start_lsn: AtomicU64,
 }
 
 pub(super) struct Writer {
@@ -202,6 +204,14 @@ impl LogWriter for Writer {
 
     fn is_overloaded(&self) -> bool {
         self.limits.is_overloaded.load(Ordering::Relaxed)
+    }
+
+    fn get_unix_seconds(&self) -> Option<u64> {
+        Some(self.limits.unix_seconds.load(Ordering::Relaxed))
+    }
+
+    fn get_archive_start_lsn(&self) -> Lsn {
+        Lsn(self.limits.archive_start_lsn.load(Ordering::Relaxed))
     }
 
     fn is_id_budget_full(&self) -> bool {
@@ -397,6 +407,10 @@ impl Pipeline {
         let durable_lsn = Lsn(acknowledgement.durable_lsn);
         self.observation.observe_lsn(durable_lsn);
         self.limits.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
+        self.limits.unix_seconds.store(acknowledgement.unix_seconds, Ordering::Relaxed);
+        self.limits
+            .archive_start_lsn
+            .fetch_max(acknowledgement.archive_start_lsn, Ordering::Relaxed);
         self.limits.is_id_budget_full.store(acknowledgement.is_id_budget_full, Ordering::Relaxed);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
         while self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn).is_some() {

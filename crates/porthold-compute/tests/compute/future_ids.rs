@@ -83,3 +83,32 @@ async fn forgotten_id_stays_expired_on_a_primary_that_takes_it_for_the_future() 
     let primary = start_primary_at(&cluster, START_UNIX_SECONDS - SKEW_SECONDS).await;
     assert_error!(commit_deposit(&primary, START_UNIX_SECONDS - 9).await, Error::Expired(_));
 }
+
+#[tokio::test(start_paused = true)]
+async fn id_from_the_wrong_clock_of_the_primary_or_the_log_expires_no_other() {
+    let (now, ahead) = (START_UNIX_SECONDS, START_UNIX_SECONDS + SKEW_SECONDS);
+    for (primary_seconds, log_seconds) in [(ahead, now), (now, ahead)] {
+        let cluster = create_cluster();
+        cluster.log.set_unix_seconds(log_seconds);
+        let primary = start_primary_at(&cluster, primary_seconds).await;
+        let lsn = commit_deposit(&primary, ahead).await.unwrap();
+        commit_correct_ids(&primary).await;
+        assert_eq!(primary.get_metric("commit_future_ids_total"), 1);
+        drop(primary);
+        let successor = start_primary_at(&cluster, now).await;
+        commit_deposit(&successor, now + 1).await.unwrap();
+        assert_eq!(commit_deposit(&successor, ahead).await, Ok(lsn));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dated_ids_are_not_searched_in_a_log_without_undated_ids() {
+    let cluster = create_cluster();
+    for first_seconds in [1000, 2000] {
+        let primary = start_primary_at(&cluster, START_UNIX_SECONDS).await;
+        primary.log.gates().id_search.requests.hold_all();
+        for id_seconds in first_seconds..first_seconds + 10 {
+            commit_deposit(&primary, id_seconds).await.unwrap();
+        }
+    }
+}

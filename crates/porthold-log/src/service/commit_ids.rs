@@ -17,6 +17,17 @@ use crate::storage::{
     Storage, describe_unfinished_import, read_commit_id_entries, scan_commit_ids,
 };
 
+/// Returns an LSN at or below which every undated id has expired.
+pub(super) fn get_archive_start_lsn(storage: &Storage) -> u64 {
+    storage.manifest.get_contents().snapshot.as_ref().map_or(0, |snapshot| {
+        snapshot
+            .archive_files
+            .iter()
+            .map(|file| file.after_lsn)
+            .fold(snapshot.archived_lsn, u64::min)
+    })
+}
+
 /// Answers each request with the entries of the undated ids in its payload.
 pub(super) async fn serve_searches(
     shared: Arc<Shared>,

@@ -147,3 +147,26 @@ async fn only_undated_ids_fill_the_budget_and_they_free_it_when_they_expire() {
     assert!(start.elapsed() >= RETENTION);
     wait_until("the files are removed", || list_archive_files(&cluster, 0).is_empty()).await;
 }
+
+#[tokio::test]
+async fn writer_learns_the_time_and_the_start_of_the_archive() {
+    let get_unix_seconds = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let start_seconds = get_unix_seconds();
+    let (cluster, _log, mut history) = start_cluster(|_| {}).await;
+    let log_seconds = history.writer.get_unix_seconds().unwrap();
+    assert!((start_seconds..=get_unix_seconds()).contains(&log_seconds));
+    (0..20_000).for_each(|_| history.add_outcome(IdAge::SINCE, None));
+    history.commit_batch().await;
+    let dated_lsn = history.get_end_lsn();
+    wait_until("the archive is empty", || history.writer.get_archive_start_lsn() == dated_lsn)
+        .await;
+    for age in [IdAge::UNDATED, IdAge::SINCE] {
+        (0..20_000).for_each(|_| history.add_outcome(age, None));
+        history.commit_batch().await;
+    }
+    let has_archive = |index| !list_archive_files(&cluster, index).is_empty();
+    wait_until("the ids are archived", || (0..NODE_COUNT).all(has_archive)).await;
+    history.add_outcome(IdAge::SINCE, None);
+    history.commit_batch().await;
+    assert_eq!(history.writer.get_archive_start_lsn(), dated_lsn);
+}
