@@ -62,8 +62,8 @@ class CredentialsTest(unittest.TestCase):
             with fixture.start_shell(self.directory, f"{uri}&credentials={directory}&tls=0") as shell:
                 shell.stdin.flush()
                 with listener.accept()[0] as connection:
-                    # The token follows the exchange of protocol versions.
-                    connection.sendall(connection.recv(4096))
+                    # The token follows the 12 bytes of the protocol's preface.
+                    connection.recv(12)
                     self.assertIn(token, connection.recv(4096))
 
     def test_refuses_a_tls_parameter_that_contradicts_the_credentials(self):
