@@ -49,7 +49,6 @@ mod metrics;
 mod pins;
 mod queue_delay;
 mod replay;
-mod retention;
 mod sequencer;
 mod shared;
 mod snapshot;

@@ -1,14 +1,19 @@
 //! Snapshot pins and the retention horizon, both of which are log records (invariant 10).
+//!
+//! A pin expires once the primary's wall clock has passed its stated time, and primaries have run
+//! for its TTL (invariant 16). Each retention record carries the running time that remains.
 
 use std::time::Duration;
 
-use porthold_core::{Deadline, Error, Lsn, Pin, Result, Retention};
+use porthold_core::{Deadline, Error, Lsn, Pin, Result, Retention, RunningClock};
 
-use crate::sequencer::{OVERLOADED, Sequencer};
+use crate::sequencer::{Decision, OVERLOADED, Sequencer};
 use crate::{Compute, PendingCommit};
 
 /// The largest number of live pins. Every retention record lists them all.
 pub const MAX_PIN_COUNT: usize = 1024;
+/// The most running time that pins lose when a primary fails.
+const MAX_UNSAVED_TIME: Duration = Duration::from_secs(10);
 
 impl Compute {
     /// Keeps `lsn` readable on every compute for at least `ttl`, and returns the pin's id.
@@ -18,7 +23,7 @@ impl Compute {
     /// [`Error::TooOld`] below the horizon or inside a restore's gap; [`Error::Invalid`] above the
     /// log's end, for a `ttl` under 1 ms, or past [`MAX_PIN_COUNT`]; otherwise as for [`Self::commit`].
     pub async fn pin(&self, lsn: Lsn, ttl: Duration, deadline: Deadline) -> Result<u64> {
-        let expires_unix_ms = self.compute_expiry(ttl)?;
+        let (expires_unix_ms, remaining_ms) = self.compute_expiry(ttl)?;
         self.update_pins(deadline, |Retention { horizon, pins }, end_lsn| {
             self.shared.log.get_lineage().gaps().check_readable(lsn)?;
             if lsn < *horizon {
@@ -32,21 +37,23 @@ impl Compute {
             }
             // No other durable record starts at this offset, so ids are unique across failover.
             let id = end_lsn.0;
-            pins.push(Pin { id, lsn, expires_unix_ms });
+            pins.push(Pin { id, lsn, expires_unix_ms, remaining_ms });
             Ok(id)
         })
         .await
     }
 
-    /// Makes the pin `id` expire `ttl` from now.
+    /// Makes the pin `id` expire `ttl` from now, at the earliest.
     ///
     /// # Errors
     ///
     /// [`Error::Invalid`] if the pin is unknown or has expired; otherwise as for [`Self::commit`].
     pub async fn renew_pin(&self, id: u64, ttl: Duration, deadline: Deadline) -> Result<()> {
-        let expires_unix_ms = self.compute_expiry(ttl)?;
+        let (expires_unix_ms, remaining_ms) = self.compute_expiry(ttl)?;
         self.update_pins(deadline, |Retention { pins, .. }, _| {
-            find_pin(pins, id).map(|index| pins[index].expires_unix_ms = expires_unix_ms)
+            let index = find_pin(pins, id)?;
+            pins[index] = Pin { expires_unix_ms, remaining_ms, ..pins[index] };
+            Ok(())
         })
         .await
     }
@@ -64,23 +71,22 @@ impl Compute {
         .await
     }
 
-    /// Returns the live pins, on any compute.
+    /// Returns the pins that no primary has removed yet, on any compute.
     ///
     /// # Errors
     ///
     /// [`Error::Timeout`] if the log does not answer by the deadline.
     pub async fn list_pins(&self, deadline: Deadline) -> Result<Vec<Pin>> {
-        let mut retention =
-            self.shared.confirm_status(deadline, |status| status.retention.clone()).await?;
-        remove_expired_pins(&mut retention, self.shared.get_unix_ms());
-        Ok(retention.pins)
+        self.shared.confirm_status(deadline, |status| status.retention.pins.clone()).await
     }
 
-    fn compute_expiry(&self, ttl: Duration) -> Result<u64> {
+    /// Returns the `expires_unix_ms` and the `remaining_ms` of a pin that lasts for `ttl`.
+    fn compute_expiry(&self, ttl: Duration) -> Result<(u64, u64)> {
         // The bound keeps the expiry within a RESP integer.
         let now = self.shared.get_unix_ms();
         match i64::try_from(ttl.as_millis() + u128::from(now)) {
-            Ok(expiry) if expiry as u64 > now => Ok(expiry as u64),
+            // The timer's current millisecond has partly passed.
+            Ok(expiry) if expiry as u64 > now => Ok((expiry as u64, ttl.as_millis() as u64 + 1)),
             _ => Err(Error::Invalid(format!("ttl_ms={} is zero or too large", ttl.as_millis()))),
         }
     }
@@ -96,13 +102,15 @@ impl Compute {
             if !sequencer.queue.can_admit(Deadline::now(), deadline) {
                 return Err(OVERLOADED);
             }
+            if expire_pins(sequencer, self.shared.get_unix_ms()) {
+                save_retention(sequencer);
+            }
             let mut retention = sequencer.retention.clone();
-            remove_expired_pins(&mut retention, self.shared.get_unix_ms());
             let result = update(&mut retention, sequencer.queue.end_lsn);
             let decision = match &result {
                 Ok(_) => {
                     sequencer.retention = retention;
-                    sequencer.append_retention()
+                    save_retention(sequencer)
                 }
                 Err(error) => sequencer.reject_request(error.clone()),
             };
@@ -112,23 +120,65 @@ impl Compute {
     }
 }
 
-/// Appends a retention record if a pin has expired or the horizon can move towards `expired_lsn`.
+/// The running time of one primary, which it subtracts from every pin.
+pub(crate) struct PinTimer {
+    clock: RunningClock,
+    /// The time that has been subtracted.
+    counted_time: Duration,
+    /// The value of `counted_time` at the last retention record.
+    saved_time: Duration,
+}
+
+impl PinTimer {
+    pub fn new(tick_interval: Duration) -> Self {
+        let clock = RunningClock::new(tick_interval);
+        Self { clock, counted_time: Duration::ZERO, saved_time: Duration::ZERO }
+    }
+
+    /// Returns the whole milliseconds that have ended since the last call.
+    fn take_elapsed_ms(&mut self) -> u64 {
+        let previous = std::mem::replace(&mut self.counted_time, self.clock.advance());
+        (self.counted_time.as_millis() - previous.as_millis()) as u64
+    }
+
+    /// The intervals double after a promotion, so pins expire even if no primary lasts long.
+    fn is_save_due(&self) -> bool {
+        let interval = self.saved_time.clamp(Duration::from_millis(1), MAX_UNSAVED_TIME);
+        self.counted_time - self.saved_time >= interval
+    }
+}
+
+/// Appends a retention record if the horizon can move towards `expired_lsn`, a pin has expired, or
+/// the pins' remaining time is due to be saved.
 pub(crate) fn advance_horizon(sequencer: &mut Sequencer, expired_lsn: Lsn, now_unix_ms: u64) {
     if sequencer.queue.is_full() {
         return;
     }
-    let retention = &mut sequencer.retention;
-    let previous = (retention.horizon, retention.pins.len());
-    remove_expired_pins(retention, now_unix_ms);
-    let limit = retention.pins.iter().map(|pin| pin.lsn).fold(expired_lsn, Lsn::min);
-    retention.horizon = retention.horizon.max(limit);
-    if (retention.horizon, retention.pins.len()) != previous {
-        sequencer.append_retention();
+    let is_counting = sequencer.retention.pins.iter().any(|pin| pin.remaining_ms > 0);
+    let has_removed_pin = expire_pins(sequencer, now_unix_ms);
+    let Retention { horizon, pins } = &mut sequencer.retention;
+    let limit = pins.iter().map(|pin| pin.lsn).fold(expired_lsn, Lsn::min);
+    if limit > *horizon || has_removed_pin || (is_counting && sequencer.pin_timer.is_save_due()) {
+        *horizon = limit.max(*horizon);
+        save_retention(sequencer);
     }
 }
 
-fn remove_expired_pins(retention: &mut Retention, now_unix_ms: u64) {
-    retention.pins.retain(|pin| pin.expires_unix_ms >= now_unix_ms);
+fn save_retention(sequencer: &mut Sequencer) -> Decision {
+    sequencer.pin_timer.saved_time = sequencer.pin_timer.counted_time;
+    sequencer.append_retention()
+}
+
+/// Updates the pins' remaining time, and returns whether it removed a pin.
+fn expire_pins(sequencer: &mut Sequencer, now_unix_ms: u64) -> bool {
+    let elapsed_ms = sequencer.pin_timer.take_elapsed_ms();
+    let pins = &mut sequencer.retention.pins;
+    let previous_count = pins.len();
+    pins.retain_mut(|pin| {
+        pin.remaining_ms = pin.remaining_ms.saturating_sub(elapsed_ms);
+        pin.remaining_ms > 0 || pin.expires_unix_ms >= now_unix_ms
+    });
+    pins.len() < previous_count
 }
 
 fn find_pin(pins: &[Pin], id: u64) -> Result<usize> {

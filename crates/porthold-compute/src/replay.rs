@@ -8,13 +8,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use porthold_cache::CacheWriter;
 use porthold_core::{
-    Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention,
-    count_skipped_lsns,
+    Change, Deadline, Error, LogBatch, LogStatus, Lsn, Record, Result, Retention, RetentionClock,
+    RunningClock, count_skipped_lsns,
 };
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use crate::retention::RetentionClock;
 use crate::shared::{RETRY_DELAY, Shared};
 
 /// Changes applied between two publications.
@@ -35,13 +34,16 @@ pub(crate) struct Replayer {
     commit_lsn: Lsn,
     /// The retention state at the visible LSN.
     retention: Retention,
+    /// The ages of commits. Replicas keep them too, so that a failover does not stall the horizon.
     clock: RetentionClock,
 }
 
 impl Replayer {
     pub fn new(shared: Arc<Shared>, cache_writer: CacheWriter) -> Self {
+        let (period, interval) = (shared.config.retention, shared.config.retention_interval);
+        let clock = RunningClock::new(interval.max(shared.config.status_interval));
         Self {
-            clock: RetentionClock::new(shared.config.retention, shared.config.retention_interval),
+            clock: RetentionClock::new(clock, period, interval),
             shared,
             cache_writer,
             applied_lsn: Lsn(0),

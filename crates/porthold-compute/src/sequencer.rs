@@ -19,6 +19,7 @@ use crate::change_set::ChangeSet;
 use crate::commit_ids::CommitIdTable;
 use crate::inbox::{PageList, Reply, Request};
 use crate::metrics::Counters;
+use crate::pins::PinTimer;
 use crate::transaction::{CheckedTransaction, Operation};
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
@@ -68,8 +69,9 @@ pub(crate) struct Sequencer {
     pub epoch: Epoch,
     pub writer: Arc<dyn LogWriter>,
     pub queue: AppendQueue,
-    /// The retention state at `queue.end_lsn`.
+    /// The retention state at `queue.end_lsn`, less the time that `pin_timer` has counted since.
     pub retention: Retention,
+    pub pin_timer: PinTimer,
     /// Storage for the inbox's requests. Empty between calls.
     pub request_buffer: Vec<Request>,
     ids: CommitIdTable,
@@ -94,6 +96,7 @@ impl Sequencer {
             queue: AppendQueue::new(writer.start_lsn(), config),
             writer,
             retention,
+            pin_timer: PinTimer::new(config.retention_interval),
             request_buffer: Vec::new(),
             ids,
             gaps,

@@ -54,7 +54,12 @@ impl History {
         // One record above gRPC's default message limit of 4 MiB.
         let large: Vec<_> = (100..=700).map(|page| (page, 0, PAGE_SIZE)).collect();
         history.add_commit(&[], &large);
-        let pin = Pin { id: 1, lsn: history.writer.start_lsn(), expires_unix_ms: u64::MAX >> 1 };
+        let pin = Pin {
+            id: 1,
+            lsn: history.writer.start_lsn(),
+            expires_unix_ms: u64::MAX >> 1,
+            remaining_ms: 60_000,
+        };
         let retention = Retention { horizon: Lsn(0), pins: vec![pin] };
         history.add_record(|bytes| encode_retention(bytes, &retention));
         history.retention = retention;

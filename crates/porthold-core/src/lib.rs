@@ -18,6 +18,7 @@ mod page_set;
 mod patch;
 mod record;
 mod redo;
+mod running_time;
 mod shard;
 mod wall_clock;
 
@@ -47,6 +48,7 @@ pub use record::{
     encode_outcome, encode_retention, measure_commit,
 };
 pub use redo::{Change, PageMut, Redo};
+pub use running_time::{LsnAge, RetentionClock, RunningClock};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
 pub use wall_clock::WallClock;
 

@@ -9,6 +9,7 @@
 //! | Epoch (2) | `u64` epoch |
 //! | Epoch (5) | As kind 2, then the `u64` length of the [gap](crate::LsnGap) before the record, which is not 0. The record is alone in its batch |
 //! | Retention (3) | `u64` horizon, then pins (`u64` id, `u64` LSN, `u64` expiry) to the end |
+//! | Retention (7) | As kind 3, with the `u64` remaining running time after each expiry. Not all are 0 |
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -28,6 +29,7 @@ const RETENTION: u8 = 3;
 const EXTENDED_COMMIT: u8 = 4;
 const EPOCH_AFTER_GAP: u8 = 5;
 const IMPORTED_IDS: u8 = 6;
+const EXTENDED_RETENTION: u8 = 7;
 
 /// A snapshot pin, which keeps the retention horizon at or below `lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +38,10 @@ pub struct Pin {
     pub id: u64,
     /// The pinned LSN.
     pub lsn: Lsn,
-    /// When the primary may remove the pin, in milliseconds since the Unix epoch.
+    /// The earliest time at which the primary removes the pin, in milliseconds since the Unix epoch.
     pub expires_unix_ms: u64,
+    /// The running time that must also pass after this record, in milliseconds (invariant 16).
+    pub remaining_ms: u64,
 }
 
 /// The complete retention state. Each retention record replaces the previous one.
@@ -155,10 +159,8 @@ impl<'a> Record<'a> {
             EPOCH_AFTER_GAP if body.len() == 16 && count_skipped_lsns(bytes) > 0 => {
                 Some(Self::Epoch(Epoch(body.get_u64_le())))
             }
-            RETENTION if body.len() % 24 == 8 => Some(Self::Retention(Retention {
-                horizon: Lsn(body.get_u64_le()),
-                pins: body.chunks_exact(24).map(decode_pin).collect(),
-            })),
+            RETENTION => decode_retention(body, false).map(Self::Retention),
+            EXTENDED_RETENTION => decode_retention(body, true).map(Self::Retention),
             _ => None,
         };
         record
@@ -167,12 +169,22 @@ impl<'a> Record<'a> {
     }
 }
 
-fn decode_pin(mut fields: &[u8]) -> Pin {
-    Pin {
-        id: fields.get_u64_le(),
-        lsn: Lsn(fields.get_u64_le()),
-        expires_unix_ms: fields.get_u64_le(),
+fn has_remaining_time(retention: &Retention) -> bool {
+    retention.pins.iter().any(|pin| pin.remaining_ms > 0)
+}
+
+fn decode_retention(mut body: &[u8], is_extended: bool) -> Option<Retention> {
+    let mut retention = Retention { horizon: Lsn(body.try_get_u64_le().ok()?), pins: Vec::new() };
+    while !body.is_empty() {
+        let mut read_field = || body.try_get_u64_le().ok();
+        retention.pins.push(Pin {
+            id: read_field()?,
+            lsn: Lsn(read_field()?),
+            expires_unix_ms: read_field()?,
+            remaining_ms: if is_extended { read_field()? } else { 0 },
+        });
     }
+    (has_remaining_time(&retention) == is_extended).then_some(retention)
 }
 
 fn encode_record(output: &mut Vec<u8>, kind: u8, encode_body: impl FnOnce(&mut Vec<u8>)) -> usize {
@@ -278,12 +290,16 @@ pub fn count_skipped_lsns(records: &[u8]) -> u64 {
 
 /// Appends a retention record to `output` and returns its length.
 pub fn encode_retention(output: &mut Vec<u8>, retention: &Retention) -> usize {
-    encode_record(output, RETENTION, |output| {
+    let is_extended = has_remaining_time(retention);
+    encode_record(output, if is_extended { EXTENDED_RETENTION } else { RETENTION }, |output| {
         output.put_u64_le(retention.horizon.0);
         for pin in &retention.pins {
             output.put_u64_le(pin.id);
             output.put_u64_le(pin.lsn.0);
             output.put_u64_le(pin.expires_unix_ms);
+            if is_extended {
+                output.put_u64_le(pin.remaining_ms);
+            }
         }
     })
 }

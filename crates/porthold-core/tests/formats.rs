@@ -38,7 +38,7 @@ fn records_round_trip_and_reject_every_flipped_byte() {
     let mut patch = Patch::default();
     patch.write(3, b"abc");
     let range = PageRange { first: PageId(4), count: 9 };
-    let pin = Pin { id: 1, lsn: Lsn(6), expires_unix_ms: 7 };
+    let pin = Pin { id: 1, lsn: Lsn(6), expires_unix_ms: 7, remaining_ms: 0 };
     let retention = Retention { horizon: Lsn(5), pins: vec![pin] };
     let mut bytes = Vec::new();
     let pages = [(PageId(5), patch.view())];

@@ -59,7 +59,7 @@ pub async fn start_node_with_options(
     })?;
     let directory = Directory { path: data_directory, database: cluster.database };
     let manifest = open_manifest(&directory, create)?;
-    let mut retention_clocks = RetentionClocks::new(&cluster.settings);
+    let mut retention_clocks = RetentionClocks::new(&cluster.settings, &options);
     manifest.retention_samples.iter().for_each(|samples| retention_clocks.merge_samples(samples));
     let bulk_thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
     let shared = Arc::new(Shared {

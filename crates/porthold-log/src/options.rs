@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::REMEMBERED_COMMIT_IDS;
+use porthold_core::{REMEMBERED_COMMIT_IDS, WallClock};
 
 /// The sizes and intervals of a log node. The defaults suit production, and tests shrink them.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct LogOptions {
     pub waits_for_shards: bool,
     /// How often commit ids are saved, the log is truncated and the free space is checked.
     pub maintenance_interval: Duration,
+    /// The source of the time that the leader reports to the writer. No retention period reads it.
+    pub wall_clock: WallClock,
 }
 
 impl Default for LogOptions {
@@ -47,6 +49,7 @@ impl Default for LogOptions {
             observation_timeout: Duration::from_secs(3),
             waits_for_shards: true,
             maintenance_interval: Duration::from_millis(250),
+            wall_clock: WallClock::default(),
         }
     }
 }

@@ -166,7 +166,7 @@ mod tests {
 
     #[test]
     fn decodes_every_message_and_never_panics_on_a_truncated_one() {
-        let pins = vec![Pin { id: 1, lsn: Lsn(70), expires_unix_ms: 5 }];
+        let pins = vec![Pin { id: 1, lsn: Lsn(70), expires_unix_ms: 5, remaining_ms: 4 }];
         let status = LogStatus {
             end_lsn: Lsn(900),
             epoch: Epoch(3),

@@ -2,6 +2,7 @@
 
 mod admission;
 mod client_lsns;
+mod clock_steps;
 mod commit_ids;
 mod commit_order;
 mod divergence;

@@ -3,16 +3,15 @@
 //! New ids merge with the newest files while those are no more than twice as large, so an entry is
 //! rewritten about five times. A file is removed whole, once its newest entry has expired.
 
-use porthold_core::{IdAge, Result};
+use porthold_core::{IdAge, Lsn, Result};
 use porthold_protocol::log_codec::decode_commit_id_entries;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
-use crate::retention_clock::get_unix_ms;
 use crate::shared::Shared;
 use crate::storage::{EncodedEntry, Storage, read_commit_id_entries, write_commit_id_file};
 
 /// A file takes entries for this fraction of the retention period, which it then outlives them by.
-pub(super) const FILES_PER_RETENTION: u64 = 24;
+pub(super) const FILES_PER_RETENTION: u32 = 24;
 /// Bounds the memory of a merge: 80 MB for the file, and as much again for its inputs.
 const MAX_MERGED_ENTRIES: u64 = 2 << 20;
 
@@ -52,24 +51,21 @@ fn add_file(
     mut file: LogCommitIdFile,
     mut entries: Vec<EncodedEntry>,
 ) -> Result<()> {
-    let now_ms = get_unix_ms();
-    let max_span_ms = shared.options.undated_id_retention.as_millis() as u64 / FILES_PER_RETENTION;
+    let max_span = shared.options.undated_id_retention / FILES_PER_RETENTION;
+    let Lsn(span_start_lsn) = shared.retention_clocks.lock().archived.find_lsn_older_than(max_span);
     file.set_kind(LogCommitIdFileKind::Archive);
-    (file.first_unix_ms, file.last_unix_ms) = (now_ms, now_ms);
     while let Some(last) = files.pop_if(|last| {
         let entry_count = entries.len() as u64;
         last.entry_count <= 2 * entry_count
             && last.entry_count + entry_count <= MAX_MERGED_ENTRIES
-            && now_ms < last.first_unix_ms + max_span_ms
+            && last.after_lsn >= span_start_lsn
     }) {
         entries.extend(
             read_commit_id_entries(&storage.directory, &last)?
                 .as_chunks::<{ size_of::<EncodedEntry>() }>()
                 .0,
         );
-        (file.after_lsn, file.first_unix_ms) = (last.after_lsn, last.first_unix_ms);
-        // The clock may have gone backwards.
-        file.last_unix_ms = file.last_unix_ms.max(last.last_unix_ms);
+        file.after_lsn = last.after_lsn;
     }
     // The stable sort merges the sorted inputs.
     entries.sort();
@@ -78,7 +74,7 @@ fn add_file(
 }
 
 pub(super) fn remove_expired_files(shared: &Shared, files: &mut Vec<LogCommitIdFile>) {
-    let (now_ms, retention_ms) =
-        (get_unix_ms(), shared.options.undated_id_retention.as_millis() as u64);
-    files.retain(|file| now_ms < file.last_unix_ms + retention_ms);
+    let archived_lsn = Lsn(files.last().map_or(0, |file| file.through_lsn));
+    let Lsn(expired_lsn) = shared.retention_clocks.lock().archived.advance(archived_lsn);
+    files.retain(|file| file.through_lsn > expired_lsn);
 }

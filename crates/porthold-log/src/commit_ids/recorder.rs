@@ -1,12 +1,12 @@
 //! Moves the outcomes of committed records into files.
 
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, Lsn, Result};
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
 use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
-use crate::retention_clock::get_unix_ms;
 use crate::shared::Shared;
 use crate::storage::{
     EncodedEntry, Storage, read_commit_id_entries, scan_until_import, write_commit_id_file,
@@ -26,7 +26,7 @@ pub(crate) struct Recorder {
     import: Option<(Lsn, CommitIdBatch)>,
     undated_count: u64,
     /// When the first undated id was collected.
-    undated_unix_ms: Option<u64>,
+    first_undated_at: Option<Instant>,
 }
 
 impl Recorder {
@@ -110,11 +110,9 @@ impl Recorder {
             *self = Self { through_lsn, ..next };
         }
         // An id expires only from a file, so on an idle log it must not wait for a full interval.
-        let max_wait_ms =
-            shared.options.undated_id_retention.as_millis() as u64 / FILES_PER_RETENTION;
-        let now_ms = get_unix_ms();
+        let max_wait = shared.options.undated_id_retention / FILES_PER_RETENTION;
         let is_due = self.undated_count > 0
-            && *self.undated_unix_ms.get_or_insert(now_ms) + max_wait_ms <= now_ms;
+            && self.first_undated_at.get_or_insert_with(Instant::now).elapsed() >= max_wait;
         Ok(is_due || self.through_lsn >= full_lsn)
     }
 

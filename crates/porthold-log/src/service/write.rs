@@ -21,7 +21,6 @@ use super::presence::{StreamGuard, WriterPresence, WriterState};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
-use crate::retention_clock::get_unix_ms;
 use crate::shared::Shared;
 
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -183,7 +182,7 @@ async fn send_acknowledgements(
             durable_lsn,
             is_closed: !view.is_writer_open() && guard.get_writer_state() == WriterState::Absent,
             is_overloaded: view.is_overloaded,
-            unix_seconds: get_unix_ms() / 1000,
+            unix_seconds: shared.options.wall_clock.get_unix_ms() / 1000,
             archive_start_lsn: get_archive_start_lsn(shared.get_storage()?),
             is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
             lineage: lineage.take(),

@@ -36,7 +36,7 @@ async fn every_node_serves_the_appended_records_and_their_ids() {
     assert_eq!(log.read_status(create_deadline()).await, Ok(LogStatus::default()));
     assert_eq!(read_commit_ids(&log, Lsn(0), Lsn(0)).await, []);
     let mut history = History::open(&log).await;
-    let pins = vec![Pin { id: 3, lsn: Lsn(17), expires_unix_ms: 9 }];
+    let pins = vec![Pin { id: 3, lsn: Lsn(17), expires_unix_ms: 9, remaining_ms: 4 }];
     let retention = Retention { horizon: Lsn(17), pins };
     history.add_retention(&retention);
     history.write_commits(2000).await;

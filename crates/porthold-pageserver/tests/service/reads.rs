@@ -101,7 +101,7 @@ async fn holds_a_lag_in_bytes() {
 async fn keeps_a_pinned_lsn_across_a_restart_and_refuses_an_expired_one() {
     let mut service = Service::start(|spec| spec.copy_count = 1).await;
     let (expired_lsn, pinned_lsn) = (service.write_pages(50), service.write_pages(20));
-    let pins = vec![Pin { id: 1, lsn: pinned_lsn, expires_unix_ms: u64::MAX }];
+    let pins = vec![Pin { id: 1, lsn: pinned_lsn, expires_unix_ms: u64::MAX, remaining_ms: 1 }];
     service.write_pages(50);
     service.log.commit_retention(&Retention { horizon: pinned_lsn, pins });
     wait_until(|| service.get_metric(0, "horizon_lsn") == pinned_lsn.0).await;

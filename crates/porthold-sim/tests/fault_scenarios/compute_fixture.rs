@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use porthold_cache::{CacheConfig, ReadOptions};
 use porthold_compute::{Compute, ComputeConfig, Operation, Position, StartRole, Transaction};
-use porthold_core::{Lsn, PageId, Result};
+use porthold_core::{Lsn, PageId, Result, WallClock};
 use porthold_memory::{MemoryLog, MemoryPages};
+use tokio::time::Instant;
 
 use crate::fixture::{FILL_SEED, list_configs, make_deadline};
 
@@ -14,6 +15,7 @@ pub struct Cluster {
     pub log: MemoryLog,
     pub pages: MemoryPages,
     cache_config: CacheConfig,
+    created_at: Instant,
 }
 
 /// A compute and its own connection to the log.
@@ -28,7 +30,8 @@ pub async fn run_in_every_mode(scenario: impl AsyncFn(Cluster)) {
     for cache_config in list_configs() {
         println!("{cache_config:?}");
         let log = MemoryLog::default();
-        scenario(Cluster { pages: MemoryPages::new(&log, FILL_SEED), log, cache_config }).await;
+        let pages = MemoryPages::new(&log, FILL_SEED);
+        scenario(Cluster { pages, log, cache_config, created_at: Instant::now() }).await;
     }
 }
 
@@ -36,6 +39,8 @@ impl Cluster {
     /// Starts a compute, none of whose tasks has run yet.
     pub fn spawn_node(&self, name: &str, start_role: StartRole) -> Node {
         let mut config = ComputeConfig::new(name, 1 << 20);
+        let created_at = self.created_at;
+        config.wall_clock = WallClock::from_fn(move || created_at.elapsed().as_millis() as u64);
         config.cache = self.cache_config.clone();
         config.start_role = start_role;
         let log = self.log.connect();
