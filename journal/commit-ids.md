@@ -21,7 +21,7 @@ fences it, so that round is gone. A separate record kind would have broken every
 
 The clock only guards availability: one id from the future, once forgotten, would expire everybody's. Ids over 10 s ahead are
 refused. Treating them as undated was tried on paper. Such an id becomes dated as time passes, so every dated id would have to
-search the archive too.
+search the archive too. [A later entry](client-lsns-and-id-clocks.md) chose that after all.
 
 Only hyphenated UUIDv7 text counts. One in 64 random 16-byte or 32-digit ids has the version bits, and any 26-digit order
 number is a valid ULID from the past. Both would be refused as expired on their first attempt.
