@@ -65,6 +65,8 @@ fn starts_a_replica_cold_after_a_pause_across_more_epochs_than_the_log_remembers
     let lsn = workspace.commit_addition("primary", 7, 100);
     assert_eq!(workspace.read_number("replica-0", 7), 100);
     workspace.run("fault pause replica-0");
+    // Otherwise the replica would find the first epochs in its socket buffers.
+    workspace.run("fault restart log-*");
     open_epochs(&workspace, EPOCH_COUNT);
     let later_lsn = workspace.commit_addition("primary", 7, 900);
     // The log is truncated by whole segments of 64 MiB.
