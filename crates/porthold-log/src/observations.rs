@@ -32,8 +32,8 @@ pub(crate) struct Observations {
     unverified: Mutex<Vec<Evidence>>,
     /// The end of the log, once it is known to have lost records.
     pub lost_after_lsn: Mutex<Option<Lsn>>,
-    /// The last LSN that each node of the cluster file has reported since `started_at`.
-    reported_lsns: Mutex<BTreeMap<String, u64>>,
+    /// The last position that each node of the cluster file has reported since `started_at`.
+    reports: Mutex<BTreeMap<String, LogPosition>>,
     waits_for_shards: AtomicBool,
     started_at: Instant,
 }
@@ -44,7 +44,7 @@ impl Observations {
             replicated_lsn: replicated_lsn.into(),
             unverified: Mutex::default(),
             lost_after_lsn: Mutex::default(),
-            reported_lsns: Mutex::default(),
+            reports: Mutex::default(),
             waits_for_shards: options.waits_for_shards.into(),
             started_at: Instant::now(),
         }
@@ -130,8 +130,11 @@ impl Shared {
                 Evidence { position: durable, is_from_runs: true },
             ]);
             if self.cluster.nodes.iter().any(|node| node.name == client) {
-                let mut reported_lsns = self.observations.reported_lsns.lock();
-                reported_lsns.insert(client.clone(), durable_lsn.max(position_lsn));
+                let mut reports = self.observations.reports.lock();
+                reports.insert(
+                    client.clone(),
+                    if durable_lsn > position_lsn { durable } else { position },
+                );
             }
         }
         ClientObservation { client, position, is_saved }
@@ -160,16 +163,23 @@ impl Shared {
         })
     }
 
-    /// Describes a report that the recovery of a majority still waits for.
-    pub fn find_missing_report(&self) -> Option<String> {
-        let Observations { reported_lsns, waits_for_shards, started_at, .. } = &self.observations;
+    /// Returns the position of each node of the cluster file that has reported.
+    pub fn list_reports(&self) -> BTreeMap<String, LogPosition> {
         let durable_reports = self.durable_reports.lock().clone();
-        let reported_lsns = reported_lsns.lock();
+        let mut reports = self.observations.reports.lock().clone();
         // The requests that precede a page node's durable report may not cover its runs.
-        let get_report = |node: &NodeConfig| {
-            let is_complete = node.role != Role::Page || durable_reports.contains_key(&node.name);
-            reported_lsns.get(&node.name).copied().filter(|_| is_complete)
-        };
+        for node in self.cluster.list_nodes(Role::Page) {
+            if !durable_reports.contains_key(&node.name) {
+                reports.remove(&node.name);
+            }
+        }
+        reports
+    }
+
+    /// Describes what `reports` lacks, and the recovery of a majority still waits for.
+    pub fn find_missing_report(&self, reports: &BTreeMap<String, LogPosition>) -> Option<String> {
+        let Observations { waits_for_shards, started_at, .. } = &self.observations;
+        let get_report = |node: &NodeConfig| reports.get(&node.name).map(|position| position.lsn.0);
         // A copy that reports nothing may have lost its disk, and speaks only for itself.
         let is_unheard = |shard: &u32| {
             let copies =
@@ -182,7 +192,8 @@ impl Shared {
         {
             return Some(format!(
                 "a page node of shard={shard}, which shows whether the log disks are old. Start \
-                 one, or run `porthold skip-page-nodes` if every copy is lost for good"
+                 one that has this log's history, or run `porthold skip-page-nodes` if every copy \
+                 is lost for good"
             ));
         }
         let mut nodes = self.cluster.nodes.iter().filter(|node| node.role != Role::Log);

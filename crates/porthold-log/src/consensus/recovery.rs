@@ -12,12 +12,13 @@
 //! Both hold only if the other disks are current, which is certain for nodes that have not
 //! restarted. If a majority has, that log must also reach every LSN that was observed as committed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use porthold_core::{EpochId, Error, Lsn, Result};
+use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
 use porthold_net::Channel;
 use porthold_net::TrafficClass;
 use porthold_protocol::log_codec::{PacketReader, encode_database};
@@ -110,7 +111,7 @@ async fn try_recover(
     disk: &mut Option<DiskWriter>,
 ) -> Result<Option<LogGap>> {
     // In this order, so that `own` includes the observation of every node that has reported.
-    let missing_report = shared.find_missing_report();
+    let reports = shared.list_reports();
     let own = summarize_log(shared)?;
     let answers = try_join_all(shared.peers.values().map(|peer| async {
         let mut stub = LogPeerClient::new(
@@ -124,7 +125,7 @@ async fn try_recover(
     .await?;
     let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
     check_failure_budget(&summaries)?;
-    let restore_gap = check_history(shared, &summaries, missing_report)?;
+    let restore_gap = check_history(shared, &summaries, reports)?;
     for samples in answers.iter().flat_map(|(_, summary)| &summary.retention_samples) {
         shared.retention_clocks.lock().merge_samples(samples);
     }
@@ -174,7 +175,7 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
 fn check_history(
     shared: &Shared,
     summaries: &[&LogSummary],
-    missing_report: Option<String>,
+    mut reports: BTreeMap<String, LogPosition>,
 ) -> Result<Option<LogGap>> {
     let mut lost_after_lsn = shared.observations.lost_after_lsn.lock();
     *lost_after_lsn = None;
@@ -186,6 +187,14 @@ fn check_history(
         return Ok(Some(gap));
     }
     check_not_abandoned(own, best)?;
+    // A copy from another restore may be newer than these disks, so it cannot show that they are
+    // current.
+    let restored_lsn = best.marked_gaps.last().map_or(best.end_lsn, |gap| gap.after_lsn);
+    reports.retain(|_, position| {
+        position.lsn.0 <= restored_lsn
+            || !position.epoch_id.precedes_restore(EpochId(best.restore_id))
+    });
+    let missing_report = shared.find_missing_report(&reports);
     check_observations(summaries, best, missing_report, &mut lost_after_lsn)?;
     Ok(best.marked_gaps.last().cloned())
 }

@@ -288,6 +288,35 @@ async fn observers_from_before_a_deliberate_restore_never_stop_the_log() {
 }
 
 #[tokio::test]
+async fn page_copies_of_a_later_restore_do_not_let_the_disks_of_an_earlier_one_recover() {
+    let Fixture { mut cluster, history, backup_lsn, .. } = Fixture::start().await;
+    drop((history, open_after_short_gap(&cluster, backup_lsn).await));
+    cluster.stop_all().await;
+    let backups = [0, 1, 2].map(|index| cluster.save_disk(index));
+    cluster.start_all().await;
+    let (log, identity) = (cluster.connect("restore"), create_identity("restore"));
+    let writer = log.open_writer_above(Epoch(2), identity, Lsn(0), Lsn(1 << 30), create_deadline());
+    let history = History::resume(writer.await.unwrap());
+    let [kept, lost] =
+        [backup_lsn, history.get_end_lsn()].map(|lsn| log.get_lineage().locate(lsn).unwrap());
+    let (mut cluster, _) =
+        Fixture { cluster, history, backups, backup_lsn }.restore_old_disks().await;
+    cluster.options.waits_for_shards = true;
+    cluster.start_all().await;
+    let report_position = |name, position| {
+        let page_node = cluster.connect(name);
+        page_node.report_durable_position(name, position);
+        page_node
+    };
+    let [first, _second] = ["page-0", "page-1"].map(|name| report_position(name, lost));
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+    drop(first);
+    let _first = report_position("page-0", kept);
+    cluster.wait_until_running().await;
+}
+
+#[tokio::test]
 async fn old_disks_from_after_a_deliberate_restore_are_refused() {
     let Fixture { mut cluster, history, backup_lsn, .. } = Fixture::start().await;
     drop(history);
