@@ -28,7 +28,7 @@ async fn serve_children(listener: TcpListener, service: FramedService) {
         let ((socket, permit), service) = (listener.accept_connection().await, service.clone());
         tokio::spawn(async move {
             let transport = Transport::default();
-            let stream = transport.credentials().accept(socket).await.ok()?;
+            let stream = transport.credentials().accept(socket, &permit).await.ok()?;
             transport.divert_framed(stream, &Arc::new(permit), Some(service)).await
         });
     }

@@ -133,7 +133,7 @@ impl<'a> Connection<'a> {
             && self.input.is_empty()
             && self.unsent.is_empty()
             && self.socket.is_flushed()
-            && !(self.socket.is_readable() || self.socket.is_handshaking() || self.has_input_ended)
+            && !(self.socket.is_readable() || self.has_input_ended)
     }
 
     /// Takes apart a connection that [is between requests](Self::is_between_requests).
@@ -186,8 +186,12 @@ impl<'a> Connection<'a> {
         let has_finished = self.session.poll_replies(&mut context, &mut scratch.output);
         let has_replied = has_finished || !scratch.output.is_empty();
         self.send_output(scratch)?;
+        let has_peer_closed = self.has_input_ended || self.socket.has_peer_closed();
+        if has_peer_closed {
+            self.socket.permit.release_slot();
+        }
         // After the turn's work, so that a request that has arrived is served or refused.
-        if !self.is_established
+        if (!self.is_established || has_peer_closed)
             && self.socket.permit.poll_eviction(&mut Context::from_waker(&self.waker)).is_ready()
         {
             return Ok(false);

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::io::{self};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_core::Deadline;
-use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpListener;
+use porthold_net::{
+    ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, Listener, Transport, Workers,
+};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -24,8 +26,6 @@ use crate::socket::Socket;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
-/// Keepalive probes start after this long, and free the connections of hosts that vanished.
-const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 
 /// The part of an event loop that other threads see.
 #[derive(Debug, Default)]
@@ -102,9 +102,6 @@ impl ClientPort {
         health: Arc<HealthMonitor>,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
-        // Accepted sockets inherit the option.
-        SockRef::from(&listener)
-            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
         let capacity = transport.descriptor_budget().port_connections;
         let connections = ConnectionTable::new(
             ConnectionLimits::new(capacity).limit_clients(limits.max_connections),
@@ -169,16 +166,22 @@ async fn accept_clients(
     port: Arc<PortState>,
     senders: Vec<mpsc::Sender<NewConnection>>,
 ) {
+    // The listener bounds the handshakes.
+    let mut handshakes = FuturesUnordered::new();
     loop {
-        let (stream, permit) = listener.accept_connection().await;
-        let id = permit.get_id();
-        let socket = (stream.into_std())
-            .and_then(|stream| Socket::new(stream, permit, port.credentials.get_server_config()));
+        let result = tokio::select! {
+            (stream, permit) = listener.accept_connection() => {
+                handshakes.push(prepare_socket(&port.credentials, permit, stream));
+                continue;
+            }
+            Some(result) = handshakes.next() => result,
+        };
         let Ok(socket) =
-            socket.inspect_err(|error| tracing::warn!(%error, "cannot set up a client connection"))
+            result.inspect_err(|error| tracing::debug!(%error, "a client's handshake failed"))
         else {
             continue;
         };
+        let id = socket.permit.get_id();
         let (state, sender) = (port.loops.iter().zip(&senders))
             .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
             .expect("a port has a loop");
@@ -186,4 +189,13 @@ async fn accept_clients(
         // It fails only after that loop has panicked.
         let _ = sender.send((socket, SessionState::new(id, &port))).await;
     }
+}
+
+async fn prepare_socket(
+    credentials: &Credentials,
+    permit: ConnectionPermit,
+    mut stream: TcpStream,
+) -> io::Result<Socket> {
+    let tls = credentials.run_handshake(&mut stream, &permit).await?;
+    Ok(Socket::new(stream.into_std()?, permit, tls))
 }

@@ -1,13 +1,12 @@
 //! A non-blocking socket under edge-triggered readiness, with optional TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::sync::Arc;
 
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use porthold_net::{ConnectionPermit, TrafficGuard, configure_socket};
-use rustls::{ServerConfig, ServerConnection};
+use porthold_net::{ConnectionPermit, TrafficGuard};
+use rustls::ServerConnection;
 
 /// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
 #[derive(Debug)]
@@ -58,18 +57,16 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    /// Sets up an accepted, non-blocking `stream`.
+    /// Wraps a non-blocking `stream` whose handshake is complete.
     pub(crate) fn new(
         stream: std::net::TcpStream,
         permit: ConnectionPermit,
-        tls: Option<Arc<ServerConfig>>,
-    ) -> io::Result<Self> {
-        configure_socket(&stream)?;
-        let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?;
+        tls: Option<Box<ServerConnection>>,
+    ) -> Self {
         let stream = TcpStream::from_std(stream);
         let tcp =
             TrackedStream { stream, is_readable: false, is_writable: true, has_peer_closed: false };
-        Ok(Self { _traffic: TrafficGuard::new(&tcp.stream), tcp, tls: tls.map(Box::new), permit })
+        Self { _traffic: TrafficGuard::new(&tcp.stream), tcp, tls, permit }
     }
 
     /// Input that has already arrived causes an event too.
@@ -91,15 +88,10 @@ impl Socket {
         self.tcp.has_peer_closed
     }
 
-    pub(crate) fn is_handshaking(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
-    }
-
     /// Returns whether [`receive`](Self::receive) can make progress before the next event.
     pub(crate) fn is_readable(&self) -> bool {
         // rustls accepts no input while it holds plaintext, or after the peer's close_notify.
-        self.tcp.is_readable
-            || self.tls.as_ref().is_some_and(|tls| !tls.is_handshaking() && !tls.wants_read())
+        self.tcp.is_readable || self.tls.as_ref().is_some_and(|tls| !tls.wants_read())
     }
 
     /// Returns whether everything that [`send`](Self::send) accepted has reached the kernel.
@@ -113,7 +105,7 @@ impl Socket {
         let Some(tls) = &mut self.tls else {
             return ignore_would_block(self.tcp.read(buffer));
         };
-        if (tls.wants_read() || tls.is_handshaking())
+        if tls.wants_read()
             && ignore_would_block(tls.read_tls(&mut self.tcp))?.is_some()
             && let Err(error) = tls.process_new_packets()
         {
@@ -136,7 +128,6 @@ impl Socket {
             let result = match &mut self.tls {
                 Some(tls) if tls.wants_write() => tls.write_tls(&mut self.tcp).map(|_| 0),
                 _ if rest.is_empty() => return Ok(sent_length),
-                Some(tls) if tls.is_handshaking() => return Ok(sent_length),
                 Some(tls) => tls.writer().write(rest),
                 None => self.tcp.write(rest),
             };

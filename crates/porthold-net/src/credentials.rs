@@ -36,7 +36,7 @@ pub struct Credentials {
     /// Highest access first.
     tokens: Vec<(Access, String)>,
     connector: Option<TlsConnector>,
-    acceptor: Option<TlsAcceptor>,
+    pub(crate) acceptor: Option<TlsAcceptor>,
 }
 
 impl fmt::Debug for Credentials {
@@ -139,11 +139,6 @@ impl Credentials {
         self.authenticate(header.and_then(|header| header.strip_prefix(b"Bearer ")))
     }
 
-    /// Returns a node's TLS configuration, if the cluster uses TLS.
-    pub fn get_server_config(&self) -> Option<Arc<ServerConfig>> {
-        self.acceptor.as_ref().map(|acceptor| acceptor.config().clone())
-    }
-
     /// Connects to `address` (`host:port`), with TLS if the cluster uses it.
     ///
     /// # Errors
@@ -162,22 +157,6 @@ impl Credentials {
             Ok(Stream::Tls(Box::new(connector.connect(name, socket).await?.into())))
         };
         timeout(HANDSHAKE_TIMEOUT, connect).await?
-    }
-
-    /// Completes the server side of a connection, with TLS if the cluster uses it.
-    ///
-    /// # Errors
-    ///
-    /// The handshake's error, or `TimedOut` after 5 s.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
-        configure_socket(&socket)?;
-        let socket = Socket::new(socket);
-        let Some(acceptor) = &self.acceptor else {
-            return Ok(Stream::Plain(socket));
-        };
-        Ok(Stream::Tls(Box::new(
-            timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??.into(),
-        )))
     }
 }
 

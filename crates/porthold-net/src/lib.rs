@@ -6,6 +6,7 @@ mod delay;
 mod descriptors;
 mod egress;
 mod framed;
+mod handshake;
 mod isolation;
 mod listener;
 mod negotiation;

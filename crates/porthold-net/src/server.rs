@@ -190,8 +190,7 @@ impl Transport {
         socket: std::net::TcpStream,
         permit: ConnectionPermit,
     ) -> io::Result<(PeerStream, TrafficClass)> {
-        let handshake = self.credentials().accept(TcpStream::from_std(socket)?);
-        let stream = permit.run_until_evicted(handshake).await.ok_or(io::ErrorKind::TimedOut)??;
+        let stream = self.credentials().accept(TcpStream::from_std(socket)?, &permit).await?;
         let mut stream = PeerStream::new(stream, self.isolation, Some(permit.into()));
         let peer = stream.describe_client();
         negotiate_version(&mut stream, &peer).await?;

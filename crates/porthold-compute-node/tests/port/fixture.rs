@@ -44,7 +44,7 @@ pub struct Server {
     pub port: ClientPort,
     pub address: String,
     pub workers: Workers,
-    credentials: Credentials,
+    pub credentials: Credentials,
 }
 
 impl ServerOptions {

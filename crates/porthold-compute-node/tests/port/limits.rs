@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use porthold_compute_node::Limits;
+use tokio::io::AsyncWriteExt;
 
-use crate::fixture::{Server, Value, encode_commands, wait_until};
+use crate::fixture::{Server, TEST_TIMEOUT, Value, encode_commands, wait_until};
 
 const SHARED_BYTES_METRIC: &str = "port_shared_buffer_bytes";
 
@@ -163,4 +164,18 @@ async fn closes_stalled_and_departed_clients_but_not_idle_ones() {
     assert_eq!(server.get_metric(SHARED_BYTES_METRIC), 0);
     idle.send_bytes(b"$1\r\nx\r\n").await;
     assert_eq!(idle.receive().await, Value::from_text("x"));
+}
+
+#[tokio::test]
+async fn client_that_has_closed_keeps_no_slot_while_its_command_waits() {
+    let limits =
+        Limits { max_connections: 1, stall_timeout: 10 * TEST_TIMEOUT, ..Limits::default() };
+    let server = Server::start_with_limits(limits).await;
+    let mut closed = server.connect().await;
+    let (lsn, _) = closed.call("PAGE.READ TIMEOUT 60000 1 0 1").await.into_read();
+    closed.send(&format!("PAGE.READ MIN {} TIMEOUT 600000 1 0 1", lsn + 1)).await;
+    closed.0.shutdown().await.unwrap();
+    wait_until(|| server.get_metric("port_client_connections") == 0).await;
+    server.connect().await.call("TXN.COMMIT a TIMEOUT 60000 WRITE 1 0 x").await.into_integer();
+    assert_eq!(closed.receive().await.into_slice(), "x");
 }

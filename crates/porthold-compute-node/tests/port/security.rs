@@ -1,5 +1,7 @@
 //! Tokens and TLS.
 
+use std::io::Write;
+use std::net::Shutdown;
 use std::time::Duration;
 
 use porthold_compute_node::Limits;
@@ -7,7 +9,7 @@ use porthold_config::ClusterSpec;
 use porthold_core::DatabaseId;
 use porthold_net::Credentials;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{Server, ServerOptions, Value, wait_until};
 
@@ -119,4 +121,26 @@ async fn closes_plaintext_and_silent_clients_of_a_tls_port() {
     let mut silent = TcpStream::connect(&server.address).await.unwrap();
     wait_until(|| server.get_metric("port_evicted_connections_total") == 1).await;
     assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn skips_the_handshake_of_a_client_that_has_closed() {
+    let server = start_secure_server(true, Limits::default()).await;
+    let recorder = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, mut hello) =
+        (recorder.local_addr().unwrap().to_string(), Vec::with_capacity(4096));
+    let record = async { recorder.accept().await.unwrap().0.read_buf(&mut hello).await.unwrap() };
+    tokio::join!(server.credentials.connect(&address), record).0.unwrap_err();
+
+    for has_closed in [false, true] {
+        // The port accepts on this thread, so it finds the hello and the end of the stream together.
+        let mut client = std::net::TcpStream::connect(&server.address).unwrap();
+        client.write_all(&hello).unwrap();
+        if has_closed {
+            client.shutdown(Shutdown::Write).unwrap();
+        }
+        client.set_nonblocking(true).unwrap();
+        let reply_length = TcpStream::from_std(client).unwrap().read(&mut [0]).await.unwrap();
+        assert_eq!(reply_length == 0, has_closed);
+    }
 }

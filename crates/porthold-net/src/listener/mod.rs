@@ -8,6 +8,8 @@
 //!    why not.
 //! 3. A pending connection is evicted when it times out, or when it is the oldest on a full port.
 //!    An established one is never evicted.
+//! 4. A peer that has gone keeps no slot. Its connection is pending again if it closed it, and fails
+//!    once its host has acknowledged nothing for `PEER_TIMEOUT`.
 
 mod table;
 #[cfg(test)]
@@ -16,6 +18,7 @@ mod tests;
 use std::io;
 use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, sleep_until};
 
@@ -25,6 +28,10 @@ use crate::descriptors::RETRY_DELAY;
 
 /// Timeouts are counted in ticks, so that a pause of this process does not count against a peer.
 const TICKS_PER_TIMEOUT: u32 = 8;
+/// How long sent bytes or keepalive probes may go unacknowledged. The kernel's default is 15 minutes.
+const PEER_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(3));
 
 /// A listening socket.
 pub trait Accept {
@@ -39,7 +46,11 @@ impl Accept for TcpListener {
     type Stream = TcpStream;
 
     async fn accept_stream(&self) -> io::Result<TcpStream> {
-        Ok(self.accept().await?.0)
+        let (stream, _) = self.accept().await?;
+        let socket = SockRef::from(&stream);
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
+        socket.set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
+        Ok(stream)
     }
 }
 

@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 /// A full port evicts no younger connection, so a burst of real clients does not evict itself.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
+/// The TLS key exchanges that one port runs at once, and so the cores that they can take.
+const MAX_KEY_EXCHANGES: usize = 2;
 
 /// The bounds of one port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +84,8 @@ const ESTABLISHED_NODE: u8 = 3;
 struct Status {
     /// Written only under the table's lock.
     phase: AtomicU8,
+    /// Its key in `pending`.
+    pending_key: AtomicU64,
     eviction_waker: AtomicWaker,
 }
 
@@ -89,13 +93,15 @@ struct Status {
 struct PendingConnection {
     status: Arc<Status>,
     accepted_at: Instant,
-    accepted_tick: u64,
+    /// `None` after a release, since the owner bounds the remaining replies.
+    accepted_tick: Option<u64>,
 }
 
 #[derive(Debug, Default)]
 struct State {
-    /// By id, so oldest first.
+    /// Oldest first.
     pending: BTreeMap<u64, PendingConnection>,
+    last_pending_key: u64,
     established_count: usize,
     client_count: usize,
     /// Evicted connections that are still open.
@@ -107,16 +113,45 @@ struct State {
 }
 
 impl State {
+    fn add_pending(&mut self, status: &Arc<Status>, accepted_tick: Option<u64>) {
+        self.last_pending_key += 1;
+        status.pending_key.store(self.last_pending_key, Ordering::Relaxed);
+        status.phase.store(PENDING, Ordering::Release);
+        let (status, accepted_at) = (status.clone(), Instant::now());
+        self.pending.insert(
+            self.last_pending_key,
+            PendingConnection { status, accepted_at, accepted_tick },
+        );
+    }
+
+    /// Stops counting a connection in its current phase, and returns that.
+    fn leave_phase(&mut self, status: &Status) -> u8 {
+        let phase = status.phase.load(Ordering::Acquire);
+        match phase {
+            PENDING => drop(self.pending.remove(&status.pending_key.load(Ordering::Relaxed))),
+            EVICTED => self.closing_count -= 1,
+            _ => {
+                self.established_count -= 1;
+                self.client_count -= usize::from(phase == ESTABLISHED_CLIENT);
+            }
+        }
+        phase
+    }
+
     fn evict_oldest_if(&mut self, condition: impl FnOnce(&PendingConnection) -> bool) -> bool {
         let Some(oldest) = self.pending.first_entry().filter(|entry| condition(entry.get())) else {
             return false;
         };
         let status = oldest.remove().status;
+        self.mark_evicted(&status);
+        true
+    }
+
+    fn mark_evicted(&mut self, status: &Status) {
         self.closing_count += 1;
         self.evicted_total += 1;
         status.phase.store(EVICTED, Ordering::Release);
         status.eviction_waker.wake();
-        true
     }
 }
 
@@ -137,12 +172,18 @@ struct Shared {
     limits: ConnectionLimits,
     state: Mutex<State>,
     closed: Notify,
+    handshake_turns: Arc<Semaphore>,
 }
 
 impl ConnectionTable {
     /// Returns an empty table, for one [`Listener`](super::Listener).
     pub fn new(limits: ConnectionLimits) -> Self {
-        Self(Arc::new(Shared { limits, state: Mutex::default(), closed: Notify::new() }))
+        Self(Arc::new(Shared {
+            limits,
+            state: Mutex::default(),
+            closed: Notify::new(),
+            handshake_turns: Semaphore::new(MAX_KEY_EXCHANGES).into(),
+        }))
     }
 
     /// Adds the table's measurements, with names that start with `prefix`.
@@ -186,19 +227,21 @@ impl ConnectionTable {
         let mut state = self.0.state.lock();
         state.tick_count += 1;
         let tick_count = state.tick_count;
-        while state.evict_oldest_if(|oldest| tick_count - oldest.accepted_tick > timeout_ticks) {}
+        let expired = state.pending.extract_if(.., |_, connection| {
+            connection.accepted_tick.is_some_and(|tick| tick_count - tick > timeout_ticks)
+        });
+        for (_, connection) in Vec::from_iter(expired) {
+            state.mark_evicted(&connection.status);
+        }
     }
 
     pub(super) fn add_connection(&self) -> ConnectionPermit {
         let status = Arc::<Status>::default();
         let mut state = self.0.state.lock();
         state.accepted_total += 1;
-        let (id, accepted_tick) = (state.accepted_total, state.tick_count);
-        let accepted_at = Instant::now();
-        state
-            .pending
-            .insert(id, PendingConnection { status: status.clone(), accepted_at, accepted_tick });
-        ConnectionPermit { table: self.clone(), id, status }
+        let tick_count = state.tick_count;
+        state.add_pending(&status, Some(tick_count));
+        ConnectionPermit { table: self.clone(), id: state.accepted_total, status }
     }
 }
 
@@ -228,7 +271,7 @@ impl ConnectionPermit {
     ///
     /// If the port has no room for a peer of this `kind`.
     pub fn establish(&self, kind: PeerKind) -> Result<(), PortFull> {
-        let Shared { limits, state, closed } = &*self.table.0;
+        let Shared { limits, state, closed, .. } = &*self.table.0;
         let mut state = state.lock();
         if self.is_established() {
             return Ok(());
@@ -241,8 +284,7 @@ impl ConnectionPermit {
                 if is_client { limits.max_clients } else { limits.max_established };
             return Err(PortFull { max_connections });
         }
-        if state.pending.remove(&self.id).is_none() {
-            state.closing_count -= 1;
+        if state.leave_phase(&self.status) == EVICTED {
             // The listener must evict another connection instead.
             closed.notify_one();
         }
@@ -251,6 +293,22 @@ impl ConnectionPermit {
         let phase = if is_client { ESTABLISHED_CLIENT } else { ESTABLISHED_NODE };
         self.status.phase.store(phase, Ordering::Release);
         Ok(())
+    }
+
+    /// Makes an established connection pending again, because its peer has closed it. It can finish
+    /// its replies, but keeps out no other peer.
+    pub fn release_slot(&self) {
+        let mut state = self.table.0.state.lock();
+        if self.is_established() {
+            state.leave_phase(&self.status);
+            state.add_pending(&self.status, None);
+        }
+    }
+
+    /// Waits, in order of arrival, until the port may run another TLS key exchange.
+    pub(crate) async fn wait_for_handshake_turn(&self) -> OwnedSemaphorePermit {
+        let turns = self.table.0.handshake_turns.clone();
+        turns.acquire_owned().await.expect("the semaphore is never closed")
     }
 
     /// Is ready once the connection is evicted, and its owner must close it. One waker is kept.
@@ -278,16 +336,7 @@ impl ConnectionPermit {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        let mut state = self.table.0.state.lock();
-        match self.status.phase.load(Ordering::Acquire) {
-            PENDING => drop(state.pending.remove(&self.id)),
-            EVICTED => state.closing_count -= 1,
-            phase => {
-                state.established_count -= 1;
-                state.client_count -= usize::from(phase == ESTABLISHED_CLIENT);
-            }
-        }
-        drop(state);
+        self.table.0.state.lock().leave_phase(&self.status);
         self.table.0.closed.notify_one();
     }
 }

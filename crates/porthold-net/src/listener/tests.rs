@@ -113,3 +113,18 @@ async fn retries_after_accept_errors_without_spinning() {
     assert!(call_count.load(SeqCst) <= 11);
     assert_eq!(accept_for(&mut listener, 100 * RETRY_DELAY).await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn evicts_a_released_connection_only_from_a_full_port() {
+    for (connection_count, expected_ids) in [(2, &[][..]), (8, &[1])] {
+        let mut listener =
+            create_listener(ConnectionLimits::new(8).limit_clients(1), connection_count);
+        let permits = accept_for(&mut listener, Duration::from_millis(50)).await;
+        for permit in &permits {
+            permit.establish(PeerKind::Client).unwrap();
+            permit.release_slot();
+        }
+        accept_for(&mut listener, 2 * PENDING_TIMEOUT).await;
+        assert_eq!(list_evicted_ids(&permits), expected_ids);
+    }
+}

@@ -51,7 +51,7 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     let hosts = Vec::from_iter(hosts);
 
     let authority = create_authority(&config, load_or_generate_key(&directory)?)?;
-    let node_key = KeyPair::generate()?;
+    let node_key = generate_key()?;
     let certificate = issue_certificate(&hosts, &node_key, &authority)?;
     check_existing_files(&directory, &authority, &certificate).map_err(|cause| {
         refuse(format!(
@@ -91,10 +91,15 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     Ok(())
 }
 
+/// P-256 signs and verifies many times faster than the library's default, P-384.
+fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
 fn load_or_generate_key(directory: &Path) -> Result<KeyPair> {
     let path = directory.join(AUTHORITY_KEY_FILE);
     if !path.exists() {
-        return Ok(KeyPair::generate()?);
+        return generate_key();
     }
     let read_key = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(&path)?)?);
     read_key().map_err(|error| refuse(format!("cannot read {}: {error}", path.display())))

@@ -110,7 +110,7 @@ impl AdminServer {
         permit: &Arc<ConnectionPermit>,
         router: Router,
     ) {
-        let Ok(stream) = self.transport.credentials().accept(socket).await else { return };
+        let Ok(stream) = self.transport.credentials().accept(socket, permit).await else { return };
         let service = self.role.get_peer_service();
         let Some(HttpConnection { stream, has_version }) =
             self.transport.divert_framed(stream, permit, service).await

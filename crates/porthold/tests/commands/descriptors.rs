@@ -15,6 +15,7 @@ use porthold_protocol::version::PROTOCOL_VERSIONS;
 use porthold_protocol::wire::LogRequest;
 use porthold_protocol::wire::log_client::LogClient;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use socket2::{SockFilter, SockRef};
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Runtime;
 
@@ -216,6 +217,27 @@ fn refuses_leaked_clients_and_still_reaches_the_services() {
     assert_no_lack_of_descriptors(&workspace, &["primary"]);
     drop(leaked);
     assert_eq!(workspace.read_number("primary", 9000), 1);
+}
+
+#[test]
+fn frees_the_slots_of_clients_whose_host_has_vanished() {
+    let workspace = start_limited_cluster();
+    let [address, admin_address] =
+        ["address", "admin_address"].map(|field| workspace.get_address("primary", field));
+    let vanished = open_flood(&address, b"PING\r\n");
+    for (index, mut stream) in vanished.iter().enumerate() {
+        stream.read_exact(&mut [0; 7]).unwrap();
+        // The instruction `ret #0` drops every packet that this socket receives.
+        SockRef::from(stream).attach_filter(&[SockFilter::new(6, 0, 0, 0)]).unwrap();
+        if index % 2 == 0 {
+            // Keepalive does not probe a connection whose reply is unacknowledged.
+            stream.write_all(b"PING\r\n").ok();
+        }
+    }
+    assert!(workspace.call("primary", "PING").unwrap_err().starts_with("OVERLOADED"));
+    let get_metrics = || send_http_get(&admin_address, "/metrics", None).1;
+    wait_until(|| get_metrics().contains("\nporthold_port_client_connections 0\n"));
+    workspace.commit_addition("primary", 7, 1);
 }
 
 #[test]
