@@ -260,7 +260,11 @@ impl Elector {
                 Condition::LastWriter => is_last,
                 Condition::VacantOrLastWriter => is_last || !status.is_writer_active,
             };
-            if is_allowed { Ok(status) } else { Err(refuse(status)) }
+            if is_allowed {
+                status.check_import_finished().map(|()| status)
+            } else {
+                Err(refuse(status))
+            }
         };
 
         // Most ids are loaded first, while the current primary can still commit.

@@ -41,6 +41,12 @@ pub struct LsnGap {
     pub through_lsn: Lsn,
 }
 
+impl LsnGap {
+    fn describe_too_old(self, lsn: Lsn) -> Error {
+        Error::TooOld { lsn, horizon: Lsn(self.through_lsn.0.saturating_add(1)) }
+    }
+}
+
 /// Every gap of one history, oldest first. Clones share them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LsnGaps(Arc<[LsnGap]>);
@@ -60,8 +66,14 @@ impl LsnGaps {
     ///
     /// # Errors
     ///
-    /// [`Error::TooOld`] inside a gap.
+    /// [`Error::TooOld`] inside a gap, and between 0 and an import's gap: clients hold those LSNs
+    /// of the backup's source.
     pub fn check_readable(&self, lsn: Lsn) -> Result<()> {
+        if let Some(import) = self.0.iter().rfind(|gap| gap.restored_lsn > gap.after_lsn)
+            && (Lsn(1)..=import.through_lsn).contains(&lsn)
+        {
+            return Err(import.describe_too_old(lsn));
+        }
         self.check_outside(lsn, |gap| gap.after_lsn)
     }
 
@@ -86,9 +98,7 @@ impl LsnGaps {
 
     fn check_outside(&self, lsn: Lsn, get_start: impl Fn(&LsnGap) -> Lsn) -> Result<()> {
         match self.0.get(self.0.partition_point(|gap| gap.through_lsn < lsn)) {
-            Some(gap) if get_start(gap) < lsn => {
-                Err(Error::TooOld { lsn, horizon: Lsn(gap.through_lsn.0.saturating_add(1)) })
-            }
+            Some(gap) if get_start(gap) < lsn => Err(gap.describe_too_old(lsn)),
             _ => Ok(()),
         }
     }
@@ -107,7 +117,7 @@ mod tests {
 
     #[test]
     fn checks_and_byte_counts_match_a_list_of_the_skipped_lsns() {
-        let gaps: LsnGaps = [[10, 10, 20], [25, 30, 40], [45, 45, 45]]
+        let gaps: LsnGaps = [[10, 10, 20], [25, 30, 40], [45, 45, 45], [46, 46, 48]]
             .map(|bounds| bounds.map(Lsn))
             .map(|[after_lsn, restored_lsn, through_lsn]| LsnGap {
                 after_lsn,
@@ -116,10 +126,11 @@ mod tests {
             })
             .into_iter()
             .collect();
-        let is_skipped = |lsn: &u64| matches!(lsn, 11..=20 | 26..=40);
+        let is_skipped = |lsn: &u64| matches!(lsn, 11..=20 | 26..=40 | 47..=48);
         for lsn in 0..50 {
-            assert_eq!(gaps.check_readable(Lsn(lsn)).is_err(), is_skipped(&lsn), "lsn={lsn}");
-            let is_lost = matches!(lsn, 11..=20 | 31..=40);
+            let is_unreadable = matches!(lsn, 1..=40 | 47..=48);
+            assert_eq!(gaps.check_readable(Lsn(lsn)).is_err(), is_unreadable, "lsn={lsn}");
+            let is_lost = matches!(lsn, 11..=20 | 31..=40 | 47..=48);
             assert_eq!(gaps.check_restored(Lsn(lsn)).is_err(), is_lost, "lsn={lsn}");
             for end in 0..50 {
                 let expected = (lsn + 1..=end).filter(|lsn| !is_skipped(lsn)).count() as u64;

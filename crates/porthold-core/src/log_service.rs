@@ -155,6 +155,24 @@ pub struct LogStatus {
     pub retention: Retention,
 }
 
+impl LogStatus {
+    /// Checks that the log is not in the middle of an import, which sets the horizon to its own end.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it is.
+    pub fn check_import_finished(&self) -> Result<()> {
+        let (horizon, end_lsn) = (self.retention.horizon, self.end_lsn);
+        if horizon > end_lsn {
+            return Err(Error::Invalid(format!(
+                "an import has not finished: the log ends at lsn={end_lsn}, expected {horizon}; if \
+                 it was interrupted, import into a new database"
+            )));
+        }
+        Ok(())
+    }
+}
+
 /// A durable, single-writer log of [`Record`](crate::Record)s.
 ///
 /// One handle serves one history (invariant 12). If the log is replaced by another, as a restore

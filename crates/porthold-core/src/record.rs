@@ -48,6 +48,7 @@ pub struct Pin {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Retention {
     /// The lowest readable LSN (invariant 10). It never decreases and is at most every pin's LSN.
+    /// It is above the log's end only during an import.
     pub horizon: Lsn,
     /// Every live pin.
     pub pins: Vec<Pin>,

@@ -94,6 +94,7 @@ impl Cluster {
         })?;
         let (lsn, horizon, end_lsn) =
             (lsn.unwrap_or(status.end_lsn), status.retention.horizon, status.end_lsn);
+        status.check_import_finished()?;
         if !(horizon..=end_lsn).contains(&lsn) {
             return Err(Error::Invalid(format!(
                 "lsn={lsn} is outside the retained range {horizon}..={end_lsn}"

@@ -92,7 +92,8 @@ pub(super) struct BackupReader<R> {
     /// The gaps that earlier restores left below the manifest's LSN.
     pub(super) gaps: Vec<LsnGap>,
     pub(super) has_commit_ids: bool,
-    pub(super) offset: u64,
+    /// The length of the records that were returned.
+    pub(super) record_bytes: u64,
     record: Vec<u8>,
     record_count: u64,
 }
@@ -156,10 +157,15 @@ impl<R: Read> BackupReader<R> {
             has_commit_ids,
             input,
             manifest,
-            offset: prefix.len() as u64,
+            record_bytes: 0,
             record: Vec::new(),
             record_count: 0,
         })
+    }
+
+    /// Returns the bytes of the last result of [`Self::read_record`].
+    pub(super) fn take_record(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.record)
     }
 
     /// Returns the next verified record, or `None` at the end marker.
@@ -175,8 +181,8 @@ impl<R: Read> BackupReader<R> {
             _ => return Err(Error::Corrupt(format!("record {} is missing", self.record_count))),
         };
         self.record_count += 1;
-        self.offset += self.record.len() as u64;
         if commit.changes(Lsn(0)).next().is_some() || commit.decode_imported_ids().is_some() {
+            self.record_bytes += self.record.len() as u64;
             Ok(Some(commit))
         } else if self.input.read(&mut [0]).is_ok_and(|length| length == 0) {
             Ok(None)

@@ -7,16 +7,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use porthold_client::LogClient;
-use porthold_core::{LogService, Lsn, PAGE_SIZE, PageId, PageRange, PatchView, choose_above_lsn};
+use porthold_core::{IdAge, LogService, Lsn, PAGE_SIZE, PageId, PageRange, choose_above_lsn};
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::TransferProgress;
-use super::commit_ids::{has_outcomes, restore_commit_ids};
 use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest};
+use super::id_expiry::expire_dated_ids;
 use super::listing::ShardListing;
+use super::restore::{RestorePlan, has_outcomes, restore_backup};
 use crate::commit_writer::{CommitPool, Operations};
 use crate::error::PathContext;
 use crate::retry::{STALL_TIMEOUT, retry_until};
@@ -35,6 +36,8 @@ pub struct ImportFile {
     size_bytes: u64,
     manifest: Option<Manifest>,
     commit_id_count: Option<u64>,
+    id_record_count: u32,
+    record_bytes: u64,
     above_lsn: Option<Lsn>,
 }
 
@@ -61,13 +64,42 @@ impl ImportFile {
             refuse_file(path, error.to_string().trim_start_matches("ERR "))
         };
         let mut reader = BackupReader::new(BufReader::new(&input.file)).map_err(describe)?;
-        let mut id_count = 0;
+        let (manifest, mut id_count, mut id_record_count) = (reader.manifest, 0, 0);
         while let Some(record) = reader.read_record().map_err(describe)? {
-            id_count += record.decode_imported_ids().map_or(0, |ids| ids.entries.len() as u64);
-            on_progress(TransferProgress { done: reader.offset, total: input.size_bytes });
+            let index = record.outcome.digest;
+            if let Some(ids) = record.decode_imported_ids() {
+                if index != u64::from(id_record_count) || ids.through_lsn > manifest.lsn {
+                    return Err(refuse_file(
+                        path,
+                        format!("the ids of record {index} are out of order"),
+                    ));
+                }
+                (id_count, id_record_count) =
+                    (id_count + ids.entries.len() as u64, id_record_count + 1);
+            }
+            let pages = record.pages().map(|(first, _)| PageRange { first, count: 1 });
+            let page_count = manifest.page_count;
+            if record
+                .discards()
+                .chain(pages)
+                .any(|range| range.first.0.saturating_add(range.count) > page_count)
+            {
+                return Err(refuse_file(
+                    path,
+                    format!("record {index} ends past page_count={page_count}"),
+                ));
+            }
+            on_progress(TransferProgress { done: reader.record_bytes, total: input.size_bytes });
         }
-        let commit_id_count = reader.has_commit_ids.then_some(id_count);
-        Ok(Self { manifest: Some(reader.manifest), commit_id_count, ..input })
+        let (commit_id_count, record_bytes) =
+            (reader.has_commit_ids.then_some(id_count), reader.record_bytes);
+        Ok(Self {
+            manifest: Some(manifest),
+            commit_id_count,
+            id_record_count,
+            record_bytes,
+            ..input
+        })
     }
 
     /// Opens `path` as raw pages.
@@ -101,6 +133,8 @@ impl ImportFile {
             size_bytes: metadata.len(),
             manifest: None,
             commit_id_count: None,
+            id_record_count: 0,
+            record_bytes: 0,
             above_lsn: None,
         })
     }
@@ -148,19 +182,19 @@ impl ImportFile {
 }
 
 impl Cluster {
-    /// Commits `input` through the primary, in many commits. Raw pages replace the pages from
-    /// `first_page`. A backup requires a database of another identity that was never written,
-    /// whose history then continues above the backup's LSNs, with its commit ids.
+    /// Imports `input`. Raw pages replace the pages from `first_page`, in many commits. A backup
+    /// requires an unused database of another identity, which serves nothing until it is whole, and
+    /// then continues above the backup's LSNs, with its commit ids.
     ///
     /// # Errors
     ///
     /// [`Error::Invalid`], with nothing changed, if `input` does not suit the database. After any
-    /// other error, part of it may be committed.
+    /// other error, part of it may be written.
     pub async fn import(
         &self,
         input: &ImportFile,
         first_page: u64,
-        on_progress: impl FnMut(TransferProgress),
+        mut on_progress: impl FnMut(TransferProgress),
     ) -> Result<()> {
         let (span, page_count) = (input.count_pages(), self.config.page_count);
         if first_page.saturating_add(span) > page_count {
@@ -178,10 +212,22 @@ impl Cluster {
             Some(manifest) => {
                 let above_lsn = choose_above_lsn(manifest.lsn, input.above_lsn, rand::random())?;
                 let log = self.prepare_restore(&manifest).await?;
-                let epoch = log.read_status(Instant::now() + STALL_TIMEOUT).await?.epoch;
-                let lsn = restore_commit_ids(&log, epoch, input.read_backup()?, above_lsn).await?;
-                retry_until(Instant::now() + STALL_TIMEOUT, || self.promote(&primary.name)).await?;
-                commit_backup(input, CommitPool::new(self, lsn), on_progress).await
+                let forgotten_age = match input.commit_id_count {
+                    Some(_) => IdAge::UNDATED,
+                    None => expire_dated_ids(self).await?,
+                };
+                let ImportFile { id_record_count, record_bytes, .. } = *input;
+                let plan = RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age };
+                let report_progress =
+                    |done| on_progress(TransferProgress { done, total: record_bytes });
+                restore_backup(&log, input.read_backup()?, plan, report_progress).await?;
+                retry_until(Instant::now() + STALL_TIMEOUT, || self.promote(&primary.name))
+                    .await
+                    .map_err(|error| {
+                        Error::Failed(format!(
+                            "the backup is imported, but needs `porthold promote`: {error}"
+                        ))
+                    })
             }
             None => {
                 self.refuse_sqlite("an import of raw pages").await?;
@@ -233,33 +279,6 @@ impl Cluster {
         }
         Ok(log)
     }
-}
-
-async fn commit_backup(
-    input: &ImportFile,
-    mut pool: CommitPool,
-    mut on_progress: impl FnMut(TransferProgress),
-) -> Result<()> {
-    let mut reader = input.read_backup()?;
-    while let Some(record) = reader.read_record()? {
-        if record.decode_imported_ids().is_some() {
-            continue;
-        }
-        let mut operations = Operations::default();
-        record.discards().for_each(|range| operations.push_discard(range));
-        for (page, patch) in record.pages() {
-            PatchView::parse(patch)?
-                .runs()
-                .for_each(|(offset, bytes)| operations.push_write(page, offset, bytes));
-        }
-        pool.submit(operations).await?;
-        // Later records write into discarded ranges, and the pool does not keep order.
-        if record.discards().next().is_some() {
-            pool.flush().await?;
-        }
-        on_progress(TransferProgress { done: reader.offset, total: input.size_bytes });
-    }
-    pool.flush().await
 }
 
 async fn commit_raw_pages(

@@ -1,12 +1,13 @@
 //! Backups, and imports of raw pages. See `journal/backup-format.md`.
 
-mod commit_ids;
 mod difference;
 mod export;
 mod format;
+mod id_expiry;
 mod import;
 mod listing;
 mod pin;
+mod restore;
 
 pub use export::ExportSummary;
 pub use format::Manifest;

@@ -26,10 +26,7 @@ pub(crate) fn list_files(snapshot: &LogSnapshot) -> impl Iterator<Item = &LogCom
 
 /// Returns the error of a request for commit ids while imported ones are not all in files.
 pub(crate) fn describe_unfinished_import() -> Error {
-    Error::Unavailable(
-        "an import has not restored every commit id; if it was interrupted, import into a new database"
-            .into(),
-    )
+    Error::Unavailable("the commit ids of an import are not all recorded".into())
 }
 
 /// Visits each outcome from the record boundary `after_lsn` through `through_lsn`. Imported ids are

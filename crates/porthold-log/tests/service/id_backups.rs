@@ -1,12 +1,15 @@
 //! Outcomes that move to another log through a backup.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitIdBatch, CommitIdEntry, IdAge, LogBatch, LogService, LogWriter, Lsn, encode_imported_ids,
+    CommitId, CommitIdBatch, CommitIdEntry, IdAge, LogBatch, LogService, LogWriter, Lsn,
+    encode_commit, encode_imported_ids,
 };
+use tokio::time::Instant;
 
 use crate::cluster::{NODE_COUNT, TIMEOUT, create_deadline};
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
@@ -33,6 +36,11 @@ async fn append_batch(writer: &dyn LogWriter, start_lsn: Lsn, ids: &CommitIdBatc
     let end_lsn = Lsn(start_lsn.0 + encode_imported_ids(&mut bytes, 0, ids) as u64);
     writer.append(LogBatch { start_lsn, bytes: bytes.into() }).await.unwrap();
     end_lsn
+}
+
+async fn assert_refuses_ids(log: &LogClient, end_lsn: Lsn) {
+    let deadline = Instant::now() + Duration::from_secs(2);
+    assert!(log.read_commit_ids(Lsn(0), end_lsn, deadline).try_next().await.is_err());
 }
 
 #[tokio::test]
@@ -73,11 +81,16 @@ async fn imported_outcomes_are_served_whole_by_every_node_or_not_at_all() {
     for batch in &batches {
         end_lsn = append_batch(&*writer, end_lsn, batch).await;
     }
-    let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(1);
-    assert!(log.read_commit_ids(Lsn(0), end_lsn, deadline).try_next().await.is_err());
+    assert_refuses_ids(&log, end_lsn).await;
+    // The last batch reaches past a record of pages, which is not an outcome.
+    let mut pages = Vec::new();
+    encode_commit(&mut pages, CommitId::default(), 0, &[], []);
     let mut last = CommitIdBatch { after_lsn: backup_lsn, ..CommitIdBatch::default() };
-    last.through_lsn = Lsn(end_lsn.0 + encode_imported_ids(&mut Vec::new(), 0, &last) as u64);
+    let remaining_bytes = encode_imported_ids(&mut Vec::new(), 0, &last) + pages.len();
+    last.through_lsn = Lsn(end_lsn.0 + remaining_bytes as u64);
     end_lsn = append_batch(&*writer, end_lsn, &last).await;
+    writer.append(LogBatch { start_lsn: end_lsn, bytes: pages.into() }).await.unwrap();
+    end_lsn = last.through_lsn;
 
     cluster.stop_node(0).await;
     cluster.wipe_disk(0);

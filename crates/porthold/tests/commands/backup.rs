@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::time::SystemTime;
 
+use porthold_cluster::{Cluster, ImportFile};
 use porthold_core::PAGE_SIZE;
 use porthold_net::Credentials;
 use rand::rngs::SmallRng;
@@ -128,10 +129,60 @@ fn an_import_into_a_running_cluster_continues_above_the_given_lsn() {
         assert_eq!(settle_command(&address, payment), Ok(json!(lsn)));
         for at in [lsn, 5_000_000] {
             assert_error(settle_command(&address, &format!("PAGE.READ AT {at} 1 0 8")), "TOOOLD");
+            // The source may have changed this unwritten page after `at`, and then reverted it.
+            let command = format!("TXN.COMMIT stale CHECKLSN 3 {at} ADD 3 0 -100");
+            assert_error(settle_command(&address, &command), "TOOOLD");
         }
         assert!((5_000_001..5_010_000).contains(&workspace.commit_addition(name, 2, 1)));
         assert_eq!(workspace.read_number(name, 1), 100);
     }
+}
+
+#[test]
+fn a_database_whose_import_was_interrupted_serves_nothing() {
+    let workspace = Workspace::start_cluster("--replicas 1 --candidates 1 --shards 1 --copies 1");
+    workspace.run(&format!("up --detach --dir source --replicas 0 --shards 1 {SMALL_CACHE}"));
+    let mut lsn = Value::Null;
+    for index in 0..16 {
+        let writes =
+            Vec::from_iter((0..512).map(|page| format!("WRITE {} 0 x", index * 512 + page)));
+        let command = format!("TXN.COMMIT {index} {}", writes.join(" "));
+        lsn = call_primary(&workspace, "--dir source", &command).unwrap();
+    }
+    workspace.run("export backup --dir source");
+    workspace.run("down --dir source");
+
+    let cluster = Cluster::open_local(workspace.locate("porthold-data")).unwrap();
+    let input = ImportFile::open_backup(&workspace.locate("backup"), |_| {}).unwrap();
+    let interruption = tokio::sync::Notify::new();
+    let import = cluster.import(&input, 0, |progress| {
+        if progress.done > progress.total / 2 {
+            interruption.notify_one();
+        }
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            () = interruption.notified() => {}
+            result = import => panic!("{result:?}"),
+        }
+    });
+    drop(runtime);
+
+    let promotion = workspace.build_command("promote primary").output().unwrap();
+    assert!(String::from_utf8_lossy(&promotion.stderr).contains("an import has not finished"));
+    for name in ["primary", "replica-0"] {
+        let address = workspace.get_address(name, "address");
+        for position in ["LATEST", &format!("MIN {lsn}")] {
+            assert_error(
+                settle_command(&address, &format!("PAGE.READ {position} 8191 0 1")),
+                "TOOOLD",
+            );
+        }
+        assert_error(workspace.call(name, "TXN.COMMIT new WRITE 1 0 y"), "READONLY");
+    }
+    workspace.assert_refused("export partial", "an import has not finished");
 }
 
 #[test]

@@ -1,0 +1,183 @@
+//! Appends a backup to a new log, above the backup's LSNs. See `journal/backup-ids.md`.
+//!
+//! The first record sets the horizon to the LSN of the last. Until that exists, every read fails and
+//! no primary starts.
+
+use std::io::Read;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesOrdered, TryStreamExt};
+use porthold_client::LogClient;
+use porthold_core::{
+    CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogWriter, Lsn, Retention, WriterIdentity,
+    encode_epoch_after_gap, encode_imported_ids, encode_retention,
+};
+use tokio::time::{Instant, timeout};
+
+use super::format::BackupReader;
+use crate::retry::{STALL_TIMEOUT, retry_until};
+use crate::{Error, Result};
+
+const MAX_APPENDS_IN_FLIGHT: usize = 16;
+/// The log nodes move each batch of ids into files after they have acknowledged it.
+const RECORDING_TIMEOUT_PER_BATCH: Duration = Duration::from_secs(1);
+
+/// What a restore needs beside the backup's records.
+pub(super) struct RestorePlan {
+    /// The LSN above which the history continues.
+    pub(super) above_lsn: Lsn,
+    /// The number of records of commit ids, which come first.
+    pub(super) id_record_count: u32,
+    /// The length of all records.
+    pub(super) record_bytes: u64,
+    /// For a backup without commit ids: an age that none of them exceeds.
+    pub(super) forgotten_age: IdAge,
+}
+
+struct ImportWriter {
+    writer: Box<dyn LogWriter>,
+    end_lsn: Lsn,
+    appends: FuturesOrdered<BoxFuture<'static, porthold_core::Result<()>>>,
+}
+
+impl ImportWriter {
+    fn new(writer: Box<dyn LogWriter>) -> Self {
+        Self { end_lsn: writer.start_lsn(), writer, appends: FuturesOrdered::new() }
+    }
+
+    /// Opens the next epoch, after a gap.
+    async fn skip_lsns(
+        &mut self,
+        log: &LogClient,
+        restored_lsn: Lsn,
+        above_lsn: Lsn,
+    ) -> Result<()> {
+        self.wait_for_appends(0).await?;
+        let (epoch, identity) = (self.writer.epoch(), create_identity());
+        let open =
+            log.open_writer_above(epoch, identity, restored_lsn, above_lsn, create_deadline());
+        *self = Self::new(open.await?);
+        Ok(())
+    }
+
+    /// Queues `record` once the log has capacity for it.
+    async fn append_record(&mut self, record: Vec<u8>) -> Result<()> {
+        self.wait_for_appends(MAX_APPENDS_IN_FLIGHT - 1).await?;
+        let writer = &self.writer;
+        let check_capacity = || async {
+            if writer.is_overloaded() {
+                return Err(Error::Unavailable(format!(
+                    "the log has had no room for records for {STALL_TIMEOUT:?}"
+                )));
+            }
+            Ok(())
+        };
+        retry_until(create_deadline(), check_capacity).await?;
+        let batch = LogBatch { start_lsn: self.end_lsn, bytes: record.into() };
+        self.end_lsn = batch.end_lsn();
+        self.appends.push_back(writer.append(batch));
+        Ok(())
+    }
+
+    async fn wait_for_appends(&mut self, max_pending_count: usize) -> Result<()> {
+        while self.appends.len() > max_pending_count {
+            timeout(STALL_TIMEOUT, self.appends.try_next()).await.map_err(|_| {
+                Error::Unavailable(format!("the log acknowledged no append in {STALL_TIMEOUT:?}"))
+            })??;
+        }
+        Ok(())
+    }
+}
+
+fn create_identity() -> WriterIdentity {
+    WriterIdentity { name: "import".into(), address: None }
+}
+
+fn create_deadline() -> Instant {
+    Instant::now() + STALL_TIMEOUT
+}
+
+fn build_record(encode: impl FnOnce(&mut Vec<u8>) -> usize) -> Vec<u8> {
+    let mut record = Vec::new();
+    encode(&mut record);
+    record
+}
+
+/// Returns whether any commit or conflict is at or below `lsn`.
+pub(super) async fn has_outcomes(log: &LogClient, lsn: Lsn) -> Result<bool> {
+    let mut batches = pin!(log.export_commit_ids(lsn, STALL_TIMEOUT));
+    while let Some(batch) = batches.try_next().await? {
+        if !batch.entries.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Fences the log's writer and appends the records of `reader`. Returns once a primary can start.
+/// `on_progress` gets the length of the records that were sent.
+pub(super) async fn restore_backup(
+    log: &LogClient,
+    mut reader: BackupReader<impl Read>,
+    plan: RestorePlan,
+    mut on_progress: impl FnMut(u64),
+) -> Result<()> {
+    let RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age } = plan;
+    let epoch = log.read_status(create_deadline()).await?.epoch;
+    let mut writer =
+        ImportWriter::new(log.open_writer(epoch, create_identity(), create_deadline()).await?);
+    if has_outcomes(log, writer.end_lsn).await? {
+        return Err(Error::Failed(
+            "a client has committed, so nothing was imported; `porthold promote` restores the primary"
+                .into(),
+        ));
+    }
+
+    let backup_lsn = reader.manifest.lsn;
+    let build_horizon = |horizon| {
+        build_record(|output| encode_retention(output, &Retention { horizon, pins: Vec::new() }))
+    };
+    // It also keeps the records of pages from counting as outcomes.
+    let build_last_ids = |through_lsn| {
+        let (after_lsn, entries) = (backup_lsn, Vec::new());
+        let batch = CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age };
+        build_record(|output| encode_imported_ids(output, 0, &batch))
+    };
+    // An import's gap has a `restored_lsn` above its start, even if the backup is the shorter log.
+    let epoch_bytes = encode_epoch_after_gap(&mut Vec::new(), Epoch(0), 1) as u64;
+    let horizon_record_lsn = writer.end_lsn.0 + build_horizon(Lsn(0)).len() as u64;
+    let max_gap_start_lsn = (reader.gaps.iter())
+        .fold(horizon_record_lsn, |lsn, gap| lsn.max(gap.through_lsn.0) + epoch_bytes);
+    let restored_lsn = backup_lsn.max(Lsn(max_gap_start_lsn + 1));
+    let above_lsn = above_lsn.max(restored_lsn);
+    let end_lsn =
+        Lsn(above_lsn.0 + epoch_bytes + record_bytes + build_last_ids(Lsn(0)).len() as u64);
+
+    writer.append_record(build_horizon(end_lsn)).await?;
+    for gap in &reader.gaps {
+        writer.skip_lsns(log, gap.restored_lsn, gap.through_lsn).await?;
+    }
+    writer.skip_lsns(log, restored_lsn, above_lsn).await?;
+    for index in 0_u64.. {
+        if index == u64::from(id_record_count) {
+            writer.append_record(build_last_ids(end_lsn)).await?;
+        }
+        if reader.read_record()?.is_none() {
+            break;
+        }
+        writer.append_record(reader.take_record()).await?;
+        on_progress(reader.record_bytes);
+    }
+    writer.wait_for_appends(0).await?;
+    if writer.end_lsn != end_lsn {
+        return Err(Error::Failed(format!(
+            "the backup changed during the import, which ends at lsn={}, expected {end_lsn}",
+            writer.end_lsn
+        )));
+    }
+    let deadline = create_deadline() + RECORDING_TIMEOUT_PER_BATCH * id_record_count;
+    log.read_commit_ids(backup_lsn, end_lsn, deadline).try_next().await?;
+    Ok(())
+}
