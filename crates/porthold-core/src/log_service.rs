@@ -1,5 +1,6 @@
 //! The interface of a durable log.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,28 @@ pub struct PageChangesRequest {
     pub deadline: Deadline,
 }
 
+impl PageChangesRequest {
+    /// Checks that `changes` are in order and cover this request's interval (invariant 6).
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Corrupt`], which names the request and the reply.
+    pub fn validate_changes(&self, changes: &PageChanges) -> Result<()> {
+        let &Self { page, after_lsn, through_lsn, .. } = self;
+        if (changes.page, changes.through_lsn) == (page, through_lsn)
+            && changes.after_lsn <= after_lsn
+            && changes.records.iter().map(|record| record.lsn).chain([through_lsn]).is_sorted()
+        {
+            return Ok(());
+        }
+        Err(Error::Corrupt(format!(
+            "reply page={} in ({}, {}] has records out of order, or does not answer page={page} in \
+             ({after_lsn}, {through_lsn}]",
+            changes.page, changes.after_lsn, changes.through_lsn,
+        )))
+    }
+}
+
 /// One change to a page.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PageRecord {
@@ -49,6 +72,13 @@ pub struct PageChanges {
     pub through_lsn: Lsn,
     /// The changes, oldest first.
     pub records: Vec<PageRecord>,
+}
+
+/// Receives the results of the reads that were started with [`LogIndex::start_page_changes`].
+pub trait ChangeSink: Send + Sync + 'static {
+    /// Takes results that arrived together, each with its tag. It may run on any thread, must not
+    /// block, and may start more reads and fetches.
+    fn complete_reads(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>);
 }
 
 /// A superset of the pages changed in `(after_lsn, through_lsn]` (invariant 6).
@@ -101,6 +131,25 @@ pub trait LogIndex: Send + Sync + 'static {
         _request: PageChangesRequest,
     ) -> BoxFuture<'_, Result<PageChanges>> {
         Box::pin(future::ready(Err(Error::Unsupported("per-page log reads"))))
+    }
+
+    /// As [`Self::read_page_changes`], with no future: passes the result and `tag` to `sink` exactly
+    /// once, by the deadline, unless the log is dropped first. The sink may run before this returns.
+    ///
+    /// Returns false, and does nothing, if the log has only the method that returns a future.
+    fn start_page_changes(
+        &self,
+        _request: PageChangesRequest,
+        _sink: &Arc<dyn ChangeSink>,
+        _tag: u64,
+    ) -> bool {
+        false
+    }
+
+    /// As [`PageService::estimate_fetch_wait`](crate::PageService::estimate_fetch_wait), for a read
+    /// of the changes to `page`.
+    fn estimate_read_wait(&self, _page: PageId, _priority: Priority) -> Duration {
+        Duration::ZERO
     }
 
     /// Returns the page set of the newest part of `(after_lsn, through_lsn]`, which is not empty.

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
 
-use crate::{Deadline, Lsn, PageId, Result};
+use crate::{Deadline, Error, Lsn, PageId, Result};
 
 /// The order in which queued requests are served, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,6 +33,31 @@ pub struct PageRequest {
     pub priority: Priority,
     /// When the service may drop the request.
     pub deadline: Deadline,
+}
+
+impl PageRequest {
+    /// Checks that `image` has `length` bytes and an interval that answers this request (invariant 6).
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Corrupt`], which names the request and the reply.
+    pub fn validate_image(&self, image: &PageImage, length: usize) -> Result<()> {
+        let &Self { page, request_lsn, not_modified_since, .. } = self;
+        if image.page == page
+            && image.bytes.len() == length
+            && (not_modified_since.max(image.page_lsn)..=request_lsn).contains(&image.through_lsn)
+        {
+            return Ok(());
+        }
+        Err(Error::Corrupt(format!(
+            "reply page={} page_lsn={} through_lsn={} length={} does not answer page={page} \
+             request_lsn={request_lsn} not_modified_since={not_modified_since} length={length}",
+            image.page,
+            image.page_lsn,
+            image.through_lsn,
+            image.bytes.len(),
+        )))
+    }
 }
 
 /// A page image that is exact at every LSN in `page_lsn..=through_lsn` (invariant 6).
@@ -93,6 +119,13 @@ pub trait PageService: Send + Sync + 'static {
         _tag: u64,
     ) -> bool {
         false
+    }
+
+    /// Returns how long a fetch of `page` that starts now is expected to queue before it is sent:
+    /// zero while nothing queues. The cache refuses a read that would queue for over half of its
+    /// remaining time. It never blocks. A wrong value costs time, not correctness.
+    fn estimate_fetch_wait(&self, _page: PageId, _priority: Priority) -> Duration {
+        Duration::ZERO
     }
 
     /// Returns the number of parts of the service that can stall independently. The cache keeps a
