@@ -9,6 +9,8 @@ use crate::limits::MAX_TIMEOUT;
 
 /// The timeout of a command that names none.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The reply repeats the tag as a RESP integer, which is signed.
+const MAX_TAG: u64 = i64::MAX as u64;
 const MAX_QUOTED_BYTES: usize = 64;
 const MAX_KEYWORD_BYTES: usize = 16;
 
@@ -66,6 +68,23 @@ pub(crate) fn set_option<T>(option: &mut Option<T>, parameter: &str, value: T) -
 
 /// Takes typed values from [`Arguments`].
 pub(crate) trait TypedArguments<'a>: Iterator<Item = &'a [u8]> + Clone {
+    /// Takes the request's tag, if it has one, and its command's name. An empty request has neither.
+    #[inline]
+    fn take_command(&mut self) -> Result<Option<(Option<u64>, &'a [u8])>> {
+        let Some(name) = self.next() else { return Ok(None) };
+        if !name.eq_ignore_ascii_case(b"TAG") {
+            return Ok(Some((None, name)));
+        }
+        let argument = self.clone().next().unwrap_or_default();
+        match (self.take_u64("tag"), self.next()) {
+            (Ok(tag @ ..=MAX_TAG), Some(name)) => Ok(Some((Some(tag), name))),
+            _ => Err(Error::Invalid(format!(
+                "Protocol error: tag={} is not a number up to {MAX_TAG} followed by a command",
+                quote_argument(argument)
+            ))),
+        }
+    }
+
     #[inline]
     fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8]> {
         self.next().ok_or_else(|| {

@@ -153,7 +153,7 @@ impl<'a> Connection<'a> {
         let is_waiting_for_client = self.session.is_idle() || !self.unsent.is_empty();
         let is_suspect = self.socket.has_peer_closed()
             || is_waiting_for_client
-                && (self.phase == Phase::Closing || self.session.uses_shared_buffers());
+                && (self.phase == Phase::Closing || self.session.memory.uses_shared_buffers());
         if self.is_lingering() || is_suspect && self.progress_bytes < MIN_PROGRESS_BYTES {
             self.stalled_duration += elapsed;
         } else {
@@ -240,7 +240,7 @@ impl<'a> Connection<'a> {
 
     /// Returns false if the buffer budget has no room for more input.
     fn receive_input(&mut self, buffer: &mut [u8], scratch: &mut Scratch) -> io::Result<bool> {
-        if self.phase == Phase::Open && !self.session.try_reserve(buffer.len()) {
+        if self.phase == Phase::Open && !self.session.memory.try_reserve(buffer.len()) {
             if self.session.is_idle() && self.unsent.is_empty() {
                 // The incomplete request can neither finish nor be skipped.
                 self.session.queue_error(BUFFERS_EXHAUSTED, &mut scratch.output);
@@ -323,6 +323,6 @@ impl<'a> Connection<'a> {
     }
 
     fn update_reservation(&mut self) {
-        self.session.set_buffered_bytes(self.input.bytes.len() + self.unsent.bytes.len());
+        self.session.memory.set_buffered_bytes(self.input.bytes.len() + self.unsent.bytes.len());
     }
 }

@@ -3,7 +3,7 @@
 use porthold_core::Result;
 use porthold_protocol::resp::RequestParser;
 
-use crate::arguments::Keyword;
+use crate::arguments::{Keyword, TypedArguments};
 use crate::commit::parse_commit;
 use crate::control::ControlCommand;
 use crate::read::ReadRequest;
@@ -34,7 +34,8 @@ pub(crate) fn split_requests(input: &[u8], chunk_length: usize) -> Vec<Result<Ve
             Ok(None) => end = end.saturating_add(chunk_length).min(input.len()),
             Ok(Some((mut arguments, length))) => {
                 requests.push(Ok(arguments.clone().map(<[u8]>::to_vec).collect()));
-                let name = Keyword::new(arguments.next().unwrap_or_default());
+                let (_, name) = arguments.take_command().ok().flatten().unwrap_or_default();
+                let name = Keyword::new(name);
                 let _ = ReadRequest::default().parse(arguments.clone(), PAGE_COUNT);
                 let _ = parse_commit(arguments.clone(), PAGE_COUNT);
                 let _ = ControlCommand::parse(name.as_bytes(), arguments);

@@ -84,6 +84,10 @@ impl Handshake {
                 output.put_bulk(message);
             }
             b"INFO" => output.put_bulk(format_info(arguments, port).as_bytes()),
+            b"CLUSTER.NODES" => {
+                arguments.expect_end()?;
+                put_computes(port, output);
+            }
             b"SELECT" => match arguments.take_u64("database")? {
                 0 => output.put_ok(),
                 index => return Err(Error::Invalid(format!("database={index} is not 0"))),
@@ -187,6 +191,19 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
         .ok_or_else(|| Error::Unauthorized("the token is wrong".into()))
 }
 
+/// Lists the cluster's computes. The primary is the log's writer as this compute last heard.
+fn put_computes(port: &PortState, output: &mut Vec<u8>) {
+    let writer_name = port.compute.get_status().log.writer.map(|writer| writer.name);
+    output.put_array_header(port.computes.len());
+    for node in &port.computes {
+        let role = if writer_name.as_ref() == Some(&node.name) { "primary" } else { "replica" };
+        output.put_array_header(3);
+        for text in [&node.name, &node.address, role] {
+            output.put_bulk(text.as_bytes());
+        }
+    }
+}
+
 /// Redis has one name for a primary, but calls a replica differently in `HELLO` and `INFO`.
 fn get_redis_role(is_primary: bool, replica_name: &str) -> &str {
     if is_primary { "master" } else { replica_name }
@@ -217,6 +234,7 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
             ("porthold_version", &VERSION),
             ("node", &config.identity.name),
             ("process_id", &std::process::id()),
+            ("workers", &port.loops.len()),
             ("page_size", &PAGE_SIZE),
             ("page_count", &config.page_count),
         ],

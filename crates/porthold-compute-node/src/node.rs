@@ -20,6 +20,7 @@ use tokio::task::AbortHandle;
 
 use crate::control::ControlCommand;
 use crate::health::HealthMonitor;
+use crate::port::NodeOptions;
 use crate::prewarm::Prewarmer;
 use crate::{ClientPort, Limits, connect_relays};
 
@@ -73,12 +74,13 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let compute = Compute::start(config, Arc::new(relay.clone()), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
-    let port = ClientPort::start_with_monitor(
+    let computes = cluster.nodes.iter().filter(|node| node.role.is_compute()).cloned().collect();
+    let port = ClientPort::start_for_node(
         context.listener,
         compute.clone(),
         &context.transport,
         Limits::default(),
-        health.clone(),
+        NodeOptions { health: health.clone(), computes },
     )
     .map_err(|error| {
         Error::Unavailable(format!("cannot serve address={}: {error}", context.node.address))

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use porthold_compute::Compute;
+use porthold_config::NodeConfig;
 use porthold_core::Deadline;
 use porthold_net::{
     ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, Listener, Transport, Workers,
@@ -41,6 +42,8 @@ pub(crate) struct PortState {
     pub(crate) compute: Compute,
     pub(crate) credentials: Credentials,
     pub(crate) health: Arc<HealthMonitor>,
+    /// The computes of the cluster file, for clients to discover.
+    pub(crate) computes: Vec<NodeConfig>,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
     pub(crate) waiting_budget: BufferBudget,
@@ -71,6 +74,13 @@ impl PortState {
     }
 }
 
+/// What a port has only as part of a cluster's node.
+#[derive(Default)]
+pub(crate) struct NodeOptions {
+    pub(crate) health: Arc<HealthMonitor>,
+    pub(crate) computes: Vec<NodeConfig>,
+}
+
 /// A running client port. Dropping it closes every connection at once.
 pub struct ClientPort {
     state: Arc<PortState>,
@@ -91,15 +101,15 @@ impl ClientPort {
         transport: &Transport,
         limits: Limits,
     ) -> io::Result<Self> {
-        Self::start_with_monitor(listener, compute, transport, limits, Arc::default())
+        Self::start_for_node(listener, compute, transport, limits, NodeOptions::default())
     }
 
-    pub(crate) fn start_with_monitor(
+    pub(crate) fn start_for_node(
         listener: std::net::TcpListener,
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        health: Arc<HealthMonitor>,
+        NodeOptions { health, computes }: NodeOptions,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let capacity = transport.descriptor_budget().port_connections;
@@ -118,6 +128,7 @@ impl ClientPort {
         let state = Arc::new(PortState {
             compute,
             health,
+            computes,
             credentials: transport.credentials().clone(),
             budget: BufferBudget::for_buffers(&limits),
             waiting_budget: BufferBudget::for_waiting_commands(&limits),

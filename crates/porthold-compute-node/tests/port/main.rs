@@ -7,3 +7,4 @@ mod limits;
 mod model;
 mod pipelining;
 mod security;
+mod tags;

@@ -1,0 +1,217 @@
+//! Starts each class of command: answers it at once, or adds it to the running ones.
+
+use std::time::Duration;
+
+use futures::{FutureExt, TryFutureExt};
+use porthold_compute::Position;
+use porthold_core::{Deadline, Error, Result};
+use porthold_net::Access;
+use porthold_protocol::resp::{Arguments, RespBuffer};
+
+use super::memory::COMMAND_OVERHEAD_BYTES;
+use super::{Admission, BUFFERS_EXHAUSTED, Class, Completion, Outcome, Scratch, Session, put_tag};
+use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument};
+use crate::commit::parse_commit;
+use crate::confirmation::Confirmation;
+use crate::control::ControlCommand;
+use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
+use crate::metrics::Counter;
+use crate::port::PortState;
+use crate::read::ReadRequest;
+
+/// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
+/// operation has four, and needs its parsed form, its slice and its entry in the overlay.
+const COMMIT_ARGUMENT_BYTES: usize = 48;
+const MULTI_REFUSAL: &str = "MULTI is not supported, and nothing was executed: TXN.COMMIT is \
+    atomic by itself, so use a plain pipeline (in redis-py, transaction=False)";
+
+impl<'a> Session<'a> {
+    pub(super) fn start_read(
+        &mut self,
+        arguments: Arguments<'_>,
+        is_pipelined: bool,
+        scratch: &mut Scratch,
+    ) -> Result<Admission> {
+        self.state.handshake.require_access(Access::ReadOnly)?;
+        let Scratch { output, read_request: request, read_data } = scratch;
+        request.parse(arguments, self.port.compute.config().page_count)?;
+        let reply_bytes = request.estimate_reply_bytes();
+        if !self.reserve_for_command(reply_bytes, output)? {
+            return Ok(Admission::Deferred);
+        }
+        let (mut started_at, tag) = (None, self.tag);
+        if request.position == Position::Latest && tag.is_none() {
+            if let Some(confirmation) = &mut self.confirmation {
+                (request.position, started_at) = confirmation.resolve_read()?;
+            } else if is_pipelined && self.is_idle() {
+                self.start_confirmation(request.timeout);
+                return Ok(Admission::Deferred);
+            }
+        }
+        if let (Position::Min(lsn), None) = (&mut request.position, tag) {
+            *lsn = self.state.session_lsn.max(*lsn);
+        }
+        if self.can_reply() && request.try_execute(&self.port.compute, read_data)? {
+            self.counters.increment(Counter::ImmediateReads);
+            self.put_read(tag, request, read_data, output);
+        } else if !self.reserve_for_wait(reply_bytes, output)? {
+            return Ok(Admission::Deferred);
+        } else {
+            self.counters.increment(Counter::DeferredReads);
+            let started_at = started_at.unwrap_or_else(Deadline::now);
+            self.push_command(reply_bytes, execute_read(request.clone(), self.port, started_at));
+        }
+        Ok(Admission::Accepted)
+    }
+
+    /// Rule 4. No other command starts until the confirmation has ended.
+    fn start_confirmation(&mut self, timeout: Duration) {
+        let (compute, started_at) = (&self.port.compute, Deadline::now());
+        self.confirmation = Some(Confirmation::new(started_at));
+        self.running_class = Class::Other;
+        self.push_command(0, async move {
+            let snapshot = compute.snapshot(Position::Latest, started_at + timeout).await;
+            Ok(Outcome::LogEnd(snapshot.map(|snapshot| snapshot.lsn())))
+        });
+    }
+
+    pub(super) fn start_commit(
+        &mut self,
+        arguments: Arguments<'_>,
+        request_bytes: usize,
+        scratch: &Scratch,
+    ) -> Result<Admission> {
+        self.state.handshake.require_access(Access::ReadWrite)?;
+        let commit_bytes = request_bytes + arguments.len() * COMMIT_ARGUMENT_BYTES;
+        if !self.reserve_for_command(commit_bytes, &scratch.output)?
+            || !self.reserve_for_wait(commit_bytes, &scratch.output)?
+        {
+            return Ok(Admission::Deferred);
+        }
+        let compute = &self.port.compute;
+        let (transaction, timeout) = parse_commit(arguments, compute.config().page_count)?;
+        let deadline = Deadline::now() + timeout;
+        self.counters.increment(Counter::Commits);
+        if self.tag.is_some() {
+            let commit = compute.commit(transaction, deadline);
+            self.push_command(commit_bytes, commit.map_ok(Outcome::Commit));
+        } else {
+            let commit = compute.commit_after(&mut self.state.commit_order, transaction, deadline);
+            self.push_command(commit_bytes, commit.map_ok(Outcome::Commit));
+        }
+        Ok(Admission::Accepted)
+    }
+
+    pub(super) fn start_other(
+        &mut self,
+        name: &[u8],
+        mut arguments: Arguments<'_>,
+        request_bytes: usize,
+        Scratch { output, .. }: &mut Scratch,
+    ) -> Result<Admission> {
+        let (port, reply_start) = (self.port, output.len());
+        match Keyword::new(name).as_bytes() {
+            b"QUIT" | b"MULTI" | b"AUTH" | b"HELLO" | b"TAG" if self.tag.is_some() => {
+                return Err(reject_argument("command", name, "allowed after TAG"));
+            }
+            b"QUIT" => {
+                output.put_ok();
+                return Ok(Admission::Quit);
+            }
+            b"DISCARD" if self.state.is_inside_multi => {
+                self.state.is_inside_multi = false;
+                output.put_ok();
+            }
+            keyword if self.state.is_inside_multi || keyword == b"MULTI" => {
+                self.state.is_inside_multi = keyword != b"EXEC";
+                return Err(Error::Invalid(MULTI_REFUSAL.into()));
+            }
+            b"EXEC" => return Err(Error::Invalid("EXEC without MULTI".into())),
+            b"DISCARD" => return Err(Error::Invalid("DISCARD without MULTI".into())),
+            b"AUTH" | b"HELLO" => self.state.handshake.execute(name, arguments, port, output)?,
+            b"PAGE.PREFETCH" => {
+                self.state.handshake.require_access(Access::ReadOnly)?;
+                check_limit("prefetch_count", arguments.len() as u64, MAX_OPERATIONS as u64)?;
+                let page_count = port.compute.config().page_count;
+                let pages = (0..arguments.len().max(1)).map(|_| arguments.take_page(page_count));
+                let pages = pages.collect::<Result<Vec<_>>>()?;
+                // Fails while the node is loading, when the cache has no LSN to fetch at.
+                port.compute.try_snapshot(Position::Latest)?;
+                port.compute.cache().prefetch(pages);
+                output.put_ok();
+            }
+            keyword => {
+                self.state.handshake.require_access(Access::ReadOnly)?;
+                // The reply of ECHO is as long as its request.
+                if !self.reserve_for_command(request_bytes, output)? {
+                    return Ok(Admission::Deferred);
+                }
+                match ControlCommand::parse(keyword, arguments.clone())? {
+                    None => self.state.handshake.execute(name, arguments, port, output)?,
+                    Some(command) => {
+                        if command.needs_write_access() {
+                            self.state.handshake.require_access(Access::ReadWrite)?;
+                        }
+                        let reply = command.execute(&port.compute);
+                        self.push_command(0, reply.map_ok(Outcome::Encoded));
+                    }
+                }
+            }
+        }
+        if self.tag.is_some() && output.len() > reply_start {
+            let reply = output.split_off(reply_start);
+            put_tag(self.tag, output);
+            output.extend(reply);
+        }
+        Ok(Admission::Accepted)
+    }
+
+    /// Returns false if the command must wait for this connection's earlier ones to free `bytes`.
+    #[inline]
+    fn reserve_for_command(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
+        let is_reserved = self.memory.try_reserve(output.len() + bytes + COMMAND_OVERHEAD_BYTES);
+        self.check_reservation(is_reserved, output)
+    }
+
+    /// As [`Self::reserve_for_command`], for the further limit on a command that will wait.
+    fn reserve_for_wait(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
+        let bytes = bytes + COMMAND_OVERHEAD_BYTES;
+        // Tagged commands that wait leave their connection room to receive and answer hits.
+        let is_large = self.tag.is_some() && self.memory.running_bytes > PRIVATE_WAITING_BYTES;
+        let is_reserved = self.memory.try_reserve_waiting(bytes)
+            && (!is_large || self.memory.try_reserve(bytes + PRIVATE_BUFFER_BYTES));
+        self.check_reservation(is_reserved, output)
+    }
+
+    /// Refuses a command that has no reservation, unless replies that precede its own can free some.
+    #[inline]
+    fn check_reservation(&self, is_reserved: bool, output: &[u8]) -> Result<bool> {
+        if !is_reserved && self.can_reply() && output.is_empty() {
+            return Err(BUFFERS_EXHAUSTED);
+        }
+        Ok(is_reserved)
+    }
+
+    pub(super) fn push_command(
+        &mut self,
+        bytes: usize,
+        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+    ) {
+        let (bytes, tag) = (bytes + COMMAND_OVERHEAD_BYTES, self.tag);
+        self.memory.running_bytes += bytes;
+        let command = command.map(move |result| Completion { result, bytes, tag }).boxed();
+        match tag {
+            Some(_) => self.tagged.push(command),
+            None => self.ordered.push_back(command),
+        }
+    }
+}
+
+pub(super) async fn execute_read(
+    request: ReadRequest,
+    port: &PortState,
+    started_at: Deadline,
+) -> Result<Outcome> {
+    let data = request.execute(&port.compute, started_at).await?;
+    Ok(Outcome::Read(request, data))
+}

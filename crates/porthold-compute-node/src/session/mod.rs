@@ -1,0 +1,339 @@
+//! Executes one connection's requests and orders their replies. It does no I/O.
+//!
+//! Pipelined commands behave as if they ran one at a time, but their waits overlap:
+//!
+//! 1. Consecutive reads run together, and so do consecutive commits. Any other command, and a
+//!    change between reads and commits, waits until everything before it has been answered.
+//! 2. Commits take their positions in the log in request order.
+//! 3. A `LATEST` or `MIN` read never returns a lower LSN than an earlier reply (promise P3). One
+//!    that overtook an earlier read is repeated at that read's LSN before its reply is sent.
+//! 4. `LATEST` reads that were received together share one confirmation of the log's end, after
+//!    which they run as `MIN` reads.
+//!
+//! Consecutive tagged commands run together too, but rules 2 to 4 do not apply to them: each is
+//! answered as soon as it ends, as if it had a connection of its own.
+
+mod commands;
+mod memory;
+
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
+use porthold_compute::{CommitOrder, Position};
+use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_net::{ConnectionPermit, PeerKind};
+use porthold_protocol::resp::{Arguments, RespBuffer};
+
+use self::commands::execute_read;
+use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
+use crate::arguments::TypedArguments;
+use crate::confirmation::Confirmation;
+use crate::handshake::Handshake;
+use crate::limits::{MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS};
+use crate::metrics::{Counter, Counters};
+use crate::port::PortState;
+use crate::read::{ReadData, ReadRequest};
+
+/// The refusal of a command that a budget has no room for.
+pub(crate) const BUFFERS_EXHAUSTED: Error = Error::Overloaded { retry_after_ms: 100 };
+const PORT_FULL: Error = Error::Overloaded { retry_after_ms: 1000 };
+/// Buffers that the connections of one event loop use in turn, so that they stay in the CPU cache.
+#[derive(Debug, Default)]
+pub(crate) struct Scratch {
+    /// The current connection's new replies.
+    pub(crate) output: Vec<u8>,
+    pub(crate) read_data: ReadData,
+    read_request: ReadRequest,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// It is answered or running.
+    Accepted,
+    /// It must be offered again once the running commands or the new replies are gone.
+    Deferred,
+    /// It is answered, and the connection must close.
+    Quit,
+}
+
+/// Commands of one class may run together, except [`Class::Other`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Class {
+    Read,
+    Commit,
+    Tagged,
+    Other,
+}
+
+enum Outcome {
+    Read(ReadRequest, ReadData),
+    Commit(Lsn),
+    Encoded(Vec<u8>),
+    /// The result of a [`Confirmation`], which has no reply of its own.
+    LogEnd(Result<Lsn>),
+}
+
+/// A command that has ended.
+struct Completion {
+    result: Result<Outcome>,
+    /// Its part of `SessionMemory::running_bytes`.
+    bytes: usize,
+    tag: Option<u64>,
+}
+
+/// What a connection remembers between commands. It moves with the connection to another loop.
+pub(crate) struct SessionState {
+    handshake: Handshake,
+    is_inside_multi: bool,
+    /// The highest LSN of any reply so far.
+    session_lsn: Lsn,
+    commit_order: CommitOrder,
+}
+
+impl SessionState {
+    pub(crate) fn new(id: u64, port: &PortState) -> Self {
+        Self {
+            handshake: Handshake::new(id, port),
+            is_inside_multi: false,
+            session_lsn: Lsn(0),
+            commit_order: CommitOrder::default(),
+        }
+    }
+}
+
+/// The protocol state of one connection. Dropping it cancels the running commands.
+pub(crate) struct Session<'a> {
+    port: &'a PortState,
+    counters: &'a Counters,
+    state: SessionState,
+    /// The running commands. While `tagged` has any, `ordered` has at most a final error.
+    ordered: FuturesOrdered<BoxFuture<'a, Completion>>,
+    tagged: FuturesUnordered<BoxFuture<'a, Completion>>,
+    running_class: Class,
+    /// The tag of the request that is being offered.
+    tag: Option<u64>,
+    confirmation: Option<Confirmation>,
+    pub(crate) memory: SessionMemory<'a>,
+}
+
+impl<'a> Session<'a> {
+    pub(crate) fn new(state: SessionState, port: &'a PortState, counters: &'a Counters) -> Self {
+        Self {
+            port,
+            counters,
+            state,
+            ordered: FuturesOrdered::new(),
+            tagged: FuturesUnordered::new(),
+            running_class: Class::Other,
+            tag: None,
+            confirmation: None,
+            memory: SessionMemory::new(port),
+        }
+    }
+
+    /// Ends an idle session.
+    pub(crate) fn into_state(self) -> SessionState {
+        self.state
+    }
+
+    pub(crate) fn is_authenticated(&self) -> bool {
+        self.state.handshake.is_authenticated()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.ordered.is_empty() && self.tagged.is_empty()
+    }
+
+    /// Returns whether no running command must be answered before a new one.
+    fn can_reply(&self) -> bool {
+        self.ordered.is_empty()
+    }
+
+    /// Records that more input has arrived, which no earlier confirmation covers (invariant 9).
+    pub(crate) fn handle_new_input(&mut self) {
+        self.confirmation = None;
+    }
+
+    /// Answers the request, starts it or defers it. `request_bytes` is its encoded length, and
+    /// `is_pipelined` says whether more input follows it.
+    pub(crate) fn offer_request(
+        &mut self,
+        mut arguments: Arguments<'_>,
+        request_bytes: usize,
+        is_pipelined: bool,
+        scratch: &mut Scratch,
+    ) -> Admission {
+        let (tag, name) = match arguments.take_command() {
+            Ok(Some(command)) => command,
+            Ok(None) => return Admission::Accepted,
+            // The client could not match the error with a request.
+            Err(error) => {
+                self.queue_error(error, &mut scratch.output);
+                return Admission::Quit;
+            }
+        };
+        let class = match () {
+            () if self.state.is_inside_multi => Class::Other,
+            () if name.eq_ignore_ascii_case(b"PAGE.READ") => Class::Read,
+            () if name.eq_ignore_ascii_case(b"TXN.COMMIT") => Class::Commit,
+            () => Class::Other,
+        };
+        let running_class = if tag.is_some() { Class::Tagged } else { class };
+        if !self.is_idle() && !self.try_overlap(running_class) {
+            return Admission::Deferred;
+        }
+        (self.running_class, self.tag) = (running_class, tag);
+        let result = match class {
+            Class::Read => self.start_read(arguments, is_pipelined, scratch),
+            Class::Commit => self.start_commit(arguments, request_bytes, scratch),
+            _ => self.start_other(name, arguments, request_bytes, scratch),
+        };
+        let admission = result.unwrap_or_else(|error| {
+            self.queue_error(error, &mut scratch.output);
+            Admission::Accepted
+        });
+        self.tag = None;
+        if admission != Admission::Deferred {
+            self.counters.increment(Counter::Commands);
+        }
+        admission
+    }
+
+    /// Returns whether a command of `class` may start behind the running ones. If so, reserves the
+    /// room that its error needs if it is invalid.
+    fn try_overlap(&mut self, class: Class) -> bool {
+        match class {
+            _ if class != self.running_class => false,
+            Class::Tagged => true,
+            Class::Other => false,
+            Class::Read | Class::Commit => {
+                self.ordered.len() < MAX_RUNNING_COMMANDS
+                    && self.memory.running_bytes < MAX_RUNNING_BYTES
+                    && self.memory.try_reserve(COMMAND_OVERHEAD_BYTES)
+                    && self.memory.try_reserve_waiting(COMMAND_OVERHEAD_BYTES)
+            }
+        }
+    }
+
+    /// As [`Self::offer_request`], on a connection that is not established. Its first authenticated
+    /// request establishes it, or is refused without effect if the port is full.
+    #[cold]
+    pub(crate) fn offer_pending_request(
+        &mut self,
+        permit: &ConnectionPermit,
+        arguments: Arguments<'_>,
+        request_bytes: usize,
+        is_pipelined: bool,
+        scratch: &mut Scratch,
+    ) -> Admission {
+        // No command runs before authentication, so a reply is produced at once.
+        let reply_start = scratch.output.len();
+        let admission = (!self.is_authenticated())
+            .then(|| self.offer_request(arguments.clone(), request_bytes, is_pipelined, scratch));
+        if self.is_authenticated()
+            && let Err(full) = permit.establish(PeerKind::Client)
+        {
+            scratch.output.truncate(reply_start);
+            scratch.output.put_line(b'-', &format!("{PORT_FULL} {full}"));
+            return Admission::Quit;
+        }
+        admission
+            .unwrap_or_else(|| self.offer_request(arguments, request_bytes, is_pipelined, scratch))
+    }
+
+    /// Sends `error`: at once if its request has a tag, and otherwise after the running commands.
+    pub(crate) fn queue_error(&mut self, error: Error, output: &mut Vec<u8>) {
+        if self.is_idle() || self.tag.is_some() {
+            self.put_error(self.tag, &error, output);
+        } else {
+            self.push_command(0, async { Err(error) });
+        }
+    }
+
+    /// Polls the running commands, and appends the replies that are next in order. Returns whether
+    /// any command finished.
+    #[inline]
+    pub(crate) fn poll_replies(&mut self, context: &mut Context<'_>, output: &mut Vec<u8>) -> bool {
+        let mut has_finished = false;
+        while let Poll::Ready(Some(Completion { result, bytes, tag })) = self.poll_next(context) {
+            match result {
+                Ok(Outcome::Read(mut request, data))
+                    if tag.is_none()
+                        && data.lsn < self.state.session_lsn
+                        && !matches!(request.position, Position::At(_)) =>
+                {
+                    // Rule 3. A newer LSN than this one would invalidate every later read too.
+                    request.position = Position::At(self.state.session_lsn);
+                    self.counters.increment(Counter::RepeatedReads);
+                    let read = execute_read(request, self.port, Deadline::now());
+                    let read = read.map(move |result| Completion { result, bytes, tag });
+                    self.ordered.push_front(read.boxed());
+                    continue;
+                }
+                Ok(Outcome::Read(request, data)) => self.put_read(tag, &request, &data, output),
+                Ok(Outcome::Commit(lsn)) => {
+                    self.counters.increment(Counter::AcknowledgedCommits);
+                    self.state.session_lsn = self.state.session_lsn.max(lsn);
+                    put_tag(tag, output);
+                    output.put_integer(lsn.0);
+                }
+                Ok(Outcome::Encoded(reply)) => {
+                    put_tag(tag, output);
+                    output.extend(reply);
+                }
+                Ok(Outcome::LogEnd(result)) => {
+                    if let Some(confirmation) = &mut self.confirmation {
+                        confirmation.set_result(result);
+                    }
+                }
+                Err(error) => self.put_error(tag, &error, output),
+            }
+            self.memory.running_bytes -= bytes;
+            has_finished = true;
+        }
+        has_finished
+    }
+
+    #[inline]
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Completion>> {
+        match (self.tagged.is_empty(), self.ordered.is_empty()) {
+            (false, _) => self.tagged.poll_next_unpin(context),
+            (true, false) => self.ordered.poll_next_unpin(context),
+            (true, true) => Poll::Ready(None),
+        }
+    }
+
+    #[inline]
+    fn put_read(
+        &mut self,
+        tag: Option<u64>,
+        request: &ReadRequest,
+        data: &ReadData,
+        output: &mut Vec<u8>,
+    ) {
+        self.state.session_lsn = self.state.session_lsn.max(data.lsn);
+        put_tag(tag, output);
+        request.encode_reply(data, output);
+    }
+
+    fn put_error(&mut self, tag: Option<u64>, error: &Error, output: &mut Vec<u8>) {
+        if let Error::Conflict { lsn, .. } = *error {
+            self.state.session_lsn = self.state.session_lsn.max(lsn);
+        }
+        self.counters.count_error(error);
+        put_tag(tag, output);
+        output.put_error(error);
+    }
+}
+
+/// Appends what precedes the reply to a request with `tag`.
+#[inline]
+fn put_tag(tag: Option<u64>, output: &mut Vec<u8>) {
+    if let Some(tag) = tag {
+        output.put_array_header(2);
+        output.put_integer(tag);
+    }
+}
