@@ -16,7 +16,7 @@ use rustc_hash::FxHasher;
 pub type Coverage = BTreeMap<String, u64>;
 
 /// The true Unix time at the start of every run.
-const START_UNIX_MS: u64 = 1_800_000_000_000;
+pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 struct State {
     random: Xoshiro256PlusPlus,
@@ -113,6 +113,10 @@ impl Context {
         let state = self.state.lock();
         let offset_ms = state.clock_offsets_ms.get(&node_index).copied().unwrap_or(0);
         (START_UNIX_MS + state.now.as_millis() as u64).saturating_add_signed(offset_ms)
+    }
+
+    pub fn set_clock_offset(&self, node_index: usize, offset_ms: i64) {
+        self.state.lock().clock_offsets_ms.insert(node_index, offset_ms);
     }
 
     pub fn advance_time(&self, step: Duration) {

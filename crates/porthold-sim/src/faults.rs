@@ -13,6 +13,10 @@ use crate::parameters::draw_capacity_bytes;
 use crate::restore::MIN_HISTORY_DURATION;
 use crate::simulation::Simulation;
 
+const HOUR_MS: i64 = 3_600_000;
+/// The last offset puts the ids that are dated in the future into the node's past.
+const CLOCK_OFFSETS_MS: [i64; 6] = [0, -100, 100, -25 * HOUR_MS, 25 * HOUR_MS, 1_000_000 * HOUR_MS];
+
 macro_rules! define_faults {
     ($($(#[$doc:meta])* $variant:ident => $name:literal,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +59,8 @@ define_faults! {
     /// The log and the page copies go back to an earlier LSN. Shared memory survives.
     Restore => "fault.restore",
     IdBudgetFull => "fault.id_budget_full",
+    /// Sets a node's wall clock ahead of, behind or to the true time. Healing leaves it wrong.
+    ClockStep => "fault.clock_step",
 }
 
 /// The end of a fault.
@@ -181,6 +187,11 @@ impl Simulation {
             Fault::IdBudgetFull => {
                 world.checker.lock().set_id_budget_full(true);
                 schedule(Repair::FreeIdBudget);
+            }
+            Fault::ClockStep => {
+                let offset_ms = context.choose(&CLOCK_OFFSETS_MS);
+                trace!(context, "node-{node_index} has clock offset_ms={offset_ms}");
+                context.set_clock_offset(node_index, offset_ms);
             }
             Fault::Prefetch => {
                 let pages = (0..context.draw(1..=8)).map(|_| parameters.draw_page(context));

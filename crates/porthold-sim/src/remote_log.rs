@@ -15,7 +15,7 @@ use porthold_memory::MemoryLog;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use crate::context::{require, trace};
+use crate::context::{START_UNIX_MS, require, trace};
 use crate::network::{Direction, Link};
 
 /// The epoch of a compute's writer, while the writer is open.
@@ -275,6 +275,10 @@ impl LogWriter for RemoteWriter {
     fn is_overloaded(&self) -> bool {
         let refusal_probability = self.link.get_conditions().refusal_probability;
         self.link.context.draw_fault("log.overloaded", refusal_probability)
+    }
+
+    fn get_unix_seconds(&self) -> Option<u64> {
+        Some(START_UNIX_MS / 1000 + self.link.context.now().as_secs())
     }
 
     fn get_archive_start_lsn(&self) -> Lsn {

@@ -23,11 +23,11 @@ const EXPECTED_EVENTS: &str = "
     fault.restore restore.compute_stopped restore.empty_log snapshot.diverged
     restore.late_primary restore.unreachable_log restore.marked restore.read_in_gap
     restore.relay_of_older_history restore.relay_of_newer_history
-    fault.id_budget_full commit.id_budget_full expired.since expired.uuid_v7
+    fault.id_budget_full commit.id_budget_full expired.since expired.uuid_v7 refused.unissued_lsn
     forgotten.dated.expired forgotten.undated.conflict forgotten.undated.ok
     late_attempt.conflict late_attempt.expired late_attempt.ok
     late_attempt.after_failover.conflict late_attempt.after_failover.ok
-    replay.abandoned replay.suspended run.audited
+    replay.abandoned replay.suspended run.audited fault.clock_step
     snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
 ";
 
