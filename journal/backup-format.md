@@ -26,6 +26,7 @@ Only the last was built.
   `DISCARD` of a million pages cost 8 GB, so ranges are stored first, and pages inside them are compared with zeros.
 - A restore is ordinary commits into a new database, so it works for any shard count and gives a new identity.
   It needs a target that was never written, because the differences are relative to unwritten pages.
+  (Version 2 appends the records to the log instead: see `backup-ids.md`.)
 
 ## Measurement
 

@@ -46,8 +46,8 @@ pub struct ExportSummary {
 impl Cluster {
     /// Writes a backup at `lsn`, by default the log's end, to the new file `path`.
     ///
-    /// It reads the page service at the lowest priority and leaves every cache alone. If a node is
-    /// the primary, the LSN is pinned meanwhile. The file appears only once it is whole and durable.
+    /// It reads the page service at the lowest priority and leaves every cache alone. The LSN is
+    /// pinned once a primary accepts that. The file appears only once it is whole and durable.
     ///
     /// # Errors
     ///

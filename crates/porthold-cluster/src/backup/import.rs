@@ -221,13 +221,7 @@ impl Cluster {
                 let report_progress =
                     |done| on_progress(TransferProgress { done, total: record_bytes });
                 restore_backup(&log, input.read_backup()?, plan, report_progress).await?;
-                retry_until(Instant::now() + STALL_TIMEOUT, || self.promote(&primary.name))
-                    .await
-                    .map_err(|error| {
-                        Error::Failed(format!(
-                            "the backup is imported, but needs `porthold promote`: {error}"
-                        ))
-                    })
+                self.restore_primary(&primary.name).await
             }
             None => {
                 self.refuse_sqlite("an import of raw pages").await?;
@@ -236,6 +230,19 @@ impl Cluster {
                 commit_raw_pages(input, first_page, CommitPool::new(self, lsn), on_progress).await
             }
         }
+    }
+
+    /// Promotes `name`, which the import has fenced, unless a candidate takes over first.
+    async fn restore_primary(&self, name: &str) -> Result<()> {
+        let promotion = retry_until(Instant::now() + STALL_TIMEOUT, || self.promote(name)).await;
+        if let Err(error) = promotion
+            && self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await.is_err()
+        {
+            return Err(Error::Failed(format!(
+                "the backup is imported, but needs `porthold promote`: {error}"
+            )));
+        }
+        Ok(())
     }
 
     /// Checks that this database is new, and returns a client of its log.
