@@ -66,6 +66,7 @@ pub async fn start_node_with_options(
         retention_clocks: retention_clocks.into(),
         expired_commit_lsn: Default::default(),
         observations: Observations::new(&options, manifest.observed_lsn),
+        index: index::PageIndex::new(&options),
         cluster,
         transport: transport.with_urgent_priority(),
         options,
@@ -74,7 +75,6 @@ pub async fn start_node_with_options(
         peers,
         storage: Default::default(),
         consensus: Default::default(),
-        index: Default::default(),
         committed_lsn: Default::default(),
         subscribers: Default::default(),
         shard_subscribers: Default::default(),
@@ -172,6 +172,7 @@ impl Node for LogNode {
             (None, Err(_)) => NodeState::Loading,
         };
         let view = shared.get_consensus().ok().map(|consensus| consensus.view.borrow().clone());
+        let (result_cache_bytes, result_miss_count) = shared.index.get_result_cache_usage();
         let mut values = vec![
             ("log_term", shared.term.load(Ordering::Relaxed)),
             ("log_forwarded_streams", Arc::strong_count(&shared.forwarded_streams) as u64 - 1),
@@ -183,6 +184,8 @@ impl Node for LogNode {
             ("log_shard_subscribers", shared.shard_subscribers.receiver_count() as u64),
             ("log_shard_split_bytes_total", shared.shard_cache.split_bytes.load(Ordering::Relaxed)),
             ("log_index_bytes", shared.index.count_memory_bytes() as u64),
+            ("log_result_cache_bytes", result_cache_bytes),
+            ("log_result_cache_misses_total", result_miss_count),
             ("log_observed_lsn", shared.observations.get_highest_lsn()),
             ("log_indexed_lsn", shared.index.get_end_lsn().0),
             ("log_merged_pages_total", shared.index.get_merged_page_count()),

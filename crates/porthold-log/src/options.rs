@@ -16,6 +16,8 @@ pub struct LogOptions {
     /// The memory bound of the per-page index, which takes about 17 bytes for each page change.
     /// Beyond it, the oldest intervals are answered with `TOOOLD`.
     pub max_index_bytes: usize,
+    /// The memory bound of the cached results of per-page reads.
+    pub result_cache_bytes: u64,
     /// The minimum number of commit ids that outlive truncation.
     pub remembered_commit_ids: usize,
     /// How long the outcome of an undated id is kept.
@@ -42,6 +44,7 @@ impl Default for LogOptions {
             tail_bytes: 32 << 20,
             index_run_bytes: 64 << 20,
             max_index_bytes: 2 << 30,
+            result_cache_bytes: 256 << 20,
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
             undated_id_retention: Duration::from_secs(24 * 3600),
             min_free_disk_bytes: 1 << 30,

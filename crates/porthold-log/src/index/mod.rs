@@ -4,7 +4,9 @@
 //! adjacent runs by a larger one, up to `index_run_bytes`. Nothing is stored: a restarted node
 //! builds the index again, and refuses the intervals that it has not reached.
 
+mod change_plan;
 mod discards;
+mod fold_cache;
 mod page_sets;
 mod page_table;
 mod page_union;
@@ -13,13 +15,18 @@ mod run;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use porthold_core::{Error, Lsn, PageId, Patch, Result};
+use porthold_core::{Error, Lsn, Result};
 
+pub(crate) use self::change_plan::ChangePlan;
+use self::fold_cache::FoldCache;
 use self::page_sets::{PageSetCache, PendingPageSet};
-use self::run::{Run, RunBuilder, Step};
+use self::run::{Run, RunBuilder};
+use crate::LogOptions;
 use crate::shared::Shared;
 use crate::storage::Storage;
 
@@ -30,15 +37,16 @@ const MAX_READ_INDEX_BYTES: u64 = 16 << 20;
 /// A run is merged with those after it once they cover this many times as much log. A higher
 /// ratio indexes each change fewer times, and leaves more filters to probe.
 const MERGE_RATIO: u64 = 24;
-/// The most patches that a read applies on the connection's task.
-const MAX_INLINE_STEPS: usize = 64;
 
-#[derive(Default)]
 pub(crate) struct PageIndex {
+    /// How much log a complete run covers.
+    run_bytes: u64,
     runs: RwLock<Runs>,
     /// Held while the run at the end is built.
     extend_lock: Mutex<()>,
     page_sets: Mutex<PageSetCache>,
+    folds: FoldCache,
+    fold_miss_count: AtomicU64,
 }
 
 /// Runs that cover `(start_lsn, end_lsn]`.
@@ -49,9 +57,6 @@ struct Runs {
     list: VecDeque<Arc<Run>>,
 }
 
-/// The changes to one page, newest first.
-pub(crate) struct ChangePlan(Vec<Step>);
-
 pub(crate) fn start_indexing(shared: &Arc<Shared>) {
     shared.spawn_periodic("log-index", EXTEND_INTERVAL, |shared, storage| {
         shared.index.drop_oldest_runs(shared, storage, &shared.index.extend_lock.lock());
@@ -60,9 +65,7 @@ pub(crate) fn start_indexing(shared: &Arc<Shared>) {
     });
     shared.spawn_periodic("log-index-merge", MERGE_INTERVAL, |shared, storage| {
         shared.index.page_sets.lock().evict_sets();
-        while shared.index.merge_runs(storage, shared.options.index_run_bytes)?
-            && !shared.stop.is_cancelled()
-        {}
+        while shared.index.merge_runs(storage)? && !shared.stop.is_cancelled() {}
         Ok(())
     });
 }
@@ -81,14 +84,19 @@ impl Runs {
         Ok(())
     }
 
-    /// Returns the index of the run that holds `lsn`, or of the first run if `lsn` is below it.
-    fn find_run(&self, lsn: Lsn) -> Result<usize> {
+    fn check_end(&self, lsn: Lsn) -> Result<()> {
         if lsn > self.end_lsn {
             return Err(Error::Unavailable(format!(
                 "the index ends at {}, below {lsn}",
                 self.end_lsn
             )));
         }
+        Ok(())
+    }
+
+    /// Returns the index of the run that holds `lsn`, or of the first run if `lsn` is below it.
+    fn find_run(&self, lsn: Lsn) -> Result<usize> {
+        self.check_end(lsn)?;
         Ok(self.list.partition_point(|run| run.through_lsn < lsn))
     }
 
@@ -114,6 +122,17 @@ impl Runs {
 }
 
 impl PageIndex {
+    pub fn new(options: &LogOptions) -> Self {
+        Self {
+            run_bytes: options.index_run_bytes,
+            runs: RwLock::default(),
+            extend_lock: Mutex::default(),
+            page_sets: Mutex::default(),
+            folds: FoldCache::new(options.result_cache_bytes),
+            fold_miss_count: AtomicU64::default(),
+        }
+    }
+
     pub fn get_end_lsn(&self) -> Lsn {
         self.runs.read().end_lsn
     }
@@ -156,8 +175,7 @@ impl PageIndex {
             let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
             let after_lsn = self.get_end_lsn();
             if after_lsn < lsn {
-                let through_lsn =
-                    committed_lsn.min(Lsn(after_lsn.0 + shared.options.index_run_bytes));
+                let through_lsn = committed_lsn.min(Lsn(after_lsn.0 + self.run_bytes));
                 let run = build_run(storage, after_lsn, through_lsn)?;
                 self.runs.write().push_run(run);
             }
@@ -185,11 +203,13 @@ impl PageIndex {
     }
 
     /// Replaces some adjacent runs by one, and returns whether more may be due at once.
-    fn merge_runs(&self, storage: &Storage, run_bytes: u64) -> Result<bool> {
+    fn merge_runs(&self, storage: &Storage) -> Result<bool> {
         let log_start_lsn = Lsn(storage.table.read().get_checkpoint().end_lsn);
         let (after_lsn, through_lsn, is_complete) = {
             let runs = self.runs.read();
-            let Some((range, is_complete)) = runs.choose_merge(run_bytes) else { return Ok(false) };
+            let Some((range, is_complete)) = runs.choose_merge(self.run_bytes) else {
+                return Ok(false);
+            };
             (runs.list[range.start].after_lsn, runs.list[range.end - 1].through_lsn, is_complete)
         };
         if through_lsn <= log_start_lsn {
@@ -225,47 +245,8 @@ impl PageIndex {
         self.page_sets.lock().merged_page_count
     }
 
-    /// Finds the changes to `page` in `(after_lsn, through_lsn]`, without I/O.
-    pub fn plan_changes(
-        &self,
-        page: PageId,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-    ) -> Result<ChangePlan> {
-        let mut steps = Vec::new();
-        if after_lsn == through_lsn {
-            return Ok(ChangePlan(steps));
-        }
-        let runs = self.runs.read();
-        runs.check_start(after_lsn)?;
-        let last = runs.find_run(through_lsn)?;
-        let first = runs.find_run(Lsn(after_lsn.0 + 1))?;
-        // Probing every filter first lets the processor overlap their cache misses.
-        let candidates: Vec<_> =
-            runs.list.range(first..=last).filter(|run| run.may_change(page)).cloned().collect();
-        drop(runs);
-        for run in candidates.iter().rev() {
-            if run.plan_changes(page, after_lsn, through_lsn, &mut steps).is_break() {
-                break;
-            }
-        }
-        Ok(ChangePlan(steps))
-    }
-}
-
-impl ChangePlan {
-    /// Returns whether [`Self::fold`] is quick, given that it needs no disk.
-    pub fn is_short(&self) -> bool {
-        self.0.len() <= MAX_INLINE_STEPS
-    }
-
-    /// Returns the LSN of the last change and the fold of all of them, or `None` if there is none.
-    /// Unless `may_block`, it fails if a patch is not in memory.
-    pub fn fold(self, storage: &Storage, may_block: bool) -> Result<Option<(Lsn, Patch)>> {
-        let mut patch = Patch::default();
-        for step in self.0.iter().rev() {
-            step.apply(storage, &mut patch, may_block)?;
-        }
-        Ok(self.0.first().map(|newest| (newest.lsn, patch)))
+    /// Returns the memory of the cached results, and how many results were computed without one.
+    pub fn get_result_cache_usage(&self) -> (u64, u64) {
+        (self.folds.count_memory_bytes(), self.fold_miss_count.load(Relaxed))
     }
 }

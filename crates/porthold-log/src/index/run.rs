@@ -67,6 +67,11 @@ enum Action {
 }
 
 impl Step {
+    /// Creates the step for the folded `patch`, whose last change is at `lsn`.
+    pub fn from_fold(lsn: Lsn, patch: Bytes) -> Self {
+        Self { lsn, action: Action::Fold(patch) }
+    }
+
     pub fn apply(&self, storage: &Storage, patch: &mut Patch, may_block: bool) -> Result<()> {
         match self.action {
             Action::Discard => patch.zero_page(),

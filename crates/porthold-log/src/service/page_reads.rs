@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use porthold_core::{Error, Result};
 use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
 use porthold_server::{ReadHandler, ReadServer};
@@ -54,7 +53,7 @@ impl Handler {
         Ok(())
     }
 
-    fn plan_changes(&self, request: &ReadRequest) -> Result<ChangePlan> {
+    fn plan_changes(&self, request: &ReadRequest) -> Result<ChangePlan<'_>> {
         self.0.index.plan_changes(request.page, request.low_lsn, request.high_lsn)
     }
 
@@ -62,15 +61,12 @@ impl Handler {
     fn fold_changes(
         &self,
         request: &ReadRequest,
-        plan: ChangePlan,
+        plan: ChangePlan<'_>,
         may_block: bool,
     ) -> Result<ReadReply> {
         let storage = self.0.get_storage()?;
         let epoch_id = storage.table.read().get_lineage().find_epoch_id(request.high_lsn)?;
-        let folded = self.0.check_integrity(plan.fold(storage, may_block))?;
-        let bytes = folded.map_or_else(Bytes::new, |(lsn, patch)| {
-            [&lsn.0.to_le_bytes(), patch.view().as_bytes()].concat().into()
-        });
+        let bytes = self.0.check_integrity(plan.fold(storage, may_block))?;
         Ok(ReadReply { low_lsn: request.low_lsn, high_lsn: request.high_lsn, epoch_id, bytes })
     }
 }

@@ -15,6 +15,7 @@ mod random_faults;
 mod recovery;
 mod refusals;
 mod restores;
+mod result_cache;
 mod shard_streams;
 mod truncation;
 mod writing;

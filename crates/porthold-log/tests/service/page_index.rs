@@ -19,7 +19,7 @@ pub fn create_request(page: PageId, after_lsn: Lsn, through_lsn: Lsn) -> PageCha
 }
 
 /// A write of bytes at an offset, or a discard.
-type Change = (Lsn, PageId, Option<(usize, Vec<u8>)>);
+pub type Change = (Lsn, PageId, Option<(usize, Vec<u8>)>);
 
 /// Draws pages from very hot to rarely changed.
 fn draw_page(random: &mut StdRng) -> PageId {
@@ -71,6 +71,27 @@ fn compute_image(changes: &[Change], page: PageId, lsn: Lsn) -> (Lsn, Vec<u8>) {
     (page_lsn, image)
 }
 
+/// Asserts that the reply turns the images at `after_lsn` and `base_lsn` into that at `through_lsn`.
+pub async fn check_page_read(
+    log: &dyn LogIndex,
+    changes: &[Change],
+    page: PageId,
+    [after_lsn, base_lsn, through_lsn]: [Lsn; 3],
+) {
+    let reply = log.read_page_changes(create_request(page, after_lsn, through_lsn)).await.unwrap();
+    assert_eq!((reply.page, reply.after_lsn, reply.through_lsn), (page, after_lsn, through_lsn));
+    let expected = compute_image(changes, page, through_lsn);
+    assert_eq!(reply.records.is_empty(), expected.0 <= after_lsn);
+    for start_lsn in [after_lsn, base_lsn] {
+        let (mut page_lsn, mut image) = compute_image(changes, page, start_lsn);
+        for record in reply.records.iter().filter(|record| record.lsn > start_lsn) {
+            PatchRedo.apply(record.record.as_ref().unwrap(), &mut &mut image[..]).unwrap();
+            page_lsn = record.lsn;
+        }
+        assert!((page_lsn, image) == expected, "page={page} ({start_lsn}, {through_lsn}]");
+    }
+}
+
 async fn check_page_reads(
     log: &dyn LogIndex,
     changes: &[Change],
@@ -87,24 +108,7 @@ async fn check_page_reads(
         lsns.sort();
         (draw_page(random), lsns)
     });
-    let check_request = async |(page, [after_lsn, base_lsn, through_lsn]): (PageId, [Lsn; 3])| {
-        let reply =
-            log.read_page_changes(create_request(page, after_lsn, through_lsn)).await.unwrap();
-        assert_eq!(
-            (reply.page, reply.after_lsn, reply.through_lsn),
-            (page, after_lsn, through_lsn)
-        );
-        let expected = compute_image(changes, page, through_lsn);
-        assert_eq!(reply.records.is_empty(), expected.0 <= after_lsn);
-        for start_lsn in [after_lsn, base_lsn] {
-            let (mut page_lsn, mut image) = compute_image(changes, page, start_lsn);
-            for record in reply.records.iter().filter(|record| record.lsn > start_lsn) {
-                PatchRedo.apply(record.record.as_ref().unwrap(), &mut &mut image[..]).unwrap();
-                page_lsn = record.lsn;
-            }
-            assert!((page_lsn, image) == expected, "page={page} ({start_lsn}, {through_lsn}]");
-        }
-    };
+    let check_request = |(page, lsns)| check_page_read(log, changes, page, lsns);
     stream::iter(requests).for_each_concurrent(32, check_request).await;
 }
 

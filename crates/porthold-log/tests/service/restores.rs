@@ -24,7 +24,7 @@ fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
     disk.unwrap().write_mark(Lsn(above_lsn)).unwrap();
 }
 
-async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
+pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
     cluster.stop_all().await;
     (0..NODE_COUNT).for_each(|index| mark_disk(cluster, index, above_lsn));
     cluster.start_all().await;
@@ -38,7 +38,7 @@ async fn list_gaps(cluster: &TestCluster) -> Vec<(u64, u64)> {
     lineage.gaps().as_slice().iter().map(|gap| (gap.after_lsn.0, gap.through_lsn.0)).collect()
 }
 
-async fn open_next_writer(log: &LogClient) -> Box<dyn LogWriter> {
+pub async fn open_next_writer(log: &LogClient) -> Box<dyn LogWriter> {
     let epoch = log.read_status(create_deadline()).await.unwrap().epoch;
     log.open_writer(epoch, create_identity("writer"), create_deadline()).await.unwrap()
 }

@@ -27,12 +27,12 @@ async fn write_segments(history: &mut History) {
     }
 }
 
-fn report_both(log: &LogClient, lsn: Lsn) {
+pub fn report_both(log: &LogClient, lsn: Lsn) {
     log.report_durable_lsn("page-0", lsn);
     log.report_durable_lsn("page-1", lsn);
 }
 
-async fn wait_for_truncation(cluster: &TestCluster, index: usize, above_lsn: Lsn) -> Lsn {
+pub async fn wait_for_truncation(cluster: &TestCluster, index: usize, above_lsn: Lsn) -> Lsn {
     wait_until("the log is truncated", || cluster.get_metric(index, "log_start_lsn") > above_lsn.0)
         .await;
     Lsn(cluster.get_metric(index, "log_start_lsn"))
