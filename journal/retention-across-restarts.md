@@ -1,5 +1,7 @@
 # Retention across restarts
 
+The samples now hold running time instead of the wall clock's: see [running-time.md](running-time.md).
+
 ## The problem
 
 440 s of `chaos` at 30,000 commits/s used about 27 GB of disk. That is what the run writes in all: three copies
