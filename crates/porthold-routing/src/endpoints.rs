@@ -163,15 +163,19 @@ impl EndpointSet {
 
     /// Records that a connection to endpoint `index` failed, and starts its backoff. It is then not live.
     pub fn record_failure(&mut self, index: usize, error: &Error, now: Instant) -> ErrorClass {
+        let jittered_delay = self.draw_backoff(self.endpoints[index].failure_count);
         let endpoint = &mut self.endpoints[index];
-        let delay =
-            MAX_RECONNECT_DELAY.min(MIN_RECONNECT_DELAY * (1 << endpoint.failure_count.min(16)));
-        let jittered_delay = delay.mul_f64(self.random.random_range(0.5..1.5));
         endpoint.is_live = false;
         endpoint.failure_count = endpoint.failure_count.saturating_add(1);
         endpoint.failure = Some((error.clone(), now + jittered_delay));
         (endpoint.silence, endpoint.checked_at) = (Duration::ZERO, None);
         error.into()
+    }
+
+    /// Returns a jittered delay to follow a failure that `earlier_failure_count` others preceded.
+    pub fn draw_backoff(&mut self, earlier_failure_count: u32) -> Duration {
+        let delay = MIN_RECONNECT_DELAY * (1 << earlier_failure_count.min(16));
+        delay.min(MAX_RECONNECT_DELAY).mul_f64(self.random.random_range(0.5..1.5))
     }
 
     /// Counts the time since the last call as silence, if `is_reply_owed`. Call it at least every

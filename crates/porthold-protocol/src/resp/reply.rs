@@ -71,7 +71,7 @@ impl Reply<'_> {
     }
 }
 
-enum ParseError {
+pub(super) enum ParseError {
     Incomplete,
     Malformed,
 }
@@ -82,8 +82,16 @@ enum ParseError {
 ///
 /// [`CallError::Failed`] if the bytes are not RESP 2.
 pub fn parse_reply(bytes: &[u8]) -> CallResult<Option<(Reply<'_>, usize)>> {
+    run_parser(bytes, |rest| split_reply(rest, 0))
+}
+
+/// Returns what `split` takes from the start of `bytes`, and its length.
+pub(super) fn run_parser<'a, T>(
+    bytes: &'a [u8],
+    split: impl FnOnce(&mut &'a [u8]) -> Result<T, ParseError>,
+) -> CallResult<Option<(T, usize)>> {
     let mut rest = bytes;
-    match split_reply(&mut rest, 0) {
+    match split(&mut rest) {
         Ok(reply) => Ok(Some((reply, bytes.len() - rest.len()))),
         Err(ParseError::Incomplete) => Ok(None),
         Err(ParseError::Malformed) => Err(CallError::Failed(format!(
@@ -93,7 +101,7 @@ pub fn parse_reply(bytes: &[u8]) -> CallResult<Option<(Reply<'_>, usize)>> {
     }
 }
 
-fn split_reply<'a>(rest: &mut &'a [u8], depth: usize) -> Result<Reply<'a>, ParseError> {
+pub(super) fn split_reply<'a>(rest: &mut &'a [u8], depth: usize) -> Result<Reply<'a>, ParseError> {
     let line_bytes = rest.iter().position(|&byte| byte == b'\n').ok_or(ParseError::Incomplete)?;
     let [kind, line @ .., b'\r'] = &rest[..line_bytes] else { return Err(ParseError::Malformed) };
     *rest = &rest[line_bytes + 1..];
