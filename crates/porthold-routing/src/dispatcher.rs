@@ -1,0 +1,475 @@
+//! A client's requests to one group of endpoints: queueing, sending, hedging, retrying and expiry.
+
+use std::time::Duration;
+
+use porthold_core::{Error, Lsn, Priority, Result};
+use slab::Slab;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::queue::Queue;
+use crate::router::{Attempt, EndpointMask, Router};
+use crate::schedule::Schedule;
+use crate::{EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
+
+/// An id is a sequence number followed by this many bits of slab index, so it is never reused.
+const INDEX_BITS: u32 = 17;
+const MAX_REQUESTS: usize = 1 << INDEX_BITS;
+/// The interval between the checks of an overdue request doubles up to this.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Probes leave this much of the hedge budget to overdue requests.
+const PROBE_RESERVE_TOKENS: f64 = 8.0;
+/// A queued request is sent only if its remaining time is at least its age divided by this.
+const MAX_AGE_RATIO: u32 = 4;
+const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
+
+/// Totals since a dispatcher was created.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    /// Submitted requests.
+    pub requests: u64,
+    /// Attempts that were sent beside another, for an overdue request or to probe a slow endpoint.
+    pub hedges: u64,
+    /// Attempts that replaced a failed one.
+    pub retries: u64,
+    /// Requests that ended with [`Error::Timeout`].
+    pub timeouts: u64,
+    /// Requests that ended with [`Error::Overloaded`].
+    pub overloads: u64,
+}
+
+struct Entry<R> {
+    id: u64,
+    /// `None` once it has finished or was cancelled. The entry stays until it has no attempts.
+    request: Option<R>,
+    options: RequestOptions,
+    submitted_at: Instant,
+    /// Oldest first, and at most one for each endpoint.
+    attempts: SmallVec<[Attempt; 1]>,
+    /// The endpoints that answered with an error.
+    failed: EndpointMask,
+    last_endpoint: usize,
+    is_queued: bool,
+    /// The tick of the next check. The entry's id in any other tick is obsolete.
+    check_tick: u64,
+}
+
+/// The state machine of the requests to one group of equivalent endpoints.
+///
+/// `handle_*` methods take events. After any of them, or after [`Self::submit`], the caller sends
+/// what [`Self::poll_transmit`] returns, takes [`Self::completions`], and arms its timer for
+/// [`Self::get_next_timeout`]. An endpoint must answer every attempt, or be disconnected.
+pub struct Dispatcher<R: Request> {
+    /// The requests that have finished, each with its result.
+    pub completions: Vec<(R, Result<R::Reply>)>,
+    router: Router,
+    entries: Slab<Entry<R>>,
+    /// By priority.
+    queues: [Queue; 3],
+    checks: Schedule,
+    counters: Counters,
+}
+
+impl<R: Request> Dispatcher<R> {
+    /// Creates a dispatcher for 1 to [`MAX_ENDPOINTS`](crate::MAX_ENDPOINTS) endpoints. Each gets
+    /// requests after [`Self::handle_progress`].
+    pub fn new(endpoints: EndpointSet, now: Instant) -> Self {
+        Self {
+            completions: Vec::new(),
+            router: Router::new(endpoints, now),
+            entries: Slab::new(),
+            queues: Default::default(),
+            checks: Schedule::new(now),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Adds `request`, which completes by its deadline, and returns its id.
+    pub fn submit(&mut self, request: R, now: Instant) -> u64 {
+        self.counters.requests += 1;
+        let index = self.entries.vacant_key();
+        let id = self.counters.requests << INDEX_BITS | (index % MAX_REQUESTS) as u64;
+        if index == MAX_REQUESTS {
+            self.complete_request(request, Err(REFUSAL));
+            return id;
+        }
+        self.router.endpoints.record_request();
+        self.entries.insert(Entry {
+            id,
+            options: request.get_options(),
+            request: Some(request),
+            submitted_at: now,
+            attempts: SmallVec::new(),
+            failed: EndpointMask::default(),
+            last_endpoint: 0,
+            is_queued: false,
+            check_tick: 0,
+        });
+        self.check_entry(index, now);
+        id
+    }
+
+    /// Drops the request `id`, unless it has completed. Its attempts keep their slots.
+    pub fn cancel(&mut self, id: u64) {
+        if let Some(index) = self.find_entry(id) {
+            self.entries[index].request = None;
+            self.remove_if_unused(index);
+        }
+    }
+
+    /// Takes the next request to send to `endpoint`, with its id.
+    pub fn poll_transmit(&mut self, endpoint: usize, now: Instant) -> Option<(u64, &R)> {
+        loop {
+            let id = self.router.destinations[endpoint].outbox.pop_front()?;
+            if let Some(index) = self.find_unfinished(id) {
+                return Some((id, self.entries[index].request.as_ref()?));
+            }
+            self.remove_attempt(endpoint, id);
+            self.send_queued(now);
+        }
+    }
+
+    /// Handles the reply of `endpoint` to the request `id`. A duplicate or unknown one is ignored.
+    pub fn handle_reply(
+        &mut self,
+        endpoint: usize,
+        id: u64,
+        mut result: Result<R::Reply>,
+        now: Instant,
+    ) {
+        let Some(attempt) = self.remove_attempt(endpoint, id) else { return };
+        let index = self.find_unfinished(id);
+        if let (Ok(reply), Some(request)) =
+            (&result, index.and_then(|index| self.entries[index].request.as_ref()))
+            && let Err(error) = request.validate_reply(reply)
+        {
+            result = Err(error);
+        }
+        self.router.record_reply(&attempt, result.as_ref().err().map(ErrorClass::from), now);
+        match (index, result) {
+            (Some(index), Err(error)) => self.handle_error(index, endpoint, error, now),
+            (Some(index), result) => self.finish_entry(index, result),
+            (None, _) => {}
+        }
+        self.send_queued(now);
+    }
+
+    /// Records that bytes arrived from `endpoint`, even a part of a message.
+    pub fn handle_bytes(&mut self, endpoint: usize, now: Instant) {
+        self.router.endpoints.record_progress(endpoint, now);
+    }
+
+    /// Records that `endpoint` reported `applied_lsn`, or with `None` that it is not serving.
+    pub fn handle_progress(&mut self, endpoint: usize, applied_lsn: Option<Lsn>, now: Instant) {
+        self.handle_bytes(endpoint, now);
+        self.router.endpoints.record_success(endpoint);
+        self.set_applied_lsn(endpoint, applied_lsn, now);
+    }
+
+    /// As [`EndpointSet::check_silence`], for an `endpoint` that owes bytes if it holds an attempt
+    /// or if `is_heartbeat_due`. The requests of a silent endpoint move to others.
+    pub fn check_silence(
+        &mut self,
+        endpoint: usize,
+        is_heartbeat_due: bool,
+        now: Instant,
+    ) -> Liveness {
+        let is_reply_owed = is_heartbeat_due || self.router.endpoints.count_attempts(endpoint) > 0;
+        let liveness = self.router.endpoints.check_silence(endpoint, is_reply_owed, now);
+        if liveness != Liveness::Live {
+            self.set_applied_lsn(endpoint, None, now);
+        }
+        liveness
+    }
+
+    /// Ends every attempt on the failed connection to `endpoint`, and sends their requests
+    /// elsewhere. Returns the delay before the next connection.
+    pub fn handle_disconnect(&mut self, endpoint: usize, error: &Error, now: Instant) -> Duration {
+        self.router.endpoints.record_failure(endpoint, error, now);
+        self.router.destinations[endpoint].outbox.clear();
+        self.set_applied_lsn(endpoint, None, now);
+        if self.router.endpoints.count_attempts(endpoint) > 0 {
+            for id in self.list_held_ids(endpoint) {
+                self.remove_attempt(endpoint, id);
+            }
+        }
+        self.router.endpoints.get_reconnect_delay(endpoint, now)
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due.
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.checks.get_next_due()
+    }
+
+    /// Expires, hedges and resends the requests whose check is due.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some((tick, mut ids)) = self.checks.pop_due(now) {
+            for id in ids.drain(..) {
+                if let Some(index) = self.find_unfinished(id)
+                    && self.entries[index].check_tick == tick
+                {
+                    self.check_entry(index, now);
+                }
+            }
+            self.checks.spare_ids = ids;
+        }
+        self.send_queued(now);
+    }
+
+    /// Sets whether `endpoint` is far enough for consecutive requests to share packets.
+    pub fn set_distant(&mut self, endpoint: usize, is_distant: bool) {
+        self.router.destinations[endpoint].is_distant = is_distant;
+    }
+
+    /// Returns how long a request of `priority` is expected to queue: zero while nothing does.
+    pub fn estimate_wait(&self, priority: Priority) -> Duration {
+        self.queues[..=priority as usize].iter().map(Queue::estimate_wait).sum()
+    }
+
+    /// Returns the highest LSN that a serving endpoint has reported.
+    pub fn get_applied_lsn(&self) -> Option<Lsn> {
+        self.router.applied_lsn
+    }
+
+    /// Returns the totals so far.
+    pub fn get_counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Returns the number of requests that are unfinished or have an unanswered attempt.
+    pub fn count_requests(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns the number of requests that wait for a slot.
+    pub fn count_queued(&self) -> usize {
+        self.queues.iter().map(Queue::len).sum()
+    }
+
+    /// Returns an upper bound on the requests that [`Self::poll_transmit`] has for `endpoint`.
+    pub fn count_unsent(&self, endpoint: usize) -> usize {
+        self.router.destinations[endpoint].outbox.len()
+    }
+
+    fn find_entry(&self, id: u64) -> Option<usize> {
+        let index = id as usize % MAX_REQUESTS;
+        (self.entries.get(index)?.id == id).then_some(index)
+    }
+
+    fn find_unfinished(&self, id: u64) -> Option<usize> {
+        self.find_entry(id).filter(|&index| self.entries[index].request.is_some())
+    }
+
+    fn list_held_ids(&self, endpoint: usize) -> Vec<u64> {
+        let entries = self.entries.iter().map(|(_, entry)| entry);
+        entries
+            .filter(|entry| entry.get_holders().contains(endpoint))
+            .map(|entry| entry.id)
+            .collect()
+    }
+
+    fn set_applied_lsn(&mut self, endpoint: usize, applied_lsn: Option<Lsn>, now: Instant) {
+        let was_serving = self.router.destinations[endpoint].applied_lsn.is_some();
+        self.router.set_applied_lsn(endpoint, applied_lsn, now);
+        if was_serving && applied_lsn.is_none() {
+            for id in self.list_held_ids(endpoint) {
+                self.find_unfinished(id).inspect(|&index| self.check_entry(index, now));
+            }
+        }
+        self.send_queued(now);
+    }
+
+    fn remove_attempt(&mut self, endpoint: usize, id: u64) -> Option<Attempt> {
+        let index = self.find_entry(id)?;
+        let attempts = &mut self.entries[index].attempts;
+        let attempt = attempts.remove(attempts.iter().position(|it| it.endpoint == endpoint)?);
+        self.router.finish_attempt(&attempt);
+        self.remove_if_unused(index);
+        Some(attempt)
+    }
+
+    fn remove_if_unused(&mut self, index: usize) {
+        if self.entries[index].request.is_none() && self.entries[index].attempts.is_empty() {
+            self.entries.remove(index);
+        }
+    }
+
+    fn handle_error(&mut self, index: usize, endpoint: usize, error: Error, now: Instant) {
+        let (entry, destinations) = (&mut self.entries[index], &self.router.destinations);
+        let is_repeated = entry.failed.contains(endpoint);
+        entry.failed = entry.failed.with(endpoint);
+        let has_untried = (0..destinations.len()).any(|other| !entry.failed.contains(other));
+        let backoff = match ErrorClass::from(&error) {
+            _ if !entry.attempts.is_empty() => return,
+            // Moving to an untried endpoint, or waiting for one that has stopped serving, needs no
+            // budget, so that losing a node is never an error.
+            ErrorClass::Transient
+                if !is_repeated
+                    && (has_untried || destinations[endpoint].applied_lsn.is_none()) =>
+            {
+                Some(Duration::ZERO)
+            }
+            ErrorClass::Overloaded if entry.options.priority == Priority::Prefetch => None,
+            ErrorClass::Overloaded | ErrorClass::Transient => self.router.endpoints.try_retry(),
+            ErrorClass::Rejected | ErrorClass::Final => None,
+        };
+        match backoff.filter(|&backoff| now + backoff < entry.options.deadline) {
+            None => self.finish_entry(index, Err(error)),
+            Some(backoff) => {
+                self.counters.retries += 1;
+                self.schedule_check(index, now + backoff);
+            }
+        }
+    }
+
+    /// Takes the next step of an unfinished request, and schedules the one after.
+    fn check_entry(&mut self, index: usize, now: Instant) {
+        let entry = &self.entries[index];
+        let RequestOptions { priority, deadline, need_lsn, .. } = entry.options;
+        if now >= deadline {
+            let error = self.router.describe_timeout(entry.last_endpoint, need_lsn);
+            return self.finish_entry(index, Err(error));
+        }
+        let has_queue = self.queues[..=priority as usize].iter().any(|it| it.get_first().is_some());
+        if let Some(attempt) = entry.find_useful_attempt(&self.router) {
+            let (age, hedge_delay) =
+                (now - attempt.sent_at, self.router.endpoints.get_hedge_delay());
+            // If no endpoint has reported `need_lsn`, the request may just be waiting for it.
+            if age >= hedge_delay
+                && priority != Priority::Prefetch
+                && self.router.applied_lsn >= Some(need_lsn)
+            {
+                self.router.raise_latency(attempt.endpoint, 2 * age, now);
+                let endpoint = self.entries[index].choose_endpoint(&self.router, now);
+                self.send_hedge(index, endpoint.filter(|_| !has_queue), now);
+            }
+            self.schedule_check(index, now + hedge_delay.max(age).min(MAX_CHECK_INTERVAL));
+        } else if has_queue || !self.try_send(index, now) {
+            let entry = &mut self.entries[index];
+            if !std::mem::replace(&mut entry.is_queued, true) {
+                self.queues[priority as usize].push(entry.id);
+            }
+            self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);
+        }
+    }
+
+    /// Sends queued requests while there are slots. A priority waits for every higher one.
+    fn send_queued(&mut self, now: Instant) {
+        let mut is_blocked = false;
+        for priority in 0..self.queues.len() {
+            while let Some(id) = self.queues[priority].get_first() {
+                if let Some(index) = self.find_unfinished(id) {
+                    is_blocked = is_blocked || !self.try_send(index, now);
+                    if is_blocked {
+                        break;
+                    } else if self.find_unfinished(id).is_some() {
+                        self.entries[index].is_queued = false;
+                        self.queues[priority].record_departure(now);
+                    }
+                }
+                self.queues[priority].remove_first();
+            }
+        }
+    }
+
+    /// Sends or fails a request. Returns false if it has to wait for a slot or a serving endpoint.
+    fn try_send(&mut self, index: usize, now: Instant) -> bool {
+        let (entry, router) = (&self.entries[index], &self.router);
+        let options = entry.options;
+        // An endpoint that holds a queued request may be serving again.
+        if entry.find_useful_attempt(router).is_none() {
+            let choice = match entry.choose_endpoint(router, now) {
+                // Invariant 14: its reply would come too late, and so would all behind it.
+                Some(_)
+                    if entry.is_queued
+                        && options.deadline - now < (now - entry.submitted_at) / MAX_AGE_RATIO =>
+                {
+                    Err(REFUSAL)
+                }
+                Some(endpoint) => Ok(endpoint),
+                // In a queue, it would delay the requests that wait for no LSN.
+                None if router.applied_lsn.is_some_and(|lsn| lsn < options.need_lsn) => {
+                    Err(REFUSAL)
+                }
+                None => match router.find_rejection() {
+                    Some(error) => Err(error.clone()),
+                    None => return false,
+                },
+            };
+            let endpoint = match choice {
+                Ok(endpoint) => endpoint,
+                Err(error) => {
+                    self.finish_entry(index, Err(error));
+                    return true;
+                }
+            };
+            self.counters.retries += u64::from(!entry.attempts.is_empty());
+            self.router.record_turn(endpoint);
+            self.send_attempt(index, endpoint, now);
+            if self.router.endpoints.hedge_budget.tokens > PROBE_RESERVE_TOKENS
+                && self.entries[index].attempts.len() == 1
+            {
+                let endpoint = self.router.choose_probe(&options, now);
+                self.send_hedge(index, endpoint, now);
+            }
+        }
+        self.schedule_check(index, now + self.router.endpoints.get_hedge_delay());
+        true
+    }
+
+    fn send_hedge(&mut self, index: usize, endpoint: Option<usize>, now: Instant) {
+        if let Some(endpoint) = endpoint
+            && self.router.endpoints.try_hedge()
+        {
+            self.counters.hedges += 1;
+            self.send_attempt(index, endpoint, now);
+        }
+    }
+
+    fn send_attempt(&mut self, index: usize, endpoint: usize, now: Instant) {
+        let entry = &mut self.entries[index];
+        entry.attempts.push(self.router.start_attempt(endpoint, entry.id, &entry.options, now));
+        entry.last_endpoint = endpoint;
+    }
+
+    fn schedule_check(&mut self, index: usize, check_at: Instant) {
+        let entry = &mut self.entries[index];
+        entry.check_tick = self.checks.insert(entry.id, check_at.min(entry.options.deadline));
+    }
+
+    fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
+        let request = self.entries[index].request.take().expect("the entry is unfinished");
+        self.remove_if_unused(index);
+        self.complete_request(request, result);
+    }
+
+    fn complete_request(&mut self, request: R, result: Result<R::Reply>) {
+        self.counters.timeouts += u64::from(matches!(result, Err(Error::Timeout { .. })));
+        self.counters.overloads += u64::from(matches!(result, Err(Error::Overloaded { .. })));
+        self.completions.push((request, result));
+    }
+}
+
+impl<R> Entry<R> {
+    fn get_holders(&self) -> EndpointMask {
+        self.attempts.iter().fold(EndpointMask::default(), |mask, it| mask.with(it.endpoint))
+    }
+
+    /// Returns the latest attempt whose endpoint can still be expected to answer.
+    fn find_useful_attempt(&self, router: &Router) -> Option<Attempt> {
+        self.attempts
+            .iter()
+            .rfind(|it| router.is_suitable(it.endpoint, self.options.need_lsn))
+            .copied()
+    }
+
+    fn choose_endpoint(&self, router: &Router, now: Instant) -> Option<usize> {
+        router.choose_endpoint(
+            &self.options,
+            self.get_holders(),
+            self.failed,
+            self.submitted_at,
+            now,
+        )
+    }
+}

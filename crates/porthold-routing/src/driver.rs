@@ -1,0 +1,209 @@
+//! Shares a dispatcher between Tokio tasks: its lock, its timer and its wake-ups.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+use std::vec::Drain;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use porthold_core::{Lsn, Priority, Result, lock_spinning};
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Dispatcher, EndpointSet, Request};
+
+const UNKNOWN_LSN: u64 = u64::MAX;
+
+/// A request that knows where its result goes.
+pub trait Deliver: Request + Sized {
+    /// Takes requests that completed together. No lock is held, so it may submit more.
+    fn deliver_results(results: Drain<'_, (Self, Result<Self::Reply>)>);
+}
+
+struct State<R: Request> {
+    dispatcher: Dispatcher<R>,
+    /// For each endpoint, the task that sends to it and the number of unsent requests that wakes it.
+    senders: Vec<Option<(Waker, usize)>>,
+    /// The task of [`Driver::run_timers`], and the time for which it is armed.
+    timer: Option<(Waker, Option<Instant>)>,
+}
+
+/// A [`Dispatcher`] that any thread may use. One task must run [`Self::run_timers`].
+pub struct Driver<R: Request> {
+    state: Mutex<State<R>>,
+    /// Copies of the dispatcher's values, for readers that must not take the lock.
+    wait_micros: [AtomicU64; 3],
+    applied_lsn: AtomicU64,
+}
+
+impl<R: Deliver> Driver<R> {
+    /// As [`Dispatcher::new`].
+    pub fn new(endpoints: EndpointSet) -> Self {
+        let senders = vec![None; endpoints.get_count()];
+        let dispatcher = Dispatcher::new(endpoints, Instant::now());
+        Self {
+            state: Mutex::new(State { dispatcher, senders, timer: None }),
+            wait_micros: Default::default(),
+            applied_lsn: AtomicU64::new(UNKNOWN_LSN),
+        }
+    }
+
+    /// As [`Dispatcher::submit`]. The result may be delivered before this returns.
+    pub fn submit(&self, request: R) -> u64 {
+        self.update(|dispatcher, now| dispatcher.submit(request, now))
+    }
+
+    /// Submits the request that `create_request` builds around the channel of its result. Dropping
+    /// the future cancels the request and affects no other.
+    ///
+    /// # Errors
+    ///
+    /// The request's error.
+    pub async fn call(
+        &self,
+        create_request: impl FnOnce(oneshot::Sender<Result<R::Reply>>) -> R,
+    ) -> Result<R::Reply> {
+        let (sender, receiver) = oneshot::channel();
+        let _registration = Registration(self, self.submit(create_request(sender)));
+        receiver.await.expect("a request completes unless it is cancelled")
+    }
+
+    /// As [`Dispatcher::estimate_wait`]. It never blocks.
+    pub fn estimate_wait(&self, priority: Priority) -> Duration {
+        Duration::from_micros(self.wait_micros[priority as usize].load(Relaxed))
+    }
+
+    /// As [`Dispatcher::get_applied_lsn`]. It never blocks.
+    pub fn get_applied_lsn(&self) -> Option<Lsn> {
+        Some(Lsn(self.applied_lsn.load(Relaxed))).filter(|lsn| lsn.0 != UNKNOWN_LSN)
+    }
+
+    /// Runs `change` under the lock, then wakes the tasks and delivers the results that it made ready.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher<R>, Instant) -> T) -> T {
+        self.update_state(|state, now| change(&mut state.dispatcher, now))
+    }
+
+    /// Resolves once `endpoint` has `count` unsent requests. Only the latest `waker` is woken.
+    pub fn poll_unsent(&self, endpoint: usize, count: usize, waker: &Waker) -> Poll<()> {
+        let mut state = lock_spinning(&self.state);
+        if state.dispatcher.count_unsent(endpoint) >= count {
+            return Poll::Ready(());
+        }
+        state.senders[endpoint] = Some((waker.clone(), count));
+        Poll::Pending
+    }
+
+    /// Expires, hedges and resends requests, until it is dropped.
+    pub async fn run_timers(&self) -> Infallible {
+        let mut sleep = pin!(sleep_until(Instant::now()));
+        poll_fn(|context| {
+            loop {
+                let next_timeout = self.update_state(|state, now| {
+                    state.dispatcher.handle_timeout(now);
+                    let next_timeout = state.dispatcher.get_next_timeout();
+                    state.timer = Some((context.waker().clone(), next_timeout));
+                    next_timeout
+                });
+                let Some(next_timeout) = next_timeout else { return Poll::Pending };
+                sleep.as_mut().reset(next_timeout);
+                std::task::ready!(sleep.poll_unpin(context));
+            }
+        })
+        .await
+    }
+
+    /// Runs the future of `execute` for each attempt on `endpoint`, until it is dropped. `execute`
+    /// runs under the lock, and its future outside it.
+    pub async fn serve_endpoint<Reply>(
+        &self,
+        endpoint: usize,
+        mut execute: impl FnMut(&R) -> Reply,
+    ) -> Infallible
+    where
+        Reply: Future<Output = Result<R::Reply>>,
+    {
+        let (mut attempts, mut replies) = (FuturesUnordered::new(), Vec::new());
+        poll_fn(|context| {
+            loop {
+                while let Poll::Ready(Some(reply)) = attempts.poll_next_unpin(context) {
+                    replies.push(reply);
+                }
+                if replies.is_empty() {
+                    std::task::ready!(self.poll_unsent(endpoint, 1, context.waker()));
+                }
+                self.update(|dispatcher, now| {
+                    for (id, result) in replies.drain(..) {
+                        dispatcher.handle_reply(endpoint, id, result, now);
+                    }
+                    while let Some((id, request)) = dispatcher.poll_transmit(endpoint, now) {
+                        attempts.push(execute(request).map(move |result| (id, result)));
+                    }
+                });
+            }
+        })
+        .await
+    }
+
+    fn update_state<T>(&self, change: impl FnOnce(&mut State<R>, Instant) -> T) -> T {
+        let (now, mut wakers) = (Instant::now(), SmallVec::<[Waker; 4]>::new());
+        let mut state = lock_spinning(&self.state);
+        let output = change(&mut state, now);
+        let State { dispatcher, senders, timer } = &mut *state;
+        for (endpoint, sender) in senders.iter_mut().enumerate() {
+            if let Some((waker, _)) =
+                sender.take_if(|(_, count)| dispatcher.count_unsent(endpoint) >= *count)
+            {
+                wakers.push(waker);
+            }
+        }
+        if let Some(timeout) = dispatcher.get_next_timeout()
+            && let Some((waker, _)) =
+                timer.take_if(|(_, armed)| armed.is_none_or(|armed| timeout < armed))
+        {
+            wakers.push(waker);
+        }
+        for priority in [Priority::Commit, Priority::Demand, Priority::Prefetch] {
+            store_if_changed(
+                &self.wait_micros[priority as usize],
+                dispatcher.estimate_wait(priority).as_micros() as u64,
+            );
+        }
+        store_if_changed(
+            &self.applied_lsn,
+            dispatcher.get_applied_lsn().map_or(UNKNOWN_LSN, |lsn| lsn.0),
+        );
+        let storage = Vec::with_capacity(dispatcher.completions.len());
+        let has_completions = !dispatcher.completions.is_empty();
+        let completions =
+            has_completions.then(|| std::mem::replace(&mut dispatcher.completions, storage));
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+        if let Some(mut completions) = completions {
+            R::deliver_results(completions.drain(..));
+        }
+        output
+    }
+}
+
+/// The id of a request that dropping cancels.
+struct Registration<'a, R: Request>(&'a Driver<R>, u64);
+
+impl<R: Request> Drop for Registration<'_, R> {
+    fn drop(&mut self) {
+        lock_spinning(&self.0.state).dispatcher.cancel(self.1);
+    }
+}
+
+/// A store would take the cache line from every reader.
+fn store_if_changed(cell: &AtomicU64, value: u64) {
+    if cell.load(Relaxed) != value {
+        cell.store(value, Relaxed);
+    }
+}

@@ -1,0 +1,64 @@
+//! The requests of one priority that wait for a slot, and how fast they leave.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Replies come in bursts, so a rate over a shorter time means nothing.
+const MIN_MEASURED_TIME: Duration = Duration::from_millis(100);
+/// At this, the measurement so far loses half of its weight.
+const MAX_MEASURED_TIME: Duration = Duration::from_millis(500);
+/// A longer interval between two departures is a stall, which says nothing of the rate after it.
+const MAX_DEPARTURE_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(crate) struct Queue {
+    /// The id of a request that has finished stays until it is first.
+    ids: VecDeque<u64>,
+    /// The departures since the queue was last empty, the time between them, and the latest.
+    departure_count: f64,
+    measured_time: Duration,
+    departed_at: Option<Instant>,
+}
+
+impl Queue {
+    #[inline]
+    pub fn get_first(&self) -> Option<u64> {
+        self.ids.front().copied()
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn push(&mut self, id: u64) {
+        self.ids.push_back(id);
+    }
+
+    /// Records that the first request has taken a slot.
+    pub fn record_departure(&mut self, now: Instant) {
+        let interval = now - self.departed_at.replace(now).unwrap_or(now);
+        self.measured_time += interval.min(MAX_DEPARTURE_INTERVAL);
+        self.departure_count += 1.0;
+        if self.measured_time > MAX_MEASURED_TIME {
+            self.measured_time /= 2;
+            self.departure_count /= 2.0;
+        }
+    }
+
+    pub fn remove_first(&mut self) {
+        self.ids.pop_front();
+        if self.ids.is_empty() {
+            *self = Self { ids: std::mem::take(&mut self.ids), ..Self::default() };
+        }
+    }
+
+    #[inline]
+    pub fn estimate_wait(&self) -> Duration {
+        if self.measured_time < MIN_MEASURED_TIME {
+            return Duration::ZERO;
+        }
+        self.measured_time.mul_f64(self.ids.len() as f64 / self.departure_count)
+    }
+}

@@ -1,0 +1,283 @@
+//! Which endpoint gets an attempt, from their health, applied LSNs and windows.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use porthold_core::{Error, Lsn, Priority};
+use tokio::time::Instant;
+
+use crate::window::Window;
+use crate::{EndpointSet, ErrorClass, RequestOptions};
+
+/// The most endpoints that a dispatcher takes.
+pub const MAX_ENDPOINTS: usize = 64;
+/// Every serving endpoint reports its applied LSN within this time.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The attempts that may wait at one endpoint for an LSN. They take no slot of a window.
+const MAX_PARKED: usize = 4096;
+/// Attempts join an endpoint's unsent batch up to this size, since a write costs more than a fetch.
+const MAX_SHARED_BATCH: usize = 16;
+/// A distant endpoint gets this many requests in a row, so that they and their replies share packets.
+const TURN_REQUESTS: u32 = 64;
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// An error counts as a reply of at least this latency, so that a refusing endpoint is slow, not idle.
+const ERROR_LATENCY: Duration = Duration::from_millis(100);
+
+/// A set of endpoints, by index.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct EndpointMask(u64);
+
+impl EndpointMask {
+    pub fn contains(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
+    }
+
+    pub fn with(self, index: usize) -> Self {
+        Self(self.0 | 1 << index)
+    }
+}
+
+/// A request at one endpoint, until that answers or its connection ends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Attempt {
+    pub endpoint: usize,
+    pub sent_at: Instant,
+    /// The window of which it holds a slot, or `None` if it is parked.
+    window: Option<Priority>,
+    /// Whether the endpoint was known to have applied `need_lsn`, so that the latency is its own.
+    is_timed: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Destination {
+    /// `None` while the endpoint is disconnected, silent or not serving.
+    pub applied_lsn: Option<Lsn>,
+    /// The ids of the attempts that its connection has not taken.
+    pub outbox: VecDeque<u64>,
+    pub is_distant: bool,
+    /// By priority.
+    windows: [Window; 3],
+    parked_count: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Router {
+    pub endpoints: EndpointSet,
+    pub destinations: Vec<Destination>,
+    /// The highest of the destinations'.
+    pub applied_lsn: Option<Lsn>,
+    /// Its value long enough ago that every current endpoint has reported it since.
+    settled_lsn: Lsn,
+    /// The next value of `settled_lsn`, and when it is due.
+    settling: (Lsn, Instant),
+    /// The endpoint that had the last first attempt, and how many in a row.
+    turn: (usize, u32),
+    probe_at: Instant,
+}
+
+impl Router {
+    pub fn new(endpoints: EndpointSet, now: Instant) -> Self {
+        let count = endpoints.get_count();
+        assert!(
+            (1..=MAX_ENDPOINTS).contains(&count),
+            "{count} endpoints, expected 1 to {MAX_ENDPOINTS}"
+        );
+        let create_destination = |_| Destination {
+            applied_lsn: None,
+            outbox: VecDeque::new(),
+            is_distant: false,
+            windows: [Priority::Commit, Priority::Demand, Priority::Prefetch]
+                .map(|priority| Window::new(priority, now)),
+            parked_count: 0,
+        };
+        Self {
+            destinations: (0..count).map(create_destination).collect(),
+            applied_lsn: None,
+            settled_lsn: Lsn(0),
+            settling: (Lsn(0), now),
+            turn: (endpoints.rank_endpoints(now)[0], TURN_REQUESTS),
+            probe_at: now,
+            endpoints,
+        }
+    }
+
+    pub fn set_applied_lsn(&mut self, endpoint: usize, applied_lsn: Option<Lsn>, now: Instant) {
+        self.destinations[endpoint].applied_lsn = applied_lsn;
+        self.applied_lsn = self.destinations.iter().filter_map(|it| it.applied_lsn).max();
+        let applied_lsn = self.applied_lsn.unwrap_or_default();
+        if now >= self.settling.1 {
+            self.settled_lsn =
+                std::mem::replace(&mut self.settling, (applied_lsn, now + REPORT_INTERVAL)).0;
+        }
+        self.settled_lsn = self.settled_lsn.min(applied_lsn);
+    }
+
+    /// Returns whether `endpoint` is serving, and is not behind another that could serve `need_lsn`
+    /// sooner. Reports have different ages, so the newest alone proves no lag.
+    #[inline]
+    pub fn is_suitable(&self, endpoint: usize, need_lsn: Lsn) -> bool {
+        self.destinations[endpoint].applied_lsn >= Some(need_lsn.min(self.settled_lsn))
+    }
+
+    /// Returns the best suitable endpoint outside `holders` that has a slot. One that is slow or in
+    /// `failed` replaces a better one that is full only once the request's age exceeds its latency.
+    pub fn choose_endpoint(
+        &self,
+        options: &RequestOptions,
+        holders: EndpointMask,
+        failed: EndpointMask,
+        submitted_at: Instant,
+        now: Instant,
+    ) -> Option<usize> {
+        let (turn_endpoint, turn_length) = self.turn;
+        let (mut best_health, mut choice) = ((true, true), None);
+        for endpoint in (turn_endpoint + 1..self.destinations.len()).chain(0..turn_endpoint + 1) {
+            if holders.contains(endpoint) || !self.is_suitable(endpoint, options.need_lsn) {
+                continue;
+            }
+            let destination = &self.destinations[endpoint];
+            let health = (failed.contains(endpoint), self.endpoints.is_slow(endpoint, now));
+            let has_turn =
+                destination.is_distant && endpoint == turn_endpoint && turn_length < TURN_REQUESTS;
+            let order = match options.affinity {
+                Some(key) => hash_affinity(key, endpoint),
+                None if has_turn => 0,
+                None if (1..MAX_SHARED_BATCH).contains(&destination.outbox.len()) => 1,
+                None => 2 + self.endpoints.count_attempts(endpoint) as u64,
+            };
+            let rank = (health, destination.applied_lsn < Some(options.need_lsn), order);
+            best_health = best_health.min(health);
+            if self.has_slot(endpoint, options) && choice.is_none_or(|(best, _)| rank < best) {
+                choice = Some((rank, endpoint));
+            }
+        }
+        let ((health, ..), endpoint) = choice?;
+        (health == best_health
+            || self.endpoints.get_latency(endpoint, now) <= Some(now - submitted_at))
+        .then_some(endpoint)
+    }
+
+    /// Returns a slow and idle endpoint that is due a copy of a request, to show if it has recovered.
+    #[inline]
+    pub fn choose_probe(&mut self, options: &RequestOptions, now: Instant) -> Option<usize> {
+        if now < self.probe_at {
+            return None;
+        }
+        self.probe_at = now + PROBE_INTERVAL;
+        (0..self.destinations.len()).find(|&endpoint| {
+            let destination = &self.destinations[endpoint];
+            self.endpoints.count_attempts(endpoint) == destination.parked_count
+                && destination.applied_lsn >= Some(options.need_lsn)
+                && self.endpoints.is_slow(endpoint, now)
+        })
+    }
+
+    fn select_window(&self, options: &RequestOptions) -> Option<Priority> {
+        (self.applied_lsn >= Some(options.need_lsn)).then_some(options.priority)
+    }
+
+    fn has_slot(&self, endpoint: usize, options: &RequestOptions) -> bool {
+        let destination = &self.destinations[endpoint];
+        match self.select_window(options) {
+            Some(priority) => destination.windows[priority as usize].has_slot(),
+            None => destination.parked_count < MAX_PARKED,
+        }
+    }
+
+    pub fn record_turn(&mut self, endpoint: usize) {
+        let (turn_endpoint, turn_length) = self.turn;
+        self.turn =
+            (endpoint, if endpoint == turn_endpoint { turn_length % TURN_REQUESTS + 1 } else { 1 });
+    }
+
+    pub fn start_attempt(
+        &mut self,
+        endpoint: usize,
+        id: u64,
+        options: &RequestOptions,
+        now: Instant,
+    ) -> Attempt {
+        let window = self.select_window(options);
+        let destination = &mut self.destinations[endpoint];
+        *destination.get_slot_count(window) += 1;
+        destination.outbox.push_back(id);
+        self.endpoints.start_attempt(endpoint);
+        Attempt {
+            endpoint,
+            sent_at: now,
+            window,
+            is_timed: destination.applied_lsn >= Some(options.need_lsn),
+        }
+    }
+
+    pub fn finish_attempt(&mut self, attempt: &Attempt) {
+        *self.destinations[attempt.endpoint].get_slot_count(attempt.window) -= 1;
+        self.endpoints.finish_attempt(attempt.endpoint);
+    }
+
+    /// Records the reply to a finished `attempt`, which has the class `error` if it is one.
+    pub fn record_reply(&mut self, attempt: &Attempt, error: Option<ErrorClass>, now: Instant) {
+        let &Attempt { endpoint, sent_at, window: Some(priority), is_timed: true } = attempt else {
+            return;
+        };
+        let window = &mut self.destinations[endpoint].windows[priority as usize];
+        if error == Some(ErrorClass::Overloaded) {
+            window.record_refusal(sent_at, now);
+        }
+        match error {
+            // A node refuses optional work as soon as it has no spare capacity.
+            Some(ErrorClass::Overloaded) if priority == Priority::Prefetch => {}
+            Some(ErrorClass::Overloaded | ErrorClass::Transient) => {
+                self.raise_latency(endpoint, ERROR_LATENCY.max(now - sent_at), now);
+            }
+            _ => {
+                let seconds = (now - sent_at).as_secs_f64();
+                window.record_reply(sent_at, seconds, now);
+                self.endpoints.record_reply_latency(endpoint, seconds, now);
+            }
+        }
+    }
+
+    /// Records a sample of the latency of `endpoint` that is only known to be at least `latency`.
+    pub fn raise_latency(&mut self, endpoint: usize, latency: Duration, now: Instant) {
+        let latency = latency.max(self.endpoints.get_latency(endpoint, now).unwrap_or_default());
+        self.endpoints.update_average(endpoint, latency.as_secs_f64(), now);
+    }
+
+    /// Returns why every endpoint refuses this client, if they all do.
+    pub fn find_rejection(&self) -> Option<&Error> {
+        let get_rejection = |endpoint| {
+            self.endpoints
+                .get_failure(endpoint)
+                .filter(|&error| ErrorClass::from(error) == ErrorClass::Rejected)
+        };
+        (0..self.destinations.len()).map(get_rejection).reduce(Option::and)?
+    }
+
+    /// Reports lag only for an endpoint that is serving, since the progress of any other is unknown.
+    pub fn describe_timeout(&self, endpoint: usize, need_lsn: Lsn) -> Error {
+        let name = self.endpoints.get_name(endpoint);
+        match self.destinations[endpoint].applied_lsn {
+            Some(have_lsn) => Error::Timeout { waiting_on: name.into(), need_lsn, have_lsn },
+            None => Error::from_no_reply(
+                name,
+                need_lsn,
+                self.endpoints.get_failure(endpoint).map(Error::to_string),
+            ),
+        }
+    }
+}
+
+impl Destination {
+    fn get_slot_count(&mut self, window: Option<Priority>) -> &mut usize {
+        match window {
+            Some(priority) => &mut self.windows[priority as usize].in_flight,
+            None => &mut self.parked_count,
+        }
+    }
+}
+
+/// Rendezvous hashing: the keys of a lost endpoint spread over the others, and no other key moves.
+fn hash_affinity(key: u64, endpoint: usize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), endpoint as u64)
+}

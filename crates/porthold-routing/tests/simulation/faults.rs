@@ -1,0 +1,116 @@
+//! A slow, paused, lagging or failing server costs only its share.
+
+use std::collections::BTreeSet;
+
+use porthold_core::Error;
+use porthold_core::Priority::{Commit, Demand};
+
+use crate::model::{Conditions, HEALTHY, History, Load, simulate};
+
+const PAUSED: Conditions = Conditions { is_paused: true, ..HEALTHY };
+
+/// Applies `faulty` to the first server from second 1 to second 3 of 6. No request may fail, and the
+/// server must get its share again.
+fn simulate_fault(load: Load, faulty: Conditions) -> History {
+    let server_count = 2 + usize::from(load.has_affinity);
+    let history = simulate(&[load], server_count, 6.0, |server, time| {
+        if server == 0 && (1.0..3.0).contains(&time) { faulty.clone() } else { HEALTHY }
+    });
+    assert_eq!(history.count_failures(0.0), 0);
+    assert_within!(history.measure_share(0, 5.5..6.0) * server_count as f64, 0.8..1.2);
+    history
+}
+
+fn list_loads() -> [Load; 3] {
+    let load = Load::new(Demand, 10_000.0);
+    [load, Load { is_distant: true, ..load }, Load { has_affinity: true, ..load }]
+}
+
+#[test]
+fn spreads_requests_evenly_and_hedges_almost_none() {
+    let history = simulate_fault(Load::new(Demand, 10_000.0), HEALTHY);
+    assert_within!(history.measure_share(0, 0.0..6.0), 0.49..0.51);
+    assert_within!(history.counters[0].hedges, ..60);
+}
+
+#[test]
+fn distant_servers_take_long_even_turns() {
+    let history = simulate_fault(Load { is_distant: true, ..Load::new(Demand, 10_000.0) }, HEALTHY);
+    assert_within!(history.measure_share(0, 0.0..6.0), 0.49..0.51);
+    let turn_count = history.attempts.chunk_by(|left, right| left.0 == right.0).count();
+    assert_within!(turn_count, ..history.attempts.len() / 50);
+}
+
+#[test]
+fn every_client_sends_a_key_to_one_server() {
+    let load = Load { has_affinity: true, ..Load::new(Demand, 2000.0) };
+    let history = simulate(&[load; 4], 3, 2.0, |_, _| HEALTHY);
+    let placements = BTreeSet::from_iter(
+        history.attempts.iter().map(|(server, read)| (read.options.affinity, server)),
+    );
+    assert_within!(placements.len(), 1000..1050);
+    (0..3).for_each(|server| assert_within!(history.measure_share(server, 0.0..2.0), 0.28..0.38));
+}
+
+#[test]
+fn hedges_around_a_paused_server() {
+    for load in list_loads() {
+        let history = simulate_fault(load, PAUSED);
+        assert_within!(history.measure_latency(1.0, |_| true), ..0.012);
+    }
+}
+
+#[test]
+fn moves_requests_off_a_silent_server_without_a_budget() {
+    simulate_fault(Load::new(porthold_core::Priority::Prefetch, 1000.0), PAUSED);
+}
+
+#[test]
+fn avoids_a_slow_server_until_it_recovers() {
+    for load in list_loads() {
+        let delays = [0.01, 0.1, 1.5].map(|delay_seconds| Conditions { delay_seconds, ..HEALTHY });
+        for faulty in
+            delays.into_iter().chain([Conditions { link_replies_per_second: 50.0, ..HEALTHY }])
+        {
+            let history = simulate_fault(load, faulty);
+            assert_within!(history.measure_latency(0.995, |_| true), ..0.0055);
+        }
+    }
+}
+
+#[test]
+fn hides_and_avoids_a_server_that_refuses_or_sends_invalid_replies() {
+    let errors = [Error::Overloaded { retry_after_ms: 20 }, Error::Corrupt("block".into())];
+    for reply in errors.map(Err).into_iter().chain([Ok(false)]) {
+        let history = simulate_fault(Load::new(Demand, 10_000.0), Conditions { reply, ..HEALTHY });
+        assert_within!(history.measure_share(0, 1.0..3.0), ..0.02);
+    }
+}
+
+#[test]
+fn resumed_server_delays_no_request_while_it_catches_up() {
+    let load = Load { need_age_seconds: 0.01, ..Load::new(Demand, 20_000.0) };
+    let history = simulate(&[load], 2, 5.0, |server, time| match (server, time) {
+        (0, 1.0..2.0) => PAUSED,
+        (0, 2.0..4.0) => Conditions { lag_seconds: (4.0 - time) / 2.0, ..HEALTHY },
+        _ => HEALTHY,
+    });
+    assert_within!(history.measure_latency(1.0, |it| it.read.start_seconds > 2.0), ..0.006);
+}
+
+#[test]
+fn stall_of_every_server_fails_nothing() {
+    for rate in [100.0, 5000.0, 60_000.0] {
+        for start_seconds in [0.5, 0.507, 0.514] {
+            let history =
+                simulate(&[Load::new(Demand, rate), Load::new(Commit, rate)], 2, 2.0, |_, time| {
+                    Conditions {
+                        is_paused: (start_seconds..start_seconds + 0.3).contains(&time),
+                        ..HEALTHY
+                    }
+                });
+            assert_eq!(history.count_failures(0.0), 0, "rate={rate}");
+            assert_within!(history.measure_latency(1.0, |it| it.read.start_seconds > 1.5), ..0.01);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Invariant 14, by goodput: the scarce resource does useful work, by priority, and overload ends
+//! with its cause.
+
+use porthold_core::Error;
+use porthold_core::Priority::{Commit, Demand, Prefetch};
+
+use crate::model::{Conditions, HEALTHY, History, Load, simulate};
+
+/// Applies `limited` to both of two servers from second 1 to second 6 of 9.
+fn simulate_limit(loads: &[Load], limited: Conditions) -> History {
+    let history =
+        simulate(
+            loads,
+            2,
+            9.0,
+            |_, time| if (1.0..6.0).contains(&time) { limited.clone() } else { HEALTHY },
+        );
+    assert_eq!(history.count_failures(7.0), 0);
+    assert_within!(history.measure_latency(0.99, |it| it.read.start_seconds > 8.0), ..0.01);
+    history
+}
+
+fn limit_links(total_rate: f64) -> Conditions {
+    Conditions { link_replies_per_second: total_rate / 2.0, ..HEALTHY }
+}
+
+/// Returns a primary, and replicas that share `query_rate`.
+fn create_fleet(commit_rate: f64, replica_count: usize, query_rate: f64) -> Vec<Load> {
+    let mut loads = vec![Load::new(Demand, query_rate / replica_count as f64); replica_count + 1];
+    loads[0] = Load::new(Commit, commit_rate);
+    loads
+}
+
+#[test]
+fn queries_of_other_clients_yield_a_link_to_commits() {
+    for (replica_count, capacity) in [(1, 8000.0), (4, 4000.0), (40, 6000.0), (4, 19_000.0)] {
+        let history =
+            simulate_limit(&create_fleet(2000.0, replica_count, 18_000.0), limit_links(capacity));
+        assert_within!(history.measure_goodput(Commit, 2.0..6.0) / 2000.0, 0.97..);
+        assert_within!(history.measure_goodput(Demand, 2.0..6.0) / (capacity - 2000.0), 0.9..);
+        let failures = history.outcomes.iter().filter(|it| it.client == 0 && it.result.is_err());
+        assert_within!(failures.map(|it| it.read.start_seconds).fold(0.0, f64::max), ..2.0);
+        assert_within!(history.measure_latency(0.9, |it| it.client == 0), ..0.15);
+    }
+}
+
+#[test]
+fn commits_that_fill_a_link_by_themselves_keep_it() {
+    for replica_count in [1, 4, 16] {
+        let history =
+            simulate_limit(&create_fleet(8000.0, replica_count, 8000.0), limit_links(4000.0));
+        assert_within!(history.measure_goodput(Commit, 2.0..6.0) / 4000.0, 0.8..);
+    }
+}
+
+#[test]
+fn prefetches_yield_to_queries_of_any_client() {
+    let separate = [Load::new(Demand, 4000.0), Load::new(Prefetch, 10_000.0)];
+    let history = simulate_limit(&separate, limit_links(6000.0));
+    assert_within!(history.measure_goodput(Demand, 2.0..6.0) / 4000.0, 0.97..);
+    let combined = Load { rates: [0.0, 8000.0, 8000.0], ..separate[0] };
+    let history = simulate_limit(&[combined], limit_links(2000.0));
+    assert_within!(history.measure_goodput(Demand, 2.0..6.0) / 2000.0, 0.95..);
+}
+
+#[test]
+fn clients_share_a_link() {
+    let history = simulate_limit(
+        &[20_000.0, 4000.0, 4000.0, 4000.0].map(|rate| Load::new(Demand, rate)),
+        limit_links(6000.0),
+    );
+    for client in 0..4 {
+        let outcomes =
+            history.outcomes.iter().filter(|it| it.client == client && it.result.is_ok());
+        let success_count = outcomes.filter(|it| (3.0..6.0).contains(&it.end_seconds)).count();
+        assert_within!(success_count as f64 / 18_000.0, 0.125..0.5);
+    }
+}
+
+#[test]
+fn saturated_processor_does_useful_work_with_a_long_or_a_short_queue() {
+    for queue_limit in [8, 8192] {
+        let limited = Conditions { reads_per_second: 3000.0, queue_limit, ..HEALTHY };
+        let history = simulate_limit(&create_fleet(2000.0, 4, 18_000.0), limited);
+        assert_within!(history.measure_goodput(Commit, 2.0..6.0) / 2000.0, 0.97..);
+        assert_within!(history.measure_goodput(Demand, 2.0..6.0) / 4000.0, 0.85..);
+        let attempts =
+            history.attempts.iter().filter(|it| (2.0..5.0).contains(&it.1.start_seconds));
+        assert_within!(attempts.count() as f64 / 18_000.0, ..2.0);
+    }
+}
+
+#[test]
+fn excess_load_is_refused_at_once() {
+    let history = simulate_limit(&[Load::new(Demand, 12_000.0)], limit_links(4000.0));
+    assert_within!(history.measure_latency(0.95, |it| it.result.is_err()), ..0.001);
+}
+
+#[test]
+fn goodput_holds_for_a_caller_without_admission() {
+    let load = Load { has_admission: false, ..Load::new(Demand, 12_000.0) };
+    let history = simulate_limit(&[load], limit_links(4000.0));
+    assert_within!(history.measure_goodput(Demand, 3.0..6.0) / 4000.0, 0.9..);
+}
+
+#[test]
+fn cancelled_requests_keep_their_slots() {
+    let cancelling = Load { cancels_requests: true, ..Load::new(Demand, 18_000.0) };
+    let history = simulate_limit(&[Load::new(Commit, 2000.0), cancelling], limit_links(6000.0));
+    assert_within!(history.measure_goodput(Commit, 2.0..6.0) / 2000.0, 0.97..);
+}
+
+#[test]
+fn fleet_that_starts_into_overload_leaves_the_link_to_commits() {
+    let history =
+        simulate(&create_fleet(1000.0, 40, 40_000.0), 2, 10.0, |_, _| limit_links(4000.0));
+    assert_within!(history.measure_goodput(Commit, 2.0..10.0) / 1000.0, 0.95..);
+    assert_within!(history.measure_goodput(Demand, 2.0..10.0) / 3000.0, 0.9..);
+}
+
+#[test]
+fn slow_or_distant_servers_are_not_taken_for_a_queue() {
+    for (delay_seconds, jitter_seconds) in
+        [(0.04, 0.0), (0.1, 0.0), (0.22, 0.0), (0.02, 0.08), (0.05, 0.2), (0.2, 0.05)]
+    {
+        for (start_seconds, rate) in [(0.0, 5000.0), (1.0, 5000.0), (1.0, 200.0)] {
+            let slow = Conditions { delay_seconds, jitter_seconds, ..HEALTHY };
+            let history = simulate(&[Load::new(Demand, rate)], 2, 5.0, |_, time| {
+                if time >= start_seconds { slow.clone() } else { HEALTHY }
+            });
+            assert_eq!(history.count_failures(0.0), 0, "delay_seconds={delay_seconds} rate={rate}");
+            let latency = history.measure_latency(0.99, |it| it.read.start_seconds > 4.0);
+            assert_within!(latency - delay_seconds - jitter_seconds, ..0.01);
+        }
+    }
+}
+
+#[test]
+fn retries_are_bounded_when_every_server_fails() {
+    for (error, max_ratio) in
+        [(Error::Corrupt("block".into()), 2.2), (Error::Overloaded { retry_after_ms: 20 }, 1.2)]
+    {
+        let conditions = Conditions { reply: Err(error), ..HEALTHY };
+        let history = simulate(&[Load::new(Demand, 5000.0)], 2, 2.0, |_, _| conditions.clone());
+        assert!(history.outcomes.iter().all(|it| it.result == conditions.reply));
+        assert_within!(history.attempts.len() as f64 / history.outcomes.len() as f64, ..max_ratio);
+    }
+}
