@@ -4,7 +4,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `port` | Accepts a connection and assigns it to an event loop |
+//! | `port`, `acceptor` | Accepts a connection and assigns it to an event loop |
 //! | `event_loop` | Gives each ready connection a turn |
 //! | `balance` | Moves connections from a busy event loop to another |
 //! | `connection`, `socket` | Buffering, backpressure and TLS |
@@ -15,6 +15,7 @@
 //! `node` assembles the compute node, `health` decides what load balancers are told, `prewarm`
 //! keeps its cache warm, and `relay_network` connects it to its parent and children.
 
+mod acceptor;
 mod arguments;
 mod balance;
 mod commit;

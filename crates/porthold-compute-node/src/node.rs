@@ -18,6 +18,7 @@ use porthold_relay::RelayedLog;
 use porthold_server::{Node, NodeContext};
 use tokio::task::AbortHandle;
 
+use crate::acceptor::bind_unix_socket;
 use crate::control::ControlCommand;
 use crate::health::HealthMonitor;
 use crate::port::NodeOptions;
@@ -62,6 +63,13 @@ impl Drop for ComputeNode {
 /// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
+    let mut unix_listener = None;
+    if let Some(directory) = &cluster.settings.unix_socket_directory {
+        let path = directory.join(format!("{}.sock", node.name));
+        let describe =
+            |error| Error::Invalid(format!("cannot listen on {}: {error}", path.display()));
+        unix_listener = Some(bind_unix_socket(&path).await.map_err(describe)?);
+    }
     let log = LogClient::new(cluster.clone(), transport.clone(), &node.name)?;
     let log = Arc::new(log.with_observation_file(&context.data_directory));
     let pages = Arc::new(log.connect_pages()?);
@@ -80,7 +88,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
         compute.clone(),
         &context.transport,
         Limits::default(),
-        NodeOptions { health: health.clone(), computes },
+        NodeOptions { health: health.clone(), computes, unix_listener },
     )
     .map_err(|error| {
         Error::Unavailable(format!("cannot serve address={}: {error}", context.node.address))

@@ -1,29 +1,24 @@
-//! Accepts connections and spreads them over the event loops.
+//! Starts and stops a client port, and holds what its connections share.
 
 use std::collections::BTreeMap;
 use std::io::{self};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_config::NodeConfig;
 use porthold_core::Deadline;
-use porthold_net::{
-    ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, Listener, Transport, Workers,
-};
-use tokio::net::{TcpListener, TcpStream};
+use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
+use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
+use crate::acceptor::accept_clients;
 use crate::event_loop::{NewConnection, Selector, run_event_loop};
 use crate::health::{Health, HealthMonitor};
 use crate::limits::{BufferBudget, Limits};
 use crate::metrics::Counters;
-use crate::session::SessionState;
-use crate::socket::Socket;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
@@ -79,6 +74,7 @@ impl PortState {
 pub(crate) struct NodeOptions {
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) computes: Vec<NodeConfig>,
+    pub(crate) unix_listener: Option<UnixListener>,
 }
 
 /// A running client port. Dropping it closes every connection at once.
@@ -109,7 +105,7 @@ impl ClientPort {
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        NodeOptions { health, computes }: NodeOptions,
+        NodeOptions { health, computes, unix_listener }: NodeOptions,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let capacity = transport.descriptor_budget().port_connections;
@@ -122,6 +118,9 @@ impl ClientPort {
         let pending_timeout = has_tokens.then_some(limits.stall_timeout);
         let listener =
             Listener::new(TcpListener::from_std(listener)?, connections.clone(), pending_timeout);
+        // The first listener's timeout applies to every connection in the table.
+        let unix_listener =
+            unix_listener.map(|socket| Listener::new(socket, connections.clone(), None));
         let runtimes = transport.workers().list_runtimes();
         let (senders, receivers): (Vec<_>, Vec<_>) =
             runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
@@ -147,7 +146,7 @@ impl ClientPort {
                 run_event_loop(&state, &state.loops[index], selector, arrivals).await;
             }));
         }
-        let acceptor = tasks.spawn(accept_clients(listener, state.clone(), senders));
+        let acceptor = tasks.spawn(accept_clients(listener, unix_listener, state.clone(), senders));
         Ok(Self {
             state,
             acceptor,
@@ -170,43 +169,4 @@ impl ClientPort {
             tokio::time::timeout_at(deadline, async { while tasks.join_next().await.is_some() {} })
                 .await;
     }
-}
-
-async fn accept_clients(
-    mut listener: Listener<TcpListener>,
-    port: Arc<PortState>,
-    senders: Vec<mpsc::Sender<NewConnection>>,
-) {
-    // The listener bounds the handshakes.
-    let mut handshakes = FuturesUnordered::new();
-    loop {
-        let result = tokio::select! {
-            (stream, permit) = listener.accept_connection() => {
-                handshakes.push(prepare_socket(&port.credentials, permit, stream));
-                continue;
-            }
-            Some(result) = handshakes.next() => result,
-        };
-        let Ok(socket) =
-            result.inspect_err(|error| tracing::debug!(%error, "a client's handshake failed"))
-        else {
-            continue;
-        };
-        let id = socket.permit.get_id();
-        let (state, sender) = (port.loops.iter().zip(&senders))
-            .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
-            .expect("a port has a loop");
-        state.connection_count.fetch_add(1, Ordering::Relaxed);
-        // It fails only after that loop has panicked.
-        let _ = sender.send((socket, SessionState::new(id, &port))).await;
-    }
-}
-
-async fn prepare_socket(
-    credentials: &Credentials,
-    permit: ConnectionPermit,
-    mut stream: TcpStream,
-) -> io::Result<Socket> {
-    let tls = credentials.run_handshake(&mut stream, &permit).await?;
-    Ok(Socket::new(stream.into_std()?, permit, tls))
 }

@@ -1,5 +1,6 @@
 //! Tunable settings and injected conditions.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -52,6 +53,12 @@ pub struct Settings {
     /// Bounds the disk space of each log node for the undated commit ids of the last 24 hours.
     #[serde(with = "serde_size")]
     pub commit_id_budget: ByteSize,
+    /// Where each compute also serves its client port, as the Unix socket `NAME.sock`.
+    // It saves 20 to 45% of the CPU time of an unbatched read. Off by default because only the
+    // operator knows a directory that local clients may enter. Set it for stock clients on the
+    // compute's machine. See `journal/unix-sockets.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unix_socket_directory: Option<PathBuf>,
 }
 
 impl Default for Settings {
@@ -69,6 +76,7 @@ impl Default for Settings {
             retention: Duration::from_secs(60),
             log_retention: Duration::from_secs(120),
             commit_id_budget: ByteSize::gib(4),
+            unix_socket_directory: None,
         }
     }
 }

@@ -121,6 +121,9 @@ fn check_settings(settings: &Settings) -> Check {
     ] {
         require!(size >= minimum, "{name}={size} is below the minimum of {minimum}");
     }
+    if let Some(path) = &settings.unix_socket_directory {
+        require!(path.is_absolute(), "unix_socket_directory={path:?} is not an absolute path");
+    }
     require!(!settings.max_staleness.is_zero(), "max_staleness=0s would refuse every MIN read");
     for (name, duration) in [
         ("max_staleness", settings.max_staleness),

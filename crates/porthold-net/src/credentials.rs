@@ -12,11 +12,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use subtle::ConstantTimeEq;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Socket, Stream, configure_socket};
+use crate::{Socket, Stream, configure_socket, convert_unix_stream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_TOKEN_BYTES: usize = 16;
@@ -139,13 +139,18 @@ impl Credentials {
         self.authenticate(header.and_then(|header| header.strip_prefix(b"Bearer ")))
     }
 
-    /// Connects to `address` (`host:port`), with TLS if the cluster uses it.
+    /// Connects to `address`: `host:port`, with TLS if the cluster uses it, or the absolute path of a
+    /// Unix socket, which has none.
     ///
     /// # Errors
     ///
     /// The connection's or handshake's error, or `TimedOut` after 5 s.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
         let connect = async {
+            if address.starts_with('/') {
+                let socket = convert_unix_stream(UnixStream::connect(address).await?)?;
+                return Ok(Stream::Plain(Socket::new(TcpStream::from_std(socket)?)));
+            }
             let socket = TcpStream::connect(address).await?;
             configure_socket(&socket)?;
             let socket = Socket::new(socket);

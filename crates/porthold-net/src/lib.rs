@@ -31,7 +31,7 @@ pub use listener::{
 pub use negotiation::VersionMismatch;
 pub use server::require_write_access;
 pub use socket::Socket;
-pub use stream::{Stream, configure_socket};
+pub use stream::{Stream, configure_socket, convert_unix_stream};
 pub use timer::{LazyTimer, Timer};
 pub use traffic::{Traffic, TrafficGuard, measure_traffic};
 pub use transport::{Channel, KEEPALIVE_TIMEOUT, Transport};

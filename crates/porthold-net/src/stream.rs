@@ -1,12 +1,13 @@
-//! A TCP connection, with or without TLS.
+//! A connection, with or without TLS.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::UnixStream;
 use tokio_rustls::TlsStream;
 
 use crate::Socket;
@@ -37,6 +38,16 @@ pub fn configure_socket(socket: &impl AsFd) -> io::Result<()> {
         let _ = socket.set_tcp_congestion(b"reno");
     }
     socket.set_tcp_nodelay(true)
+}
+
+/// Returns `stream` as the type of a TCP socket. The two are read, written, polled and shut down by
+/// the same system calls, so one code path serves both. Set no TCP option on it.
+///
+/// # Errors
+///
+/// The runtime's error if it cannot release the descriptor.
+pub fn convert_unix_stream(stream: UnixStream) -> io::Result<std::net::TcpStream> {
+    Ok(OwnedFd::from(stream.into_std()?).into())
 }
 
 macro_rules! delegate {

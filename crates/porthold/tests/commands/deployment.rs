@@ -326,3 +326,36 @@ fn commands_reach_a_node_that_runs_beside_supervised_ones() {
     workspace.wait_until_running("--dir local");
     workspace.run("promote --dir local replica-0");
 }
+
+#[test]
+fn serves_a_unix_socket_with_tokens_and_replaces_only_a_stale_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = format!("--secure --set unix_socket_directory={}", directory.path().display());
+    let mut deployment = Deployment::init(&options);
+    deployment.workspace.run("credentials");
+    let reader = deployment.create_client("reader", &deployment.read_token());
+    deployment.create_database();
+    deployment.commit_addition("first", 5);
+    let path = format!("{}/replica-0.sock", directory.path().display());
+    let read_number =
+        || parse_slice(&retry_until_ok(|| call(&path, &reader, "PAGE.READ FORMAT I64 7 0 8")));
+    assert_eq!(read_number(), 5);
+    assert!(call(&path, &Credentials::default(), "PING").unwrap_err().starts_with("NOAUTH"));
+
+    deployment.nodes.remove("replica-0");
+    deployment.start_node("replica-0", "");
+    assert_eq!(read_number(), 5);
+
+    deployment.nodes.remove("replica-0");
+    let (command, message) =
+        (format!("node {TARGET} replica-0"), format!("cannot listen on {path}"));
+    fs::remove_file(&path).unwrap();
+    let other_listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
+    deployment.workspace.assert_refused(&command, &message);
+    drop(other_listener);
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, "data").unwrap();
+    deployment.workspace.assert_refused(&command, &message);
+    assert_eq!(fs::read_to_string(&path).unwrap(), "data");
+    Workspace::new().assert_refused("up --set unix_socket_directory=run", "not an absolute path");
+}
