@@ -11,7 +11,7 @@ use futures::StreamExt;
 use porthold_client::LogClient;
 use porthold_compute_node::connect_relays;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_core::{LogService, Result};
+use porthold_core::{LogFeed, LogService, Result};
 use porthold_net::{ConnectionLimits, ConnectionTable, FramedService, Listener, Transport};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -35,7 +35,7 @@ async fn serve_children(listener: TcpListener, service: FramedService) {
 }
 
 /// Returns the latency of each status read.
-async fn run_subscriber(log: Arc<dyn LogService>, duration: Duration) -> Result<Vec<Duration>> {
+async fn run_subscriber(log: impl LogFeed, duration: Duration) -> Result<Vec<Duration>> {
     let start_lsn = log.read_status(Instant::now() + STATUS_TIMEOUT).await?.end_lsn;
     tokio::spawn(log.subscribe(start_lsn).count());
     sleep(WARMUP).await;
@@ -69,14 +69,15 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (cluster, transport) = (Arc::new(cluster), Transport::default());
     let mut subscribers = JoinSet::new();
     for (name, listener) in listeners {
-        let mut log: Arc<dyn LogService> =
+        let log: Arc<dyn LogService> =
             Arc::new(LogClient::new(cluster.clone(), transport.clone(), &name)?);
         if mode == "tree" {
             let (relay, service) = connect_relays(&cluster, &transport, &name, log);
             tokio::spawn(serve_children(listener, service));
-            log = Arc::new(relay);
+            subscribers.spawn(run_subscriber(relay, duration));
+        } else {
+            subscribers.spawn(run_subscriber(log, duration));
         }
-        subscribers.spawn(run_subscriber(log, duration));
     }
     let mut latencies =
         subscribers.join_all().await.into_iter().collect::<Result<Vec<_>>>()?.concat();

@@ -79,7 +79,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
     config.cache.preallocate = transport.workers().are_pinned();
     let (relay, relay_service) = connect_relays(cluster, transport, &node.name, log.clone());
-    let compute = Compute::start(config, Arc::new(relay.clone()), pages.clone())?;
+    let compute = Compute::start_with_feed(config, log.clone(), relay.clone(), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
     let computes = cluster.nodes.iter().filter(|node| node.role.is_compute()).cloned().collect();

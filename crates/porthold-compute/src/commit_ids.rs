@@ -1,7 +1,9 @@
 //! The outcomes of the most recent commit ids.
 
 use futures::StreamExt;
-use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAge, LogService, Lsn, Result};
+use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAge, Lsn, Result};
+
+use crate::latched_log::LatchedLog;
 
 /// Entries inserted between two yields, which keeps replay running on the same task.
 const LOAD_CHUNK_ENTRIES: usize = 8192;
@@ -145,7 +147,7 @@ impl CommitIdTable {
     /// Extends the table to the durable LSN `through_lsn`. Cancel safe: progress is kept.
     pub async fn load_from_log(
         &mut self,
-        log: &dyn LogService,
+        log: &LatchedLog,
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> Result<()> {

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 
 use porthold_cache::{Cache, CacheServices, CacheWriter};
 use porthold_core::{
-    Deadline, DivergenceLatch, Error, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo,
-    Result,
+    Deadline, DivergenceLatch, Error, LogFeed, LogIndex, LogService, LogStatus, Lsn, PageService,
+    PatchRedo, Result,
 };
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::ComputeConfig;
 use crate::driver::{StopGuard, run_driver};
 use crate::election::RoleRequest;
-use crate::latched_log::Latched;
+use crate::latched_log::LatchedLog;
 use crate::log_monitor::run_log_monitor;
 use crate::shared::Shared;
 
@@ -71,7 +71,21 @@ impl Compute {
         log: Arc<dyn LogService>,
         pages: Arc<dyn PageService>,
     ) -> Result<Self> {
-        let (shared, cache_writer) = create_shared(config, log, pages)?;
+        Self::start_with_feed(config, log.clone(), log, pages)
+    }
+
+    /// As [`Self::start`], for a compute that takes the records and the status of `log` from `feed`.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::start`].
+    pub fn start_with_feed(
+        config: ComputeConfig,
+        log: Arc<dyn LogService>,
+        feed: impl LogFeed,
+        pages: Arc<dyn PageService>,
+    ) -> Result<Self> {
+        let (shared, cache_writer) = create_shared(config, log, feed, pages)?;
         let (role_requests, requests) = mpsc::channel(1);
         // The driver goes first, so that it usually joins the monitor's first round.
         let handles = [
@@ -164,11 +178,12 @@ fn spawn_task(
 pub(crate) fn create_shared(
     config: ComputeConfig,
     log: Arc<dyn LogService>,
+    feed: impl LogFeed,
     pages: Arc<dyn PageService>,
 ) -> Result<(Arc<Shared>, CacheWriter)> {
     config.validate()?;
     let divergence = Arc::<DivergenceLatch>::default();
-    let log = Arc::new(Latched { inner: log, latch: divergence.clone() });
+    let log = Arc::new(LatchedLog::new(log, feed, divergence.clone()));
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
     let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;

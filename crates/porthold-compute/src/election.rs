@@ -229,7 +229,7 @@ impl Elector {
         let status = shared.confirm_status(deadline, LogStatus::clone).await?;
         if status.is_writer_active {
             self.has_seen_writer = true;
-            self.ids.load_from_log(&*shared.log, status.end_lsn, deadline).await?;
+            self.ids.load_from_log(&shared.log, status.end_lsn, deadline).await?;
             return Ok(false);
         }
         let vacancy = vacancy.filter(|&(epoch, _)| epoch == status.epoch);

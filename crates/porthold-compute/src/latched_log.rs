@@ -9,31 +9,18 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline,
-    DivergenceLatch, Epoch, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus,
-    LogWriter, Lsn, PageChanges, PageChangesRequest, Result, WriterIdentity,
+    DivergenceLatch, Epoch, Lineage, LogBatch, LogFeed, LogIndex, LogService, LogStatus, LogWriter,
+    Lsn, PageChanges, PageChangesRequest, Result, WriterIdentity,
 };
 
-/// A log or a writer whose results are checked by `latch`.
-pub(crate) struct Latched<T> {
-    pub inner: T,
-    pub latch: Arc<DivergenceLatch>,
+/// The calls that a compute makes, whose results are checked by `latch`.
+pub(crate) struct LatchedLog {
+    inner: Arc<dyn LogService>,
+    feed: Box<dyn LogFeed>,
+    latch: Arc<DivergenceLatch>,
 }
 
-impl<T: Sync> Latched<T> {
-    fn check_call<'a, R: 'a>(&'a self, call: BoxFuture<'a, Result<R>>) -> BoxFuture<'a, Result<R>> {
-        call.map(|result| self.latch.check_result(result)).boxed()
-    }
-
-    fn check_stream<R: 'static>(
-        &self,
-        stream: BoxStream<'static, Result<R>>,
-    ) -> BoxStream<'static, Result<R>> {
-        let latch = self.latch.clone();
-        stream.map(move |result| latch.check_result(result)).boxed()
-    }
-}
-
-impl LogIndex for Latched<Arc<dyn LogService>> {
+impl LogIndex for LatchedLog {
     fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
         self.check_call(self.inner.read_page_changes(request))
     }
@@ -57,16 +44,36 @@ impl LogIndex for Latched<Arc<dyn LogService>> {
     }
 }
 
-impl LogService for Latched<Arc<dyn LogService>> {
-    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        self.check_call(self.inner.read_status(deadline))
+impl LatchedLog {
+    pub fn new(
+        inner: Arc<dyn LogService>,
+        feed: impl LogFeed,
+        latch: Arc<DivergenceLatch>,
+    ) -> Self {
+        Self { inner, feed: Box::new(feed), latch }
     }
 
-    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
-        self.check_stream(self.inner.subscribe(start_lsn))
+    fn check_call<'a, R: 'a>(&'a self, call: BoxFuture<'a, Result<R>>) -> BoxFuture<'a, Result<R>> {
+        call.map(|result| self.latch.check_result(result)).boxed()
     }
 
-    fn open_writer(
+    fn check_stream<R: 'static>(
+        &self,
+        stream: BoxStream<'static, Result<R>>,
+    ) -> BoxStream<'static, Result<R>> {
+        let latch = self.latch.clone();
+        stream.map(move |result| latch.check_result(result)).boxed()
+    }
+
+    pub fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
+        self.check_call(self.feed.read_status(deadline))
+    }
+
+    pub fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
+        self.check_stream(self.feed.subscribe(start_lsn))
+    }
+
+    pub fn open_writer(
         &self,
         previous_epoch: Epoch,
         identity: WriterIdentity,
@@ -74,11 +81,11 @@ impl LogService for Latched<Arc<dyn LogService>> {
     ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
         let call = self.check_call(self.inner.open_writer(previous_epoch, identity, deadline));
         Box::pin(async {
-            Ok(Box::new(Latched { inner: call.await?, latch: self.latch.clone() }) as _)
+            Ok(Box::new(LatchedWriter { inner: call.await?, latch: self.latch.clone() }) as _)
         })
     }
 
-    fn read_commit_ids(
+    pub fn read_commit_ids(
         &self,
         after_lsn: Lsn,
         through_lsn: Lsn,
@@ -87,7 +94,7 @@ impl LogService for Latched<Arc<dyn LogService>> {
         self.check_stream(self.inner.read_commit_ids(after_lsn, through_lsn, deadline))
     }
 
-    fn find_commit_id(
+    pub fn find_commit_id(
         &self,
         id: CommitId,
         through_lsn: Lsn,
@@ -96,24 +103,21 @@ impl LogService for Latched<Arc<dyn LogService>> {
         self.check_call(self.inner.find_commit_id(id, through_lsn, deadline))
     }
 
-    fn get_lineage(&self) -> Lineage {
+    pub fn get_lineage(&self) -> Lineage {
         self.inner.get_lineage()
     }
 
-    fn adopt_position(&self, position: LogPosition) -> bool {
-        self.inner.adopt_position(position)
-    }
-
-    fn find_expired_lsn(&self, retention: Duration) -> Lsn {
+    pub fn find_expired_lsn(&self, retention: Duration) -> Lsn {
         self.inner.find_expired_lsn(retention)
-    }
-
-    fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
-        self.inner.report_durable_lsn(node, lsn);
     }
 }
 
-impl LogWriter for Latched<Box<dyn LogWriter>> {
+struct LatchedWriter {
+    inner: Box<dyn LogWriter>,
+    latch: Arc<DivergenceLatch>,
+}
+
+impl LogWriter for LatchedWriter {
     fn epoch(&self) -> Epoch {
         self.inner.epoch()
     }

@@ -243,7 +243,9 @@ mod tests {
         let log = MemoryLog::default();
         let pages = Arc::new(MemoryPages::new(&log, None));
         let config = ComputeConfig::new("replica", 10);
-        let (shared, cache_writer) = create_shared(config, Arc::new(log.clone()), pages).unwrap();
+        let service: Arc<dyn porthold_core::LogService> = Arc::new(log.clone());
+        let (shared, cache_writer) =
+            create_shared(config, service.clone(), service, pages).unwrap();
         let options = ReadOptions::new(Deadline::now() + Duration::from_secs(60));
         let read_byte =
             async || shared.cache.snapshot().read_page(PageId(1), options).await.unwrap()[0];

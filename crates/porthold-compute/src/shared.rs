@@ -7,12 +7,13 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
-use porthold_core::{DivergenceLatch, Epoch, Error, LogService, Lsn, Result, lock_spinning};
+use porthold_core::{DivergenceLatch, Epoch, Error, Lsn, Result, lock_spinning};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 use crate::ComputeConfig;
 use crate::inbox::{Inbox, Reply, Request};
+use crate::latched_log::LatchedLog;
 use crate::latest::LatestGroups;
 use crate::log_monitor::LogMonitor;
 use crate::metrics::Counters;
@@ -24,7 +25,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Fields that commits write are padded, so that taking a snapshot reads no contended cache line.
 pub(crate) struct Shared {
     pub config: ComputeConfig,
-    pub log: Arc<dyn LogService>,
+    pub log: Arc<LatchedLog>,
     pub cache: Cache,
     pub monitor: LogMonitor,
     pub latest_groups: LatestGroups,

@@ -33,8 +33,8 @@ pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
 pub use lock::lock_spinning;
 pub use log_service::{
-    ChangeSink, ChangedPages, CompactChangedPages, LogIndex, LogService, LogStatus, LogWriter,
-    PageChanges, PageChangesRequest, PageRecord, WriterIdentity,
+    ChangeSink, ChangedPages, CompactChangedPages, LogFeed, LogIndex, LogService, LogStatus,
+    LogWriter, PageChanges, PageChangesRequest, PageRecord, WriterIdentity,
 };
 pub use outcome::{
     CommitIdBatch, CommitIdEntry, CommitIdSearch, IdAge, Outcome, REMEMBERED_COMMIT_IDS,

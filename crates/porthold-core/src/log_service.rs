@@ -314,6 +314,25 @@ pub trait LogService: LogIndex {
     }
 }
 
+/// The two calls that follow a log. Another source, such as a relay, can serve them in its place.
+pub trait LogFeed: Send + Sync + 'static {
+    /// As [`LogService::read_status`].
+    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>>;
+
+    /// As [`LogService::subscribe`].
+    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>>;
+}
+
+impl LogFeed for Arc<dyn LogService> {
+    fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
+        LogService::read_status(&**self, deadline)
+    }
+
+    fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
+        LogService::subscribe(&**self, start_lsn)
+    }
+}
+
 /// The right to append in one epoch (invariant 8). Dropping it closes the writer.
 pub trait LogWriter: Send + Sync + 'static {
     /// Returns the writer's epoch.

@@ -23,15 +23,10 @@ mod topology;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
-    Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter, Lsn, PageChanges,
-    PageChangesRequest, Result, WriterIdentity,
-};
+use porthold_core::{Deadline, LogBatch, LogFeed, LogService, LogStatus, Lsn, Result};
 
 pub use crate::link::{Connection, Link, RelayNetwork};
 use crate::shared::Shared;
@@ -40,7 +35,7 @@ pub use crate::topology::TreePosition;
 /// The most children of a relay: its own, and those of two lost relays.
 const MAX_CHILD_COUNT: usize = 3 * topology::FAN_OUT;
 
-/// A [`LogService`] whose subscription comes from a parent, and is passed on to children.
+/// A [`LogFeed`] whose subscription comes from a parent, and is passed on to children.
 ///
 /// It has one subscription at a time, which advances only while it is polled.
 #[derive(Clone)]
@@ -79,79 +74,12 @@ impl RelayedLog {
     }
 }
 
-impl LogIndex for RelayedLog {
-    fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
-        self.0.log.read_page_changes(request)
-    }
-
-    fn read_changed_pages(
-        &self,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-        deadline: Deadline,
-    ) -> BoxFuture<'_, Result<ChangedPages>> {
-        self.0.log.read_changed_pages(after_lsn, through_lsn, deadline)
-    }
-
-    fn read_compact_changed_pages(
-        &self,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-        deadline: Deadline,
-    ) -> BoxFuture<'_, Result<CompactChangedPages>> {
-        self.0.log.read_compact_changed_pages(after_lsn, through_lsn, deadline)
-    }
-}
-
-impl LogService for RelayedLog {
+impl LogFeed for RelayedLog {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
         Box::pin(self.0.read_status(deadline, status::MAX_HEDGE_DELAY))
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
         subscription::subscribe(self.0.clone(), start_lsn)
-    }
-
-    fn open_writer(
-        &self,
-        previous_epoch: Epoch,
-        identity: WriterIdentity,
-        deadline: Deadline,
-    ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
-        self.0.log.open_writer(previous_epoch, identity, deadline)
-    }
-
-    fn read_commit_ids(
-        &self,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-        deadline: Deadline,
-    ) -> BoxStream<'static, Result<CommitIdBatch>> {
-        self.0.log.read_commit_ids(after_lsn, through_lsn, deadline)
-    }
-
-    fn find_commit_id(
-        &self,
-        id: CommitId,
-        through_lsn: Lsn,
-        deadline: Deadline,
-    ) -> BoxFuture<'_, Result<CommitIdSearch>> {
-        self.0.log.find_commit_id(id, through_lsn, deadline)
-    }
-
-    fn get_lineage(&self) -> Lineage {
-        self.0.log.get_lineage()
-    }
-
-    fn adopt_position(&self, position: LogPosition) -> bool {
-        self.0.log.adopt_position(position)
-    }
-
-    fn find_expired_lsn(&self, retention: Duration) -> Lsn {
-        self.0.log.find_expired_lsn(retention)
-    }
-
-    fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
-        self.0.log.report_durable_lsn(node, lsn);
     }
 }

@@ -76,11 +76,12 @@ impl Node {
             config.cache.shared_memory = shared_memory;
             let context = context.clone();
             config.wall_clock = WallClock::from_fn(move || context.get_unix_ms(node_index));
-            let log: Arc<dyn LogService> = match &relay_port {
-                Some(port) => Arc::new(port.relay.clone()),
-                None => Arc::new(log),
+            let (log, pages) = (Arc::new(log), Arc::new(pages));
+            let compute = match &relay_port {
+                Some(port) => Compute::start_with_feed(config, log, port.relay.clone(), pages),
+                None => Compute::start(config, log, pages),
             };
-            Engine::Compute(Compute::start(config, log, Arc::new(pages)).expect("valid config"))
+            Engine::Compute(compute.expect("valid config"))
         } else {
             let (mut config, status) = (draw_cache_config(context), world.log.get_status());
             trace!(context, "{node_name} starts at lsn={} with {config:?}", status.end_lsn);

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use porthold_core::{Deadline, LogService};
+use porthold_core::{Deadline, LogFeed};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fleet, Member};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
-use porthold_core::{Error, LogService, Lsn, Result};
+use porthold_core::{Error, LogFeed, Lsn, Result};
 use porthold_memory::MemoryLog;
 use porthold_protocol::relay::RelayMessage;
 use porthold_relay::{Connection, Link, RelayNetwork, RelayedLog, TreePosition};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{Deadline, Error, LogService, LogStatus, Lsn, Result};
+use porthold_core::{Deadline, Error, LogFeed, LogStatus, Lsn, Result};
 use tokio::time::sleep;
 
 use crate::fixture::{Fleet, Member};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{Deadline, EpochId, LogService, Lsn};
+use porthold_core::{Deadline, EpochId, LogFeed, Lsn};
 use porthold_protocol::relay::RelayMessage;
 use porthold_relay::TreePosition;
 use tokio::time::sleep;
