@@ -4,15 +4,12 @@ use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use porthold_core::{Lsn, PageId, Patch, Result};
+use porthold_core::{Lsn, PageId, Result};
 
 use super::fold_cache::{CachedFold, FoldedChanges};
-use super::run::Step;
-use super::{PageIndex, Runs};
+use super::step::{Step, fold_steps};
+use super::{PageIndex, Runs, run};
 use crate::storage::Storage;
-
-/// The most patches that a read applies on the connection's task.
-const MAX_INLINE_STEPS: usize = 64;
 
 /// How to compute the changes to `page` in `(after_lsn, through_lsn]`.
 pub(crate) struct ChangePlan<'a> {
@@ -28,7 +25,7 @@ pub(crate) struct ChangePlan<'a> {
 }
 
 impl Runs {
-    /// As [`super::run::Run::plan_changes`], for an interval that is indexed, or empty.
+    /// As [`run::plan_changes`], for an interval that is indexed, or empty.
     fn plan_changes(
         &self,
         page: PageId,
@@ -41,11 +38,8 @@ impl Runs {
         }
         let first = self.list.partition_point(|run| run.through_lsn <= after_lsn);
         let last = self.list.partition_point(|run| run.through_lsn < through_lsn);
-        // Probing every filter first lets the processor overlap their cache misses.
-        let candidates: Vec<_> =
-            self.list.range(first..=last).filter(|run| run.may_change(page)).collect();
-        (candidates.iter().rev())
-            .try_for_each(|run| run.plan_changes(page, after_lsn, through_lsn, steps))
+        let runs = self.list.range(first..=last).rev().map(|run| &**run);
+        run::plan_changes(runs, page, after_lsn, through_lsn, steps)
     }
 }
 
@@ -77,13 +71,8 @@ impl PageIndex {
 }
 
 impl ChangePlan<'_> {
-    /// Returns whether [`Self::fold`] is quick, given that it needs no disk.
-    pub fn is_short(&self) -> bool {
-        self.steps.len() <= MAX_INLINE_STEPS
-    }
-
     /// Returns the `u64` LSN of the last change and the fold of all of them, or no bytes if there is
-    /// none. Unless `may_block`, it fails if a patch is not in memory.
+    /// none. Unless `may_block`, it fails if that needs the disk or many patches.
     pub fn fold(self, storage: &Storage, may_block: bool) -> Result<Bytes> {
         let changes = match &self.cached {
             None if self.steps.is_empty() => return Ok(Bytes::new()),
@@ -105,12 +94,9 @@ impl ChangePlan<'_> {
         let cached = self.cached.as_ref().map(|CachedFold { changes, .. }| {
             Step::from_fold(changes.get_last_change_lsn(), changes.get_patch())
         });
-        let (mut last_change_lsn, mut patch) = (Lsn(0), Patch::default());
-        for step in newer.iter().chain(&cached).chain(older).rev() {
-            step.apply(storage, &mut patch, may_block)?;
-            last_change_lsn = step.lsn;
-        }
-        Ok(FoldedChanges::new(last_change_lsn, &patch))
+        let mut steps = newer.iter().chain(&cached).chain(older).peekable();
+        let last_change_lsn = steps.peek().expect("the caller checked").lsn;
+        Ok(FoldedChanges::new(last_change_lsn, &fold_steps(steps, storage, may_block)?))
     }
 
     /// Returns the interval that the result covers, if it should replace the page's entry.

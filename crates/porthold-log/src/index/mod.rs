@@ -11,6 +11,7 @@ mod page_sets;
 mod page_table;
 mod page_union;
 mod run;
+mod step;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -72,7 +73,7 @@ pub(crate) fn start_indexing(shared: &Arc<Shared>) {
 
 fn build_run(storage: &Storage, after_lsn: Lsn, through_lsn: Lsn) -> Result<Arc<Run>> {
     let mut builder = RunBuilder::new(after_lsn);
-    storage.scan_log(after_lsn, through_lsn, |batch| builder.add_batch(batch))?;
+    storage.scan_log(after_lsn, through_lsn, |batch| builder.add_batch(storage, batch))?;
     Ok(Arc::new(builder.finish()?))
 }
 

@@ -4,16 +4,18 @@
 //! folds: patches that sum up its changes from the start of the run. A read takes the last fold at
 //! or below its LSN and the changes after that, so its work does not grow with the page's traffic.
 
+use std::hint::black_box;
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use porthold_core::{
-    Error, LogBatch, Lsn, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
+    LogBatch, Lsn, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
 };
 
 use super::discards::Discards;
 use super::page_table::PageTable;
-use crate::storage::Storage;
+use super::step::{PatchSource, Span, Step};
+use crate::storage::{Position, Storage};
 
 /// A page with fewer changes in a run has no fold.
 const MIN_FOLDED_CHANGES: usize = 3;
@@ -22,22 +24,27 @@ const MIN_UNFOLDED_CHANGES: usize = 16;
 const MAX_UNFOLDED_CHANGES: usize = 256;
 /// Within those limits, a fold is kept if it replaces this many times its length in patches.
 const MIN_FOLD_GAIN: usize = 3;
+/// The most bytes between two payloads of one extent.
+const MAX_SKIPPED_BYTES: u64 = 256;
 
-/// A change. Offsets are from the start of the run.
+/// A change, with its own patch in the log, or else with the fold that ends in it.
 #[derive(Clone, Copy, Debug)]
 struct Change {
+    /// From the start of the run.
     lsn_offset: u32,
+    /// The offset in the run's extents or, from the end of those, in `fold_bytes`.
     patch_offset: u32,
     patch_bytes: u16,
     /// The low half of the patch's CRC-32C: a read of a patch cannot verify its whole frame.
     checksum: u16,
+    span: Span,
 }
 
-/// The fold of a page's changes through `last_change`. Its bytes start where the previous one's end.
+/// A range of a segment file that holds patches of the run. It ends at the next one's `offset`.
 #[derive(Clone, Copy, Debug)]
-struct Fold {
-    last_change: u32,
-    end_offset: u32,
+struct Extent {
+    offset: u32,
+    start: Position,
 }
 
 #[derive(Debug)]
@@ -47,54 +54,23 @@ pub(super) struct Run {
     pub pages: PageTable,
     /// Sorted by page, then by LSN.
     changes: Box<[Change]>,
-    folds: Box<[Fold]>,
+    extents: Box<[Extent]>,
+    extent_bytes: u32,
     fold_bytes: Bytes,
     pub discards: Discards,
 }
 
-/// One change to a page, or the fold of several.
-#[derive(Debug)]
-pub(super) struct Step {
-    pub lsn: Lsn,
-    action: Action,
-}
-
-#[derive(Debug)]
-enum Action {
-    Discard,
-    Fold(Bytes),
-    Read { offset: Lsn, length: u16, checksum: u16 },
-}
-
-impl Step {
-    /// Creates the step for the folded `patch`, whose last change is at `lsn`.
-    pub fn from_fold(lsn: Lsn, patch: Bytes) -> Self {
-        Self { lsn, action: Action::Fold(patch) }
-    }
-
-    pub fn apply(&self, storage: &Storage, patch: &mut Patch, may_block: bool) -> Result<()> {
-        match self.action {
-            Action::Discard => patch.zero_page(),
-            Action::Fold(ref bytes) => patch.fold(PatchView::parse(bytes)?),
-            Action::Read { offset, length, checksum } => {
-                let bytes = storage.read_slice(offset, length.into(), may_block)?;
-                if compute_checksum(&bytes) as u16 != checksum {
-                    return Err(Error::Corrupt(format!(
-                        "patch checksum mismatch at lsn={}",
-                        self.lsn
-                    )));
-                }
-                patch.fold(PatchView::parse(&bytes)?);
-            }
-        }
-        Ok(())
-    }
+fn to_offset(offset: impl TryInto<u32, Error: std::fmt::Debug>) -> u32 {
+    offset.try_into().expect("a run is under 4 GiB")
 }
 
 pub(super) struct RunBuilder {
     after_lsn: Lsn,
     end_lsn: Lsn,
-    batches: Vec<LogBatch>,
+    /// The offset and the bytes of each batch that has a change.
+    batches: Vec<(u32, Bytes)>,
+    extents: Vec<Extent>,
+    extent_bytes: u32,
     /// In log order: each change's page, the change, and the index of its batch.
     changes: Vec<(u64, Change, u32)>,
     discards: Vec<(PageRange, Lsn)>,
@@ -106,33 +82,51 @@ impl RunBuilder {
             after_lsn,
             end_lsn: after_lsn,
             batches: Vec::new(),
+            extents: Vec::new(),
+            extent_bytes: 0,
             changes: Vec::new(),
             discards: Vec::new(),
         }
     }
 
-    /// Adds the next records. A run stays under 4 GiB, since it ends within one entry of its limit.
-    pub fn add_batch(&mut self, batch: LogBatch) -> Result<()> {
+    /// Adds the committed records of the next entry. Offsets stay under 4 GiB, since a run ends within
+    /// one entry of its limit.
+    pub fn add_batch(&mut self, storage: &Storage, batch: LogBatch) -> Result<()> {
         assert_eq!(batch.start_lsn, self.end_lsn, "a run has no gap");
-        let batch_offset = (batch.start_lsn.0 - self.after_lsn.0) as usize;
+        let batch_index = self.batches.len();
         for record in batch.records() {
             let (lsn, Record::Commit(commit)) = record? else { continue };
             self.discards.extend(commit.discards().map(|range| (range, lsn)));
             for (PageId(page), patch) in commit.pages() {
+                if self.batches.len() == batch_index {
+                    self.add_to_extents(storage.locate_byte(batch.start_lsn)?, batch.bytes.clone());
+                }
                 let offset_in_batch = patch.as_ptr().addr() - batch.bytes.as_ptr().addr();
                 let change = Change {
-                    lsn_offset: u32::try_from(lsn.0 - self.after_lsn.0)
-                        .expect("a run is under 4 GiB"),
-                    patch_offset: (batch_offset + offset_in_batch) as u32,
+                    lsn_offset: to_offset(lsn.0 - self.after_lsn.0),
+                    patch_offset: self.batches[batch_index].0 + offset_in_batch as u32,
                     patch_bytes: patch.len() as u16,
                     checksum: compute_checksum(patch) as u16,
+                    span: Span::new(PatchView::parse(patch)?),
                 };
-                self.changes.push((page, change, self.batches.len() as u32));
+                self.changes.push((page, change, batch_index as u32));
             }
         }
         self.end_lsn = batch.end_lsn();
-        self.batches.push(batch);
         Ok(())
+    }
+
+    /// Adds the payload at `start`. It joins the last extent if only a frame's header precedes it.
+    fn add_to_extents(&mut self, start: Position, payload: Bytes) {
+        let joined_offset = (self.extents.last())
+            .and_then(|extent| {
+                Some(start.0.checked_sub(extent.start.0)? + u64::from(extent.offset))
+            })
+            .filter(|offset| *offset <= u64::from(self.extent_bytes) + MAX_SKIPPED_BYTES);
+        let offset = joined_offset.map_or(self.extent_bytes, to_offset);
+        self.extents.extend(joined_offset.is_none().then_some(Extent { offset, start }));
+        self.extent_bytes = to_offset(offset as usize + payload.len());
+        self.batches.push((offset, payload));
     }
 
     pub fn finish(mut self) -> Result<Run> {
@@ -141,14 +135,16 @@ impl RunBuilder {
         });
         let discards = Discards::new(std::mem::take(&mut self.discards));
         let groups = self.changes.chunk_by(|left, right| left.0 == right.0);
-        let (mut folds, mut fold_bytes) = (Vec::new(), Vec::new());
-        let mut first_change = 0;
+        let mut changes: Box<[_]> = self.changes.iter().map(|(_, change, _)| *change).collect();
+        let (mut fold_bytes, mut first_change) = (Vec::new(), 0);
         for group in groups.clone() {
             if group.len() >= MIN_FOLDED_CHANGES {
-                self.fold_page(group, &discards, |index, bytes| {
-                    fold_bytes.extend_from_slice(bytes);
-                    let last_change = (first_change + index) as u32;
-                    folds.push(Fold { last_change, end_offset: fold_bytes.len() as u32 });
+                self.fold_page(group, &discards, |index, fold| {
+                    let change = &mut changes[first_change + index];
+                    change.patch_offset = to_offset(self.extent_bytes as usize + fold_bytes.len());
+                    (change.patch_bytes, change.span) =
+                        (fold.as_bytes().len() as u16, Span::new(fold));
+                    fold_bytes.extend_from_slice(fold.as_bytes());
                 })?;
             }
             first_change += group.len();
@@ -157,19 +153,20 @@ impl RunBuilder {
             after_lsn: self.after_lsn,
             through_lsn: self.end_lsn,
             pages: PageTable::new(groups.map(|group| (group[0].0, group.len()))),
-            changes: self.changes.iter().map(|(_, change, _)| *change).collect(),
-            folds: folds.into(),
+            changes,
+            extents: self.extents.into(),
+            extent_bytes: self.extent_bytes,
             fold_bytes: fold_bytes.into_boxed_slice().into(),
             discards,
         })
     }
 
-    /// Calls `keep_fold` with the index in `group` and the bytes of each fold worth keeping.
+    /// Calls `keep_fold` with each fold worth keeping, and the index of its last change in `group`.
     fn fold_page(
         &self,
         group: &[(u64, Change, u32)],
         discards: &Discards,
-        mut keep_fold: impl FnMut(usize, &[u8]),
+        mut keep_fold: impl FnMut(usize, PatchView<'_>),
     ) -> Result<()> {
         let page = PageId(group[0].0);
         let last_discard_lsn = discards.find_last(page, self.end_lsn);
@@ -182,12 +179,9 @@ impl RunBuilder {
                 patch.zero_page();
             }
             previous_lsn = Some(lsn);
-            let batch = &self.batches[*batch_index as usize];
-            let start =
-                (self.after_lsn.0 + u64::from(change.patch_offset) - batch.start_lsn.0) as usize;
-            patch.fold(PatchView::parse(
-                &batch.bytes[start..start + usize::from(change.patch_bytes)],
-            )?);
+            let (batch_offset, payload) = &self.batches[*batch_index as usize];
+            let start = (change.patch_offset - batch_offset) as usize;
+            patch.fold(PatchView::parse(&payload[start..][..change.patch_bytes.into()])?);
             unfolded_count += 1;
             unfolded_bytes += usize::from(change.patch_bytes);
             let bytes = patch.view().as_bytes();
@@ -198,7 +192,7 @@ impl RunBuilder {
                 has_gain && unfolded_count >= MIN_UNFOLDED_CHANGES
             };
             if is_kept || unfolded_count == MAX_UNFOLDED_CHANGES {
-                keep_fold(index, bytes);
+                keep_fold(index, patch.view());
                 (unfolded_count, unfolded_bytes) = (0, 0);
             }
         }
@@ -206,20 +200,51 @@ impl RunBuilder {
     }
 }
 
+/// As [`Run::plan_changes`], for `runs`, which are newest first.
+///
+/// A search takes four dependent cache misses in each run. Every stage here first loads what the next
+/// one reads in all runs, without branching on it, so that the processor overlaps those misses.
+pub(super) fn plan_changes<'a>(
+    runs: impl Iterator<Item = &'a Run> + Clone,
+    page: PageId,
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+    steps: &mut Vec<Step>,
+) -> ControlFlow<()> {
+    runs.clone().for_each(|run| run.pages.prefetch_filter(page));
+    let candidates = runs.filter(|run| run.may_change(page));
+    let mut searches = Vec::from_iter(candidates.map(|run| (run, run.pages.find_blocks(page))));
+    searches.iter().for_each(|(run, blocks)| run.pages.prefetch_blocks(blocks.clone()));
+    for (run, blocks) in &mut searches {
+        blocks.start = run.pages.find_block(blocks.clone(), page);
+    }
+    searches.iter().for_each(|(run, blocks)| run.pages.prefetch_pages(blocks.start));
+    let find_changes =
+        |(run, blocks): (&'a Run, Range<usize>)| (run, run.pages.find_changes(blocks.start, page));
+    let searches = Vec::from_iter(searches.into_iter().map(find_changes));
+    for (run, changes) in &searches {
+        let ends = [changes.start, changes.end.saturating_sub(1)];
+        black_box(ends.map(|index| run.changes.get(index).map(|change| change.lsn_offset)));
+    }
+    (searches.into_iter())
+        .try_for_each(|(run, all)| run.plan_changes(page, all, after_lsn, through_lsn, steps))
+}
+
 impl Run {
     /// Returns false only if the run does not change `page`.
-    pub fn may_change(&self, page: PageId) -> bool {
+    fn may_change(&self, page: PageId) -> bool {
         self.pages.may_contain(page) || self.discards.find_last(page, self.through_lsn).is_some()
     }
 
     /// Adds the changes to `page` in `(after_lsn, through_lsn]` to `steps`, newest first. Breaks if
-    /// they include a discard, which makes older runs irrelevant.
+    /// they include a discard, which makes older runs irrelevant. `all` is the page's range of `changes`.
     ///
     /// A fold may include changes at or below `after_lsn`. Patches are idempotent, so the result is
     /// the same on every image at or above `after_lsn`.
-    pub fn plan_changes(
+    fn plan_changes(
         &self,
         page: PageId,
+        all: Range<usize>,
         after_lsn: Lsn,
         through_lsn: Lsn,
         steps: &mut Vec<Step>,
@@ -227,24 +252,21 @@ impl Run {
         let discard_lsn = self.discards.find_last(page, through_lsn).filter(|lsn| after_lsn < *lsn);
         // The patch of the commit that discards the page applies after the discard.
         let after_lsn = discard_lsn.map_or(after_lsn, |lsn| Lsn(lsn.0 - 1));
-        let all = self.pages.find_changes(page).unwrap_or_default();
-        let count_through =
-            |lsn| self.changes[all.clone()].partition_point(|change| self.get_lsn(change) <= lsn);
-        let selected = all.start + count_through(after_lsn)..all.start + count_through(through_lsn);
-        let fold = self.find_last_fold(&selected);
-        let first_unfolded = fold.as_ref().map_or(selected.start, |(index, _)| index + 1);
-        steps.extend(self.changes[first_unfolded..selected.end].iter().rev().map(|change| {
-            let offset = Lsn(self.after_lsn.0 + u64::from(change.patch_offset));
-            let action =
-                Action::Read { offset, length: change.patch_bytes, checksum: change.checksum };
-            Step { lsn: self.get_lsn(change), action }
-        }));
-        steps.extend(fold.map(|(index, bytes)| Step {
-            lsn: self.get_lsn(&self.changes[index]),
-            action: Action::Fold(bytes),
-        }));
+        let mut changes = &self.changes[all];
+        if through_lsn < self.through_lsn {
+            changes =
+                &changes[..changes.partition_point(|change| self.get_lsn(change) <= through_lsn)];
+        }
+        for change in changes.iter().rev().take_while(|change| self.get_lsn(change) > after_lsn) {
+            let source = self.locate_patch(change);
+            let is_fold = matches!(source, PatchSource::Memory(_));
+            steps.push(Step { lsn: self.get_lsn(change), span: change.span, source });
+            if is_fold {
+                break;
+            }
+        }
         let Some(lsn) = discard_lsn else { return ControlFlow::Continue(()) };
-        steps.push(Step { lsn, action: Action::Discard });
+        steps.push(Step::from_discard(lsn));
         ControlFlow::Break(())
     }
 
@@ -252,7 +274,7 @@ impl Run {
         size_of::<Self>()
             + self.pages.count_memory_bytes()
             + size_of_val(&*self.changes)
-            + size_of_val(&*self.folds)
+            + size_of_val(&*self.extents)
             + self.fold_bytes.len()
             + self.discards.count_memory_bytes()
     }
@@ -261,13 +283,14 @@ impl Run {
         Lsn(self.after_lsn.0 + u64::from(change.lsn_offset))
     }
 
-    /// Returns the index of the last change and the bytes of the last fold that ends in `changes`.
-    fn find_last_fold(&self, changes: &Range<usize>) -> Option<(usize, Bytes)> {
-        let count = self.folds.partition_point(|fold| (fold.last_change as usize) < changes.end);
-        let (fold, earlier) = self.folds[..count].split_last()?;
-        let bytes = earlier.last().map_or(0, |previous| previous.end_offset as usize)
-            ..fold.end_offset as usize;
-        (fold.last_change as usize >= changes.start)
-            .then(|| (fold.last_change as usize, self.fold_bytes.slice(bytes)))
+    fn locate_patch(&self, change: &Change) -> PatchSource {
+        let &Change { patch_offset, patch_bytes: length, checksum, .. } = change;
+        if let Some(start) = (patch_offset as usize).checked_sub(self.extent_bytes as usize) {
+            return PatchSource::Memory(self.fold_bytes.slice(start..start + usize::from(length)));
+        }
+        let extent =
+            self.extents[self.extents.partition_point(|extent| extent.offset <= patch_offset) - 1];
+        let start = Position(extent.start.0 + u64::from(patch_offset - extent.offset));
+        PatchSource::Log { start, length, checksum }
     }
 }

@@ -90,7 +90,7 @@ impl ReadHandler for Handler {
             shared.index.try_extend(storage, MAX_INLINE_INDEX_BYTES);
         }
         // Every error is left to `read`.
-        let plan = self.plan_changes(request).ok().filter(ChangePlan::is_short)?;
+        let plan = self.plan_changes(request).ok()?;
         self.fold_changes(request, plan, false).ok().map(Ok)
     }
 }

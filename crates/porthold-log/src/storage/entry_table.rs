@@ -214,8 +214,23 @@ impl EntryTable {
         let row = self.get_row(index);
         let prefix_bytes = measure_frame(self.effects.get(&index).map_or(&[], |bytes| bytes), &[]);
         let start = row.frame_end.0 - self.count_payload_bytes(index..index + 1) - prefix_bytes;
-        let file = self.segments[&row.frame_end.get_segment()].clone();
+        let file = self.get_segment_file(row.frame_end.get_segment());
         Source::Disk { file, frame: Position(start)..row.frame_end }
+    }
+
+    /// Returns the end of the frame of entry `index`, which is also the end of its payload.
+    pub(super) fn get_frame_end(&self, index: u64) -> Position {
+        self.get_row(index).frame_end
+    }
+
+    /// Returns the LSN above which the payloads are in memory.
+    pub(super) fn get_tail_start_lsn(&self) -> u64 {
+        self.get_end_lsn(self.get_last_index() - self.payloads.len() as u64)
+    }
+
+    /// Returns the file of a retained entry that is not in memory.
+    pub(super) fn get_segment_file(&self, segment: u32) -> Arc<File> {
+        self.segments[&segment].clone()
     }
 
     /// Adds `entry`, replacing the entries from its index on, and returns the frame to write.

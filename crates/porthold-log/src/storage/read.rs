@@ -149,29 +149,42 @@ impl Storage {
         Ok(())
     }
 
-    /// Reads `length` committed bytes of one record. The caller verifies them. Unless `may_block`,
-    /// bytes that need the disk are [`Error::Unavailable`].
-    pub fn read_slice(&self, offset: Lsn, length: usize, may_block: bool) -> Result<Bytes> {
-        let (source, distance_to_end) = {
-            let table = self.table.read();
-            let index = table.find_committed_index(offset)?.expect("the bytes are committed");
-            (table.locate_payload(index), table.get_end_lsn(index) - offset.0)
-        };
-        match source {
-            Source::Memory(payload) => {
-                let start = payload.len() - distance_to_end as usize;
-                Ok(payload.slice(start..start + length))
-            }
-            Source::Disk { file, frame } => {
-                let start = frame.end.0 - distance_to_end;
-                if may_block {
-                    return read_range(&file, Position(start)..Position(start + length as u64));
-                }
-                let mut buffer = vec![0; length];
-                read_cached(&file, Position(start).get_offset(), &mut buffer)
-                    .then(|| buffer.into())
-                    .ok_or_else(|| Error::Unavailable(format!("lsn={offset} is not in memory")))
-            }
+    /// Returns where the committed byte at `offset` is stored, or is about to be. That never changes.
+    pub fn locate_byte(&self, offset: Lsn) -> Result<Position> {
+        let table = self.table.read();
+        let index = table.find_committed_index(offset)?.expect("the byte is committed");
+        Ok(Position(table.get_frame_end(index).0 - (table.get_end_lsn(index) - offset.0)))
+    }
+
+    /// Reads `length` bytes at `start`, in the committed record that ends at `lsn`. The caller
+    /// verifies them. Unless `may_block`, bytes that need the disk are [`Error::Unavailable`].
+    pub fn read_slice(
+        &self,
+        lsn: Lsn,
+        start: Position,
+        length: usize,
+        may_block: bool,
+    ) -> Result<Bytes> {
+        let table = self.table.read();
+        let horizon = Lsn(table.get_checkpoint().end_lsn);
+        if lsn <= horizon {
+            return Err(Error::TooOld { lsn: Lsn(lsn.0 - 1), horizon });
+        } else if lsn.0 > table.get_tail_start_lsn() {
+            let index = table.find_committed_index(Lsn(lsn.0 - 1))?.expect("it is committed");
+            let Source::Memory(payload) = table.locate_payload(index) else {
+                unreachable!("lsn={lsn} is in the tail")
+            };
+            let offset = payload.len() - (table.get_frame_end(index).0 - start.0) as usize;
+            return Ok(payload.slice(offset..offset + length));
         }
+        let file = table.get_segment_file(start.get_segment());
+        drop(table);
+        if may_block {
+            return read_range(&file, start..Position(start.0 + length as u64));
+        }
+        let mut buffer = vec![0; length];
+        read_cached(&file, start.get_offset(), &mut buffer)
+            .then(|| buffer.into())
+            .ok_or_else(|| Error::Unavailable(format!("lsn={lsn} is not in memory")))
     }
 }
