@@ -1,11 +1,30 @@
-//! The clients of the log and page services, and of the nodes' admin and client ports.
+//! Porthold's client library. Applications start with [`Client`].
+//!
+//! ```no_run
+//! use porthold_client::{Client, ClientOptions, Commit, Error, PageId, Session, Slice};
+//!
+//! #[tokio::main]
+//! async fn main() -> Result<(), Error> {
+//!     let client = Client::open("cluster.toml", ClientOptions::default()).await?;
+//!     Ok(())
+//! }
+//! ```
+//!
+//! The crate also has the clients that nodes and tools use: [`LogClient`], [`PageClient`] and [`admin`].
 
 pub mod admin;
+mod client;
 mod log_client;
 mod page_client;
 mod page_reads;
 pub mod resp;
 
+pub use client::{
+    Client, ClientOptions, ClientStatistics, Commit, NodeAddress, NodeStatus, PageSlice, Pages,
+    Query, Session, Slice,
+};
 pub use log_client::LogClient;
 pub use page_client::PageClient;
 pub use page_reads::ReadClient;
+pub use porthold_core::{Deadline, Error, Lsn, PageId};
+pub use porthold_net::Credentials;

@@ -50,6 +50,11 @@ impl Connection {
         Ok(connection)
     }
 
+    /// Returns the stream of a connection that has no command in flight.
+    pub(crate) fn into_stream(self) -> Stream {
+        self.stream
+    }
+
     /// Sends one command and returns its reply.
     ///
     /// # Errors

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use porthold_compute::Compute;
-use porthold_config::NodeConfig;
+use porthold_config::{NodeConfig, Role};
 use porthold_core::Deadline;
 use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
 use tokio::net::{TcpListener, UnixListener};
@@ -37,7 +37,7 @@ pub(crate) struct PortState {
     pub(crate) compute: Compute,
     pub(crate) credentials: Credentials,
     pub(crate) health: Arc<HealthMonitor>,
-    /// The computes of the cluster file, for clients to discover.
+    /// The computes of the cluster file, or else only this one, for clients to discover.
     pub(crate) computes: Vec<NodeConfig>,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
@@ -105,8 +105,13 @@ impl ClientPort {
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        NodeOptions { health, computes, unix_listener }: NodeOptions,
+        NodeOptions { health, mut computes, unix_listener }: NodeOptions,
     ) -> io::Result<Self> {
+        if computes.is_empty() {
+            let identity = compute.config().identity.clone();
+            let address = identity.address.unwrap_or(listener.local_addr()?.to_string());
+            computes.push(NodeConfig::new(identity.name, Role::Replica, [address, String::new()]));
+        }
         listener.set_nonblocking(true)?;
         let capacity = transport.descriptor_budget().port_connections;
         let connections = ConnectionTable::new(

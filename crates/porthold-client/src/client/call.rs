@@ -1,0 +1,268 @@
+//! The parts of an attempt: choosing a node, waiting for its window, sending, and backing off.
+
+use std::collections::hash_map::Entry;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use porthold_core::{Error, Lsn, Result};
+use porthold_protocol::resp::RespBuffer;
+use porthold_routing::ErrorClass;
+use tokio::time::{Instant, sleep_until};
+
+use super::link::TARGET_BATCH_REQUESTS;
+use super::state::{Caller, Request, Response, Shared, State, WINDOW_PERMITS};
+
+const BYTES_PER_PERMIT: usize = 16 << 10;
+/// The highest `TIMEOUT` that a port accepts.
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// The nodes to which a request may go.
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    Primary,
+    /// `preferred_index` if it is ready. Otherwise a ready replica, a ready primary or any reachable
+    /// node, in this order. `failed_index` is in the last group.
+    Any {
+        preferred_index: Option<usize>,
+        failed_index: Option<usize>,
+    },
+}
+
+impl State {
+    #[inline]
+    fn choose_node(&mut self, route: Route) -> Option<usize> {
+        let Route::Any { preferred_index, failed_index } = route else {
+            return self.find_reachable_primary();
+        };
+        let Self { nodes, endpoints, primary_index, .. } = self;
+        let is_usable = |index: usize| {
+            Some(index) != failed_index
+                && nodes.get(index).is_some_and(|node| node.is_reachable && node.is_ready)
+        };
+        preferred_index.filter(|&index| is_usable(index)).or_else(|| {
+            let now = Instant::now();
+            endpoints
+                .choose_endpoint(now, |index| is_usable(index) && Some(index) != *primary_index)
+                .or_else(|| endpoints.choose_endpoint(now, is_usable))
+                .or_else(|| endpoints.choose_endpoint(now, |index| nodes[index].is_reachable))
+        })
+    }
+}
+
+impl Shared {
+    /// Waits for a node on `route` that has room for a request of `request_bytes`. Cancel safe.
+    pub async fn reserve_node(
+        &self,
+        route: Route,
+        request_bytes: usize,
+        deadline: Instant,
+    ) -> Result<Reservation<'_>> {
+        let permit_count =
+            (1 + request_bytes / BYTES_PER_PERMIT).min(WINDOW_PERMITS as usize) as u32;
+        {
+            let mut state = self.state.lock();
+            if let Some(node_index) = state.choose_node(route)
+                && let Ok(permits) = state.nodes[node_index].window.try_acquire_many(permit_count)
+            {
+                permits.forget();
+                return Ok(Reservation { shared: self, node_index, permit_count });
+            }
+        }
+        // The box keeps the future of every call small.
+        Box::pin(self.wait_for_node(route, permit_count, deadline)).await
+    }
+
+    async fn wait_for_node(
+        &self,
+        route: Route,
+        permit_count: u32,
+        deadline: Instant,
+    ) -> Result<Reservation<'_>> {
+        let role = if matches!(route, Route::Primary) { "primary" } else { "compute" };
+        loop {
+            let change = self.route_changes.notified();
+            let choice = {
+                let mut state = self.state.lock();
+                let choice = state.choose_node(route);
+                if Instant::now() >= deadline {
+                    return Err(match choice {
+                        Some(index) => describe_no_reply(state.endpoints.get_name(index)),
+                        None => state.describe_unreachable(role),
+                    });
+                } else if choice.is_none() && matches!(route, Route::Primary) {
+                    state.primary_deadline = deadline.max(state.primary_deadline);
+                    self.primary_requests.notify_one();
+                }
+                choice.map(|index| (index, state.nodes[index].window.clone()))
+            };
+            let reserve = async {
+                let (node_index, window) = choice?;
+                window.acquire_many(permit_count).await.ok()?.forget();
+                Some(Reservation { shared: self, node_index, permit_count })
+            };
+            tokio::select! {
+                biased;
+                () = sleep_until(deadline) => {}
+                () = change => {}
+                Some(reservation) = reserve => return Ok(reservation),
+            }
+        }
+    }
+
+    /// Waits before the attempt that follows `failure_count` failed ones, the last with `error`.
+    /// Returns false if there must be none. Cancel safe.
+    pub async fn wait_to_retry(
+        &self,
+        error: &Error,
+        failure_count: u32,
+        deadline: Instant,
+    ) -> bool {
+        let now = Instant::now();
+        let delay = {
+            let State { endpoints, statistics, .. } = &mut *self.state.lock();
+            let delay = match (ErrorClass::from(error), error) {
+                (ErrorClass::Overloaded, &Error::Overloaded { retry_after_ms }) => {
+                    let min_delay = Duration::from_millis(retry_after_ms.into());
+                    endpoints.try_retry().map(|delay| delay.max(min_delay))
+                }
+                // A commit's id makes it safe to repeat, and `Route::Primary` follows a redirect.
+                (ErrorClass::Transient, _) | (_, Error::Unknown(_) | Error::ReadOnly { .. }) => {
+                    let earlier_count = failure_count.checked_sub(2);
+                    Some(earlier_count.map_or(Duration::ZERO, |it| endpoints.draw_backoff(it)))
+                }
+                _ => None,
+            };
+            let Some(delay) = delay.filter(|&delay| now + delay < deadline) else { return false };
+            statistics.retry_count += 1;
+            delay
+        };
+        if !delay.is_zero() {
+            Box::pin(sleep_until(now + delay)).await;
+        }
+        true
+    }
+}
+
+pub(super) fn describe_no_reply(node_name: &str) -> Error {
+    Error::from_no_reply(node_name, Lsn(0), None)
+}
+
+/// Returns the `TIMEOUT` argument of an attempt that starts now.
+#[inline]
+pub(super) fn compute_timeout_ms(deadline: Instant) -> Result<u64> {
+    match (deadline - Instant::now()).min(MAX_ATTEMPT_TIMEOUT) {
+        Duration::ZERO => Err(describe_no_reply("client")),
+        remaining => Ok((remaining.as_nanos() as u64).div_ceil(1_000_000)),
+    }
+}
+
+/// Room for one request in a node's window.
+pub(super) struct Reservation<'a> {
+    shared: &'a Shared,
+    pub node_index: usize,
+    permit_count: u32,
+}
+
+impl<'a> Reservation<'a> {
+    /// Adds a command to the node's batch. `encode_command` appends its `word_count` words.
+    #[inline]
+    pub fn send_command(
+        mut self,
+        deadline: Instant,
+        word_count: usize,
+        encode_command: impl FnOnce(&mut Vec<u8>),
+    ) -> PendingResponse<'a> {
+        let (shared, node_index) = (self.shared, self.node_index);
+        let mut guard = shared.state.lock();
+        let State { nodes, endpoints, statistics, .. } = &mut *guard;
+        statistics.request_count += 1;
+        let (node, tag) = (&mut nodes[node_index], statistics.request_count);
+        let mut request = Request { deadline, permit_count: 0, caller: Caller::Waiting(None) };
+        let mut link_waker = None;
+        if node.is_reachable {
+            request.permit_count = std::mem::take(&mut self.permit_count);
+            endpoints.record_request();
+            endpoints.start_attempt(node_index);
+            put_tag(&mut node.batch, tag, word_count);
+            encode_command(&mut node.batch);
+            node.batch_request_count += 1;
+            if matches!(node.batch_request_count, 1 | TARGET_BATCH_REQUESTS) {
+                link_waker = node.link_waker.take();
+            }
+        } else {
+            let error = Error::Unavailable(format!("{} is unreachable", node.identity.name));
+            request.caller = Caller::Ready(Response::Refused(error));
+        }
+        node.requests.insert(tag, request);
+        drop(guard);
+        link_waker.into_iter().for_each(std::task::Waker::wake);
+        PendingResponse { shared, node_index, tag: Some(tag) }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if self.permit_count > 0 {
+            let window = self.shared.state.lock().nodes[self.node_index].window.clone();
+            window.add_permits(self.permit_count as usize);
+        }
+    }
+}
+
+/// Appends the start of a tagged command of `word_count` words.
+#[inline]
+pub(super) fn put_tag(output: &mut Vec<u8>, tag: u64, word_count: usize) {
+    output.put_array_header(2 + word_count);
+    output.extend_from_slice(b"$3\r\nTAG\r\n");
+    output.put_bulk_number(tag);
+}
+
+/// Resolves to an attempt's response. Dropping it abandons the request, which keeps its permits
+/// until the node answers, so that cancelled calls cannot grow the queue of a stalled node.
+pub(super) struct PendingResponse<'a> {
+    shared: &'a Shared,
+    node_index: usize,
+    /// `None` once resolved.
+    tag: Option<u64>,
+}
+
+impl PendingResponse<'_> {
+    /// Leaves the request, unless `context` is given and there is no response yet.
+    #[inline]
+    fn take_response(&mut self, context: Option<&Context<'_>>) -> Option<Response> {
+        let tag = self.tag?;
+        let mut state = self.shared.state.lock();
+        let Entry::Occupied(mut entry) = state.nodes[self.node_index].requests.entry(tag) else {
+            unreachable!("a request stays in the table until its caller is gone");
+        };
+        if let (Caller::Waiting(waker), Some(context)) = (&mut entry.get_mut().caller, context) {
+            *waker = Some(context.waker().clone());
+            return None;
+        }
+        self.tag = None;
+        let caller = match entry.get().permit_count {
+            0 => entry.remove().caller,
+            _ => std::mem::replace(&mut entry.get_mut().caller, Caller::Gone),
+        };
+        drop(state);
+        if let Caller::Ready(response) = caller { Some(response) } else { None }
+    }
+}
+
+impl Future for PendingResponse<'_> {
+    type Output = Response;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response> {
+        self.take_response(Some(context)).map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl Drop for PendingResponse<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.take_response(None);
+    }
+}

@@ -1,0 +1,233 @@
+//! Commits, and the retries that apply each at most once.
+
+use porthold_core::{Deadline, Error, Lsn, PageId, Result};
+use porthold_protocol::resp::{MAX_OPERATIONS, RespBuffer};
+use smallvec::SmallVec;
+use uuid::Uuid;
+
+use super::call::{Route, compute_timeout_ms};
+use super::state::{Response, Shared};
+use super::{Client, Session, compute_deadline};
+
+/// A port closes a connection, with the other calls on it, after a request of over 64 MiB.
+const MAX_COMMIT_BYTES: usize = (64 << 20) - 1024;
+
+/// An atomic, serializable commit: an id, and operations that apply in order.
+///
+/// An id has one outcome, however often it is sent. So after [`Error::Unknown`], or after dropping the
+/// future of [`Client::commit`], pass the same `Commit` again to learn it.
+#[derive(Debug)]
+#[must_use = "a commit has no effect until it is passed to `Client::commit`"]
+pub struct Commit {
+    id: SmallVec<[u8; 40]>,
+    since: Option<Lsn>,
+    encoded_operations: Vec<u8>,
+    operation_count: usize,
+    word_count: usize,
+    may_have_committed: bool,
+}
+
+impl Default for Commit {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Commit {
+    /// Creates an empty commit whose id is a new UUIDv7. Create it right before its first attempt.
+    pub fn new() -> Self {
+        Self::with_id(Uuid::now_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()), None)
+    }
+
+    /// Creates an empty commit with an `id` that has never been sent. `since` is an LSN from before the
+    /// first attempt, such as that of a recent query. Without it, an `id` other than a UUIDv7 is stored on
+    /// the log's disks for 24 hours.
+    pub fn with_id(id: impl AsRef<[u8]>, since: Option<Lsn>) -> Self {
+        Self {
+            id: id.as_ref().into(),
+            since,
+            encoded_operations: Vec::with_capacity(256),
+            operation_count: 0,
+            word_count: 0,
+            may_have_committed: false,
+        }
+    }
+
+    /// As [`Self::with_id`], for an `id` that may have been sent, for example before a crash. `since`
+    /// and the operations must be those of the first attempt.
+    pub fn resume(id: impl AsRef<[u8]>, since: Option<Lsn>) -> Self {
+        Self { may_have_committed: true, ..Self::with_id(id, since) }
+    }
+
+    /// Returns the id.
+    pub fn id(&self) -> &[u8] {
+        &self.id
+    }
+
+    /// Stores `bytes` at `offset` in `page`.
+    pub fn write_bytes(mut self, page: PageId, offset: usize, bytes: &[u8]) -> Self {
+        self.start_operation("WRITE", 4, page, offset as u64).put_bulk(bytes);
+        self
+    }
+
+    /// Adds `delta` to the little-endian `i64` at `offset` in `page`. Overflow is a conflict.
+    pub fn add_i64(mut self, page: PageId, offset: usize, delta: i64) -> Self {
+        self.start_operation("ADD", 4, page, offset as u64).put_bulk_number(delta);
+        self
+    }
+
+    /// Sets `page_count` pages from `first_page` to zeros.
+    pub fn discard_pages(mut self, first_page: PageId, page_count: u64) -> Self {
+        self.start_operation("DISCARD", 3, first_page, page_count);
+        self
+    }
+
+    /// Conflicts unless `page` has `bytes` at `offset`.
+    pub fn check_bytes(mut self, page: PageId, offset: usize, bytes: &[u8]) -> Self {
+        self.start_operation("CHECK", 4, page, offset as u64).put_bulk(bytes);
+        self
+    }
+
+    /// Conflicts if the little-endian `i64` at `offset` in `page` is below `minimum`.
+    pub fn check_minimum(mut self, page: PageId, offset: usize, minimum: i64) -> Self {
+        self.start_operation("CHECKMIN", 4, page, offset as u64).put_bulk_number(minimum);
+        self
+    }
+
+    /// Conflicts if another commit has changed `page` after `lsn`.
+    pub fn check_lsn(mut self, page: PageId, lsn: Lsn) -> Self {
+        self.start_operation("CHECKLSN", 3, page, lsn.0);
+        self
+    }
+
+    /// Appends the first three of an operation's `word_count` words.
+    fn start_operation(
+        &mut self,
+        name: &str,
+        word_count: usize,
+        page: PageId,
+        number: u64,
+    ) -> &mut Vec<u8> {
+        self.operation_count += 1;
+        self.word_count += word_count;
+        let output = &mut self.encoded_operations;
+        output.put_bulk(name.as_bytes());
+        output.put_bulk_number(page.0);
+        output.put_bulk_number(number);
+        output
+    }
+
+    fn encode_command(&self, output: &mut Vec<u8>, timeout_ms: u64) {
+        output.put_bulk(b"TXN.COMMIT");
+        output.put_bulk(&self.id);
+        if let Some(since) = self.since {
+            output.put_bulk(b"SINCE");
+            output.put_bulk_number(since.0);
+        }
+        output.put_bulk(b"TIMEOUT");
+        output.put_bulk_number(timeout_ms);
+        output.extend_from_slice(&self.encoded_operations);
+    }
+
+    /// Sends attempts until one gets an LSN, or no further one may be sent.
+    async fn send_attempts(&mut self, shared: &Shared, deadline: Deadline) -> Result<Lsn> {
+        let request_bytes = self.id.len() + self.encoded_operations.len();
+        if request_bytes > MAX_COMMIT_BYTES || self.operation_count > MAX_OPERATIONS {
+            return Err(Error::Invalid(format!(
+                "operation_count={} or request_bytes={request_bytes} exceeds its limit of \
+                 {MAX_OPERATIONS} or {MAX_COMMIT_BYTES}",
+                self.operation_count
+            )));
+        }
+        let word_count = 4 + 2 * usize::from(self.since.is_some()) + self.word_count;
+        let mut failure_count = 0;
+        loop {
+            let reservation = shared.reserve_node(Route::Primary, request_bytes, deadline).await?;
+            let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
+            // Set before the wait, in which this future may be dropped.
+            let was_open = std::mem::replace(&mut self.may_have_committed, true);
+            let response = reservation.send_command(deadline, word_count, |output| {
+                self.encode_command(output, timeout_ms)
+            });
+            let error = match response.await {
+                Response::Integer(lsn) => return Ok(Lsn(lsn)),
+                Response::Lost(error) | Response::Refused(error @ Error::Unknown(_)) => error,
+                Response::Refused(error) => {
+                    self.may_have_committed = was_open;
+                    error
+                }
+                _ => Error::Unknown("the reply to a commit is not an LSN".into()),
+            };
+            follow_primary(shared, node_index, &error);
+            failure_count += 1;
+            if !shared.wait_to_retry(&error, failure_count, deadline).await {
+                return Err(error);
+            }
+        }
+    }
+}
+
+/// Takes the redirect in `error`, or starts a search if node `node_index` may have been deposed.
+fn follow_primary(shared: &Shared, node_index: usize, error: &Error) {
+    match error {
+        Error::ReadOnly { primary } => {
+            let mut state = shared.state.lock();
+            // Another commit may have followed a newer redirect.
+            if state.primary_index == Some(node_index) {
+                let mut addresses = state.nodes.iter().map(|node| Some(&node.identity.address));
+                state.primary_index = addresses.position(|address| address == primary.as_ref());
+                drop(state);
+                shared.route_changes.notify_waiters();
+            }
+        }
+        Error::Timeout { .. } | Error::Unavailable(_) | Error::Unknown(_) => {
+            shared.primary_requests.notify_one();
+        }
+        _ => {}
+    }
+}
+
+impl Client {
+    /// Commits on the primary, and returns the LSN once it is durable. Later queries of `session` see
+    /// the commit. Until the client's `timeout`, it is resent with the same id after a failover or a
+    /// lost connection.
+    ///
+    /// Dropping the future leaves the outcome open, as [`Error::Unknown`] does.
+    ///
+    /// # Errors
+    ///
+    /// | Error | Outcome |
+    /// |---|---|
+    /// | [`Error::Conflict`] | A check failed. This id never commits |
+    /// | [`Error::Unknown`] | Open. Pass the same `commit` again |
+    /// | [`Error::Expired`] | Open, and the id is too old to settle. Read the data |
+    /// | Any other | No attempt of this `commit` has committed, or will. It may be passed again |
+    pub async fn commit(&self, session: &Session, commit: &mut Commit) -> Result<Lsn> {
+        self.commit_until(session, commit, compute_deadline(self.shared.options.timeout)).await
+    }
+
+    /// As [`Self::commit`], with `deadline` instead of the client's `timeout`.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::commit`].
+    pub async fn commit_until(
+        &self,
+        session: &Session,
+        commit: &mut Commit,
+        deadline: Deadline,
+    ) -> Result<Lsn> {
+        let result = commit.send_attempts(&self.shared, deadline).await;
+        match result {
+            Ok(lsn) | Err(Error::Conflict { lsn, .. }) => session.advance_token(lsn),
+            Err(Error::Unknown(_) | Error::Expired(_)) => {}
+            Err(error) if commit.may_have_committed => {
+                return Err(Error::Unknown(format!(
+                    "an attempt may have committed, so resend the same id; the last error was: {error}"
+                )));
+            }
+            Err(_) => {}
+        }
+        result
+    }
+}

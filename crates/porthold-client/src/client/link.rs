@@ -1,0 +1,320 @@
+//! The task of one node: its connections, batches, heartbeats and deadlines.
+//!
+//! The connections to a node fail together, so a request need not record which one carries it.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use porthold_core::{Error, Result};
+use porthold_net::{LazyTimer, Stream};
+use porthold_protocol::resp::{RespBuffer, SliceSpan};
+use porthold_routing::Liveness;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
+
+use super::call::{describe_no_reply, put_tag};
+use super::handshake::Handshake;
+use super::socket::{RETAINED_BYTES, Socket};
+use super::state::{Caller, Response, Shared, State};
+
+/// A batch of this many requests is never held. With fewer unanswered, none is.
+pub(super) const TARGET_BATCH_REQUESTS: usize = 16;
+const MAX_CONNECTIONS: usize = 16;
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// Lets the node's own `TIMEOUT` arrive, which names the cause and proves that a commit did not run.
+const REPLY_GRACE: Duration = Duration::from_millis(50);
+/// A node answers by the deadline, so a reply that is this late is lost, and its connection is broken.
+const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// For a node that owes replies or is not ready.
+const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// The tags of requests start at 1.
+const PING_TAG: u64 = 0;
+
+/// Keeps node `index` connected.
+pub(super) async fn run_links(shared: Arc<Shared>, index: usize) {
+    loop {
+        if !shared.state.lock().nodes[index].is_member {
+            sleep(IDLE_PING_INTERVAL).await;
+            continue;
+        }
+        let error = match connect_node(&shared, index).await {
+            Ok(handshake) => Link::new(&shared, index, handshake).run_until_failure().await,
+            Err(error) => error,
+        };
+        let delay = {
+            let (endpoints, now) = (&mut shared.state.lock().endpoints, Instant::now());
+            endpoints.record_failure(index, &error, now);
+            endpoints.get_reconnect_delay(index, now)
+        };
+        if matches!(error, Error::Unauthorized(_)) {
+            shared.route_changes.notify_waiters();
+        }
+        sleep(delay).await;
+    }
+}
+
+async fn connect_node(shared: &Shared, index: usize) -> Result<Handshake> {
+    let node = shared.state.lock().nodes[index].identity.clone();
+    let handshake = Handshake::perform(&node.address, &shared.options.credentials).await?;
+    if handshake.node_name != node.name {
+        return Err(Error::Invalid(format!(
+            "{} is the address of {}, not of {}",
+            node.address, handshake.node_name, node.name
+        )));
+    }
+    Ok(handshake)
+}
+
+/// Opens up to `count` more connections to node `index`.
+async fn open_streams(shared: &Shared, index: usize, count: usize) -> Vec<Stream> {
+    let results = futures::future::join_all((0..count).map(|_| connect_node(shared, index))).await;
+    results.into_iter().flatten().map(|handshake| handshake.connection.into_stream()).collect()
+}
+
+/// The open connections to a node. Dropping it fails the requests in flight.
+struct Link<'a> {
+    shared: &'a Shared,
+    index: usize,
+    window: Arc<Semaphore>,
+    sockets: Vec<Socket>,
+    /// The socket that took the last batch.
+    socket_index: usize,
+    /// One for each of the node's workers. Only a busy link opens them all.
+    max_socket_count: usize,
+    opening_streams: Option<BoxFuture<'a, Vec<Stream>>>,
+    batch_sent_at: Instant,
+    batch_timer: LazyTimer,
+    tick: Pin<Box<Sleep>>,
+    ping_sent_at: Instant,
+    is_ping_unanswered: bool,
+    /// What the requests in flight fail with.
+    failure: Error,
+    /// Scratch space.
+    spans: Vec<SliceSpan>,
+    responses: Vec<(u64, Response)>,
+    wakers: Vec<Waker>,
+}
+
+impl<'a> Link<'a> {
+    fn new(shared: &'a Shared, index: usize, handshake: Handshake) -> Self {
+        let (mut state, now) = (shared.state.lock(), Instant::now());
+        state.endpoints.record_progress(index, now);
+        if handshake.is_primary && state.find_reachable_primary().is_none() {
+            state.primary_index = Some(index);
+        }
+        let node = &mut state.nodes[index];
+        (node.is_reachable, node.is_ready) = (true, handshake.is_ready);
+        let window = node.window.clone();
+        drop(state);
+        shared.route_changes.notify_waiters();
+        Self {
+            shared,
+            index,
+            window,
+            sockets: vec![Socket::new(handshake.connection.into_stream())],
+            socket_index: 0,
+            max_socket_count: handshake.worker_count.min(MAX_CONNECTIONS),
+            opening_streams: None,
+            batch_sent_at: now,
+            batch_timer: LazyTimer::default(),
+            tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
+            ping_sent_at: now,
+            is_ping_unanswered: false,
+            failure: Error::Unavailable("the client's runtime has shut down".into()),
+            spans: Vec::new(),
+            responses: Vec::new(),
+            wakers: Vec::new(),
+        }
+    }
+
+    async fn run_until_failure(mut self) -> Error {
+        let error =
+            poll_fn(|context| self.run_turn(context).err().map_or(Poll::Pending, Poll::Ready));
+        let error = error.await;
+        let name = self.shared.state.lock().nodes[self.index].identity.name.clone();
+        self.failure = Error::Unavailable(format!("the connection to {name} failed: {error}"));
+        self.failure.clone()
+    }
+
+    fn run_turn(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let now = Instant::now();
+        if self.tick.poll_unpin(context).is_ready() {
+            self.handle_tick(now)?;
+            context.waker().wake_by_ref();
+        }
+        if let Some(opening_streams) = &mut self.opening_streams
+            && let Poll::Ready(streams) = opening_streams.poll_unpin(context)
+        {
+            self.sockets.extend(streams.into_iter().map(Socket::new));
+            self.opening_streams = None;
+        }
+        for socket in &mut self.sockets {
+            let _ = socket.poll_output(context)?;
+        }
+        self.send_batch(context, now)?;
+        let (mut result, mut has_input) = (Ok(()), false);
+        for socket in &mut self.sockets {
+            let poll = socket.poll_input(context, &mut self.spans, &mut self.responses);
+            if let Poll::Ready(socket_result) = poll {
+                (result, has_input) = (result.and(socket_result), true);
+            }
+        }
+        if has_input {
+            self.deliver_responses();
+            // The next turn reads on. The callers run before it, and add their next steps to its batch.
+            context.waker().wake_by_ref();
+        }
+        result
+    }
+
+    /// Returns the buffer of the next socket that has written all its output, and selects that socket.
+    fn select_output(&mut self) -> Option<&mut Vec<u8>> {
+        let count = self.sockets.len();
+        let mut indexes = (self.socket_index + 1..count).chain(0..=self.socket_index);
+        self.socket_index = indexes.find(|&it| self.sockets[it].get_free_output().is_some())?;
+        self.sockets[self.socket_index].get_free_output()
+    }
+
+    /// Writes the node's batch, unless the node is busy and the batch is small and follows the last
+    /// one closely. A node's cost is in packets and wake-ups: see `journal/client-library.md`.
+    fn send_batch(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
+        let mut guard = self.shared.state.lock();
+        let State { nodes, endpoints, statistics, .. } = &mut *guard;
+        let node = &mut nodes[self.index];
+        node.link_waker.get_or_insert_with(|| context.waker().clone());
+        if node.batch_request_count == 0 {
+            return Ok(());
+        }
+        if self.tick.deadline() > now + TICK_INTERVAL {
+            self.tick.as_mut().reset(now + TICK_INTERVAL);
+        }
+        let sent_count = endpoints.count_attempts(self.index) - node.batch_request_count;
+        let send_at = self.batch_sent_at + self.shared.options.max_batch_delay.min(TICK_INTERVAL);
+        if node.batch_request_count < TARGET_BATCH_REQUESTS
+            && sent_count >= TARGET_BATCH_REQUESTS
+            && self.batch_timer.poll_until(context, send_at.into_std()).is_pending()
+        {
+            return Ok(());
+        }
+        let Some(output) = self.select_output() else { return Ok(()) };
+        std::mem::swap(output, &mut node.batch);
+        node.batch_request_count = 0;
+        statistics.batch_count += 1;
+        drop(guard);
+        self.batch_sent_at = now;
+        let _ = self.sockets[self.socket_index].poll_output(context)?;
+        Ok(())
+    }
+
+    fn deliver_responses(&mut self) {
+        let (index, now, mut permit_count) = (self.index, Instant::now(), 0);
+        let mut state = self.shared.state.lock();
+        state.endpoints.record_progress(index, now);
+        for (tag, response) in self.responses.drain(..) {
+            if tag != PING_TAG {
+                permit_count += state.finish_request(index, tag, response, &mut self.wakers);
+            } else if std::mem::take(&mut self.is_ping_unanswered) {
+                // The latency of a read depends on its misses, so only that of `PING` compares nodes.
+                state.endpoints.record_latency(index, now - self.ping_sent_at, now);
+                state.nodes[index].is_ready =
+                    !matches!(response, Response::Refused(Error::Unavailable(_)));
+            }
+        }
+        let was_reachable = std::mem::replace(&mut state.nodes[index].is_reachable, true);
+        drop(state);
+        self.wakers.drain(..).for_each(Waker::wake);
+        self.window.add_permits(permit_count as usize);
+        if !was_reachable {
+            self.shared.route_changes.notify_waiters();
+        }
+    }
+
+    /// Ends the wait of calls that are overdue or whose node is silent, and sends heartbeats.
+    fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
+        let mut guard = self.shared.state.lock();
+        let State { nodes, endpoints, .. } = &mut *guard;
+        let (node, attempt_count) = (&mut nodes[self.index], endpoints.count_attempts(self.index));
+        let liveness = endpoints.check_silence(self.index, self.is_ping_unanswered, now);
+        let is_silent = liveness != Liveness::Live;
+        let has_become_silent = is_silent && std::mem::take(&mut node.is_reachable);
+        let mut is_broken = liveness == Liveness::Lost;
+        for request in node.requests.values_mut().filter(|request| request.permit_count > 0) {
+            is_broken |= now >= request.deadline + MAX_REPLY_DELAY;
+            if matches!(request.caller, Caller::Waiting(_))
+                && (is_silent || now >= request.deadline + REPLY_GRACE)
+            {
+                let response = Response::Lost(describe_no_reply(&node.identity.name));
+                request.deliver_response(response, &mut self.wakers);
+            }
+        }
+        let is_idle = attempt_count == 0 && node.is_ready && !self.is_ping_unanswered;
+        let ping_interval = match (self.is_ping_unanswered, is_idle) {
+            (true, _) => MAX_REPLY_DELAY,
+            (false, true) => IDLE_PING_INTERVAL,
+            (false, false) => BUSY_PING_INTERVAL,
+        };
+        let is_ping_due = now >= self.ping_sent_at + ping_interval;
+        if is_ping_due && is_idle {
+            node.batch.shrink_to(RETAINED_BYTES);
+            node.requests.shrink_to(TARGET_BATCH_REQUESTS);
+        }
+        drop(guard);
+        self.wakers.drain(..).for_each(Waker::wake);
+        if has_become_silent {
+            self.shared.route_changes.notify_waiters();
+        }
+        if is_broken {
+            return Err(io::Error::other("a reply is overdue"));
+        }
+        if is_ping_due {
+            self.send_ping(now);
+            self.sockets.iter_mut().for_each(Socket::shrink_buffers);
+            let missing_count = self.max_socket_count.saturating_sub(self.sockets.len());
+            if attempt_count >= TARGET_BATCH_REQUESTS && missing_count > 0 {
+                let open = || open_streams(self.shared, self.index, missing_count).boxed();
+                self.opening_streams.get_or_insert_with(open);
+            }
+        }
+        self.tick.as_mut().reset(match is_idle && !is_ping_due {
+            true => self.ping_sent_at + IDLE_PING_INTERVAL,
+            false => now + TICK_INTERVAL,
+        });
+        Ok(())
+    }
+
+    fn send_ping(&mut self, now: Instant) {
+        let mut ping = Vec::new();
+        put_tag(&mut ping, PING_TAG, 1);
+        ping.put_bulk(b"PING");
+        self.sockets[self.socket_index].append_output(&ping);
+        (self.ping_sent_at, self.is_ping_unanswered) = (now, true);
+    }
+}
+
+impl Drop for Link<'_> {
+    fn drop(&mut self) {
+        let mut guard = self.shared.state.lock();
+        let State { nodes, endpoints, .. } = &mut *guard;
+        let (node, mut permit_count) = (&mut nodes[self.index], 0);
+        (node.is_reachable, node.link_waker) = (false, None);
+        (node.batch, node.batch_request_count) = (Vec::new(), 0);
+        node.requests.retain(|_, request| {
+            if request.permit_count > 0 {
+                permit_count += std::mem::take(&mut request.permit_count);
+                endpoints.finish_attempt(self.index);
+                request.deliver_response(Response::Lost(self.failure.clone()), &mut self.wakers);
+            }
+            !matches!(request.caller, Caller::Gone)
+        });
+        drop(guard);
+        self.shared.route_changes.notify_waiters();
+        self.window.add_permits(permit_count as usize);
+        self.wakers.drain(..).for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,203 @@
+//! The client library for applications: queries and commits on a cluster's client ports.
+//!
+//! A call encodes its request into its node's batch and waits. One task for each node (`link`) writes
+//! the batches, delivers the replies and enforces every deadline. Retries run in the caller's future,
+//! so dropping that future ends them.
+
+mod call;
+mod commit;
+mod discovery;
+mod handshake;
+mod link;
+mod query;
+mod socket;
+mod state;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use porthold_config::ClusterConfig;
+#[cfg(doc)]
+use porthold_core::Error;
+use porthold_core::Result;
+use porthold_net::Credentials;
+use tokio::time::Instant;
+use tokio_util::sync::DropGuard;
+
+pub use commit::Commit;
+pub use query::{PageSlice, Pages, Query, Session, Slice};
+use state::Shared;
+
+/// The settings of a [`Client`].
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The token, and the certificate authority if the cluster uses TLS. The default has neither.
+    pub credentials: Credentials,
+    /// The time limit of a whole query or commit, with its retries. The default is 1 s.
+    pub timeout: Duration,
+    /// How long to wait for the first connection. The default is 10 s.
+    pub connect_timeout: Duration,
+    /// How long a busy client may hold a request, so that more share its packet. A node with fewer
+    /// than 16 unanswered requests gets each one at once. The default is 100 us.
+    pub max_batch_delay: Duration,
+    /// Whether to use every compute that the cluster lists, at the address that it lists. Turn it off
+    /// to use only the nodes passed to [`Client::with_nodes`], for example through proxies.
+    pub discovers_nodes: bool,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            credentials: Credentials::default(),
+            timeout: Duration::from_secs(1),
+            connect_timeout: Duration::from_secs(10),
+            max_batch_delay: Duration::from_micros(100),
+            discovers_nodes: true,
+        }
+    }
+}
+
+/// A compute's name in the cluster file, and the address of its client port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeAddress {
+    /// Such as `replica-0`.
+    pub name: String,
+    /// `host:port`, or the path of a Unix socket.
+    pub address: String,
+}
+
+/// What a client knows of a compute.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeStatus {
+    /// The compute.
+    pub node: NodeAddress,
+    /// Whether commits go there.
+    pub is_primary: bool,
+    /// Whether it is connected and answers `PING` with `PONG`.
+    pub is_ready: bool,
+}
+
+/// Counts since a client was created. Heartbeats are not counted as requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientStatistics {
+    /// Requests sent, retries included.
+    pub request_count: u64,
+    /// Batches of requests written to a connection.
+    pub batch_count: u64,
+    /// Attempts that followed a failed one.
+    pub retry_count: u64,
+    /// Replies that no call waited for: late ones, duplicates, and those of cancelled calls.
+    pub discarded_reply_count: u64,
+}
+
+/// A multiplexing client of a cluster. See the [crate's example](crate).
+///
+/// It is `Send` and `Sync`, and clones share its connections, which close when the last clone is
+/// dropped. It is fastest with one instance for each thread, on a current-thread runtime. Its tasks
+/// run on the Tokio runtime that created it.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    _shutdown_guard: Arc<DropGuard>,
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Client").field("nodes", &self.list_nodes()).finish()
+    }
+}
+
+impl Client {
+    /// Connects to the cluster that `cluster_file` describes. The credentials that the file names
+    /// are used unless `options` has a token.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if a file is missing or malformed. Otherwise as [`Self::wait_until_connected`].
+    pub async fn open(cluster_file: impl AsRef<Path>, mut options: ClientOptions) -> Result<Self> {
+        let config = ClusterConfig::load(cluster_file.as_ref())?;
+        if options.credentials.get_token().is_none() {
+            options.credentials = Credentials::load_for_client(&config, cluster_file.as_ref())?;
+        }
+        let computes = config.nodes.into_iter().filter(|node| node.role.is_compute());
+        let nodes = computes.map(|node| NodeAddress { name: node.name, address: node.address });
+        let client = Self::with_nodes(nodes, options);
+        client.wait_until_connected().await.map(|()| client)
+    }
+
+    /// Connects to the cluster that has a client port at any of `seed_addresses`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if `seed_addresses` is empty. Otherwise as [`Self::wait_until_connected`].
+    pub async fn connect(
+        seed_addresses: &[impl AsRef<str> + Sync],
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let nodes = discovery::ask_seeds(seed_addresses, &options).await?;
+        let client = Self::with_nodes(nodes, options);
+        client.wait_until_connected().await.map(|()| client)
+    }
+
+    /// Creates a client of `nodes`, which connects in the background. Calls wait for that.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    pub fn with_nodes(
+        nodes: impl IntoIterator<Item = NodeAddress>,
+        options: ClientOptions,
+    ) -> Self {
+        let shared = Arc::new(Shared::new(options));
+        for node in nodes {
+            shared.add_node(&mut shared.state.lock(), node, true);
+        }
+        shared.spawn_task(discovery::run_discovery(shared.clone()));
+        Self { _shutdown_guard: Arc::new(shared.shutdown.clone().drop_guard()), shared }
+    }
+
+    /// Waits until any node is connected. Cancel safe.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unauthorized`] if the token is refused, and [`Error::Unavailable`], with the failure
+    /// of each node, after `connect_timeout`.
+    pub async fn wait_until_connected(&self) -> Result<()> {
+        let deadline = compute_deadline(self.shared.options.connect_timeout);
+        loop {
+            let change = self.shared.route_changes.notified();
+            if let Some(result) = self.shared.state.lock().check_connected(deadline) {
+                return result;
+            }
+            let _ = tokio::time::timeout_at(deadline, change).await;
+        }
+    }
+
+    /// Lists the known computes. A node keeps its index for the life of the client, and those passed
+    /// to [`Self::with_nodes`] come first, in their order.
+    pub fn list_nodes(&self) -> Vec<NodeStatus> {
+        let state = self.shared.state.lock();
+        let describe_node = |(index, node): (usize, &state::Node)| NodeStatus {
+            node: node.identity.clone(),
+            is_primary: state.primary_index == Some(index),
+            is_ready: node.is_ready && node.is_reachable,
+        };
+        state.nodes.iter().enumerate().map(describe_node).collect()
+    }
+
+    /// Returns the index in [`Self::list_nodes`] of the node to which commits go, if one is known.
+    pub fn get_primary_index(&self) -> Option<usize> {
+        self.shared.state.lock().primary_index
+    }
+
+    /// Returns the client's counters.
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.shared.state.lock().statistics
+    }
+}
+
+/// Returns the instant `timeout` from now. A timeout of over a year counts as a year.
+fn compute_deadline(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(Duration::from_secs(365 * 24 * 3600))
+}

@@ -1,0 +1,102 @@
+//! One connection's buffers.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use porthold_net::Stream;
+use porthold_protocol::resp::{
+    Reply, SliceSpan, TaggedBody, TaggedReply, parse_error, parse_tagged_reply,
+};
+use tokio::io::AsyncWrite;
+use tokio_util::io::poll_read_buf;
+
+use super::Pages;
+use super::state::Response;
+
+const READ_BYTES: usize = 32 << 10;
+/// What an idle buffer keeps of its capacity.
+pub(super) const RETAINED_BYTES: usize = 2 * READ_BYTES;
+/// Twice the longest reply that a port sends.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+
+pub(super) struct Socket {
+    stream: Stream,
+    /// The start of an incomplete reply.
+    input: Vec<u8>,
+    output: Vec<u8>,
+    /// The length of the start of `output` that the stream has accepted.
+    written_bytes: usize,
+}
+
+impl Socket {
+    pub fn new(stream: Stream) -> Self {
+        Self { stream, input: Vec::new(), output: Vec::new(), written_bytes: 0 }
+    }
+
+    /// Returns the buffer for the next write, unless the last one is unfinished.
+    pub fn get_free_output(&mut self) -> Option<&mut Vec<u8>> {
+        self.output.is_empty().then_some(&mut self.output)
+    }
+
+    pub fn append_output(&mut self, bytes: &[u8]) {
+        self.output.extend_from_slice(bytes);
+    }
+
+    pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.written_bytes < self.output.len() {
+            let rest = &self.output[self.written_bytes..];
+            match ready!(Pin::new(&mut self.stream).poll_write(context, rest))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                length => self.written_bytes += length,
+            }
+        }
+        self.output.clear();
+        self.written_bytes = 0;
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    /// Reads once, and appends the complete replies to `responses`, with their tags. `spans` is scratch space.
+    pub fn poll_input(
+        &mut self,
+        context: &mut Context<'_>,
+        spans: &mut Vec<SliceSpan>,
+        responses: &mut Vec<(u64, Response)>,
+    ) -> Poll<io::Result<()>> {
+        self.input.reserve(READ_BYTES);
+        if ready!(poll_read_buf(Pin::new(&mut self.stream), context, &mut self.input))? == 0 {
+            return Poll::Ready(Err(io::Error::other("the node closed it")));
+        }
+        let mut rest = &self.input[..];
+        while let Some((reply, length)) =
+            parse_tagged_reply(rest, spans).map_err(io::Error::other)?
+        {
+            let bytes;
+            (bytes, rest) = rest.split_at(length);
+            let (tag, body) = match reply {
+                TaggedReply::Tagged(tag, body) => (tag, body),
+                TaggedReply::Closing(text) => return Poll::Ready(Err(io::Error::other(text))),
+            };
+            let response = match body {
+                TaggedBody::Read(lsn) => Response::Pages(Pages::new(lsn, bytes, spans)),
+                TaggedBody::Other(Reply::Integer(value @ 0..)) => Response::Integer(value as u64),
+                TaggedBody::Other(Reply::Error(text)) => Response::Refused(parse_error(text)),
+                TaggedBody::Other(_) => Response::Encoded(bytes.into()),
+            };
+            responses.push((tag, response));
+        }
+        if rest.len() > MAX_REPLY_BYTES {
+            let text = format!("a reply exceeds {MAX_REPLY_BYTES} bytes");
+            return Poll::Ready(Err(io::Error::other(text)));
+        }
+        self.input.drain(..self.input.len() - rest.len());
+        Poll::Ready(Ok(()))
+    }
+
+    /// Frees the memory that a large request or reply left behind.
+    pub fn shrink_buffers(&mut self) {
+        for buffer in [&mut self.input, &mut self.output].into_iter().filter(|it| it.is_empty()) {
+            buffer.shrink_to(RETAINED_BYTES);
+        }
+    }
+}

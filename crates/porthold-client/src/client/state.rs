@@ -1,0 +1,193 @@
+//! What the calls and the tasks of one client share, behind one lock.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::task::Waker;
+
+use parking_lot::Mutex;
+use porthold_core::{Error, Result};
+use porthold_routing::EndpointSet;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::{ClientOptions, ClientStatistics, NodeAddress, Pages, link};
+
+/// The permits of each node. An unanswered request holds one, and another for each 16 KiB.
+pub(super) const WINDOW_PERMITS: u32 = 4096;
+
+pub(super) struct Shared {
+    pub options: ClientOptions,
+    pub state: Mutex<State>,
+    /// Notifies all waiters when a node's reachability or the primary changes.
+    pub route_changes: Notify,
+    /// Asks the discovery task to look for the primary.
+    pub primary_requests: Notify,
+    pub shutdown: CancellationToken,
+    runtime: Handle,
+}
+
+pub(super) struct State {
+    /// Has the same indexes as `nodes`.
+    pub endpoints: EndpointSet,
+    pub nodes: Vec<Node>,
+    pub primary_index: Option<usize>,
+    /// The latest deadline of a commit that has waited for a primary.
+    pub primary_deadline: Instant,
+    pub statistics: ClientStatistics,
+}
+
+pub(super) struct Node {
+    pub identity: NodeAddress,
+    /// Whether the client was created with it.
+    pub is_initial: bool,
+    /// False for a discovered node that is unreachable and no longer listed. It is not connected again.
+    pub is_member: bool,
+    /// Whether it is connected and not silent.
+    pub is_reachable: bool,
+    /// Whether it answered the last `PING` with `PONG`.
+    pub is_ready: bool,
+    pub window: Arc<Semaphore>,
+    /// By tag. No tag is used twice, so a late or duplicate reply cannot match another request.
+    pub requests: FxHashMap<u64, Request>,
+    /// The encoded requests that no connection has taken yet, and their number.
+    pub batch: Vec<u8>,
+    pub batch_request_count: usize,
+    /// Set while the node's link waits for `batch` to grow.
+    pub link_waker: Option<Waker>,
+}
+
+/// A request, until its node has answered and its caller has left.
+pub(super) struct Request {
+    pub deadline: Instant,
+    /// Its part of the node's window, or 0 once it is answered or its connection has ended.
+    pub permit_count: u32,
+    pub caller: Caller,
+}
+
+pub(super) enum Caller {
+    Waiting(Option<Waker>),
+    Ready(Response),
+    Gone,
+}
+
+/// The result of one attempt.
+pub(super) enum Response {
+    Pages(Pages),
+    Integer(u64),
+    /// An error reply.
+    Refused(Error),
+    /// Any other reply, with its tag.
+    Encoded(Box<[u8]>),
+    /// No reply came. The node may have executed the request, or may still do so.
+    Lost(Error),
+}
+
+impl Shared {
+    pub fn new(options: ClientOptions) -> Self {
+        let state = State {
+            endpoints: EndpointSet::new([""; 0], rand::random()),
+            nodes: Vec::new(),
+            primary_index: None,
+            primary_deadline: Instant::now(),
+            statistics: ClientStatistics::default(),
+        };
+        Self {
+            options,
+            state: Mutex::new(state),
+            route_changes: Notify::new(),
+            primary_requests: Notify::new(),
+            shutdown: CancellationToken::new(),
+            runtime: Handle::current(),
+        }
+    }
+
+    /// Runs `task` until the client is dropped.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Starts to connect to a new node, and returns its index.
+    pub fn add_node(
+        self: &Arc<Self>,
+        state: &mut State,
+        identity: NodeAddress,
+        is_initial: bool,
+    ) -> usize {
+        let index = state.endpoints.add_endpoint(&identity.name);
+        state.nodes.push(Node {
+            identity,
+            is_initial,
+            is_member: true,
+            is_reachable: false,
+            is_ready: false,
+            window: Arc::new(Semaphore::new(WINDOW_PERMITS as usize)),
+            requests: FxHashMap::default(),
+            batch: Vec::new(),
+            batch_request_count: 0,
+            link_waker: None,
+        });
+        self.spawn_task(link::run_links(self.clone(), index));
+        index
+    }
+}
+
+impl State {
+    /// Returns the result of waiting for a first connection, or `None` to keep waiting.
+    pub fn check_connected(&self, deadline: Instant) -> Option<Result<()>> {
+        if self.nodes.iter().any(|node| node.is_reachable) {
+            return Some(Ok(()));
+        }
+        let mut failures = (0..self.nodes.len()).filter_map(|it| self.endpoints.get_failure(it));
+        let refusal = failures.find(|error| matches!(error, Error::Unauthorized(_))).cloned();
+        let is_expired = Instant::now() >= deadline;
+        refusal.or_else(|| is_expired.then(|| self.describe_unreachable("compute"))).map(Err)
+    }
+
+    pub fn describe_unreachable(&self, role: &str) -> Error {
+        let failures = self.endpoints.describe_failures().map(|text| format!(": {text}"));
+        Error::Unavailable(format!("no {role} is reachable{}", failures.unwrap_or_default()))
+    }
+
+    pub fn find_reachable_primary(&self) -> Option<usize> {
+        self.primary_index.filter(|&index| self.nodes[index].is_reachable)
+    }
+
+    /// Ends the request with `tag` on node `index`, and returns the permits that it held.
+    #[inline]
+    pub fn finish_request(
+        &mut self,
+        index: usize,
+        tag: u64,
+        response: Response,
+        wakers: &mut Vec<Waker>,
+    ) -> u32 {
+        let (mut permit_count, mut is_delivered) = (0, false);
+        if let Entry::Occupied(mut entry) = self.nodes[index].requests.entry(tag) {
+            let request = entry.get_mut();
+            permit_count = std::mem::take(&mut request.permit_count);
+            is_delivered = request.deliver_response(response, wakers);
+            if matches!(request.caller, Caller::Gone) {
+                entry.remove();
+            }
+        }
+        if permit_count > 0 {
+            self.endpoints.finish_attempt(index);
+        }
+        self.statistics.discarded_reply_count += u64::from(!is_delivered);
+        permit_count
+    }
+}
+
+impl Request {
+    /// Passes `response` to the caller, and returns whether it was waiting for one.
+    #[inline]
+    pub fn deliver_response(&mut self, response: Response, wakers: &mut Vec<Waker>) -> bool {
+        let Caller::Waiting(waker) = &mut self.caller else { return false };
+        wakers.extend(waker.take());
+        self.caller = Caller::Ready(response);
+        true
+    }
+}
