@@ -57,6 +57,9 @@ pub struct Metrics {
     pub roles: BTreeMap<String, Counters>,
     pub seconds: BTreeMap<u64, SecondMetrics>,
     pub replica_max_rss_bytes: u64,
+    /// This process's CPU time after the warm-up, and its total at the last sample.
+    pub measured_cpu_seconds: f64,
+    pub sampled_cpu_seconds: f64,
     pub warmup_us: u64,
     /// The scenario time of the last sample.
     pub sampled_us: u64,
@@ -76,6 +79,11 @@ impl Metrics {
         let mut second =
             (scenario_us > start_us).then(|| self.seconds.entry(start_us / 1_000_000).or_default());
         let is_measured = second.is_some() && start_us >= self.warmup_us;
+        let cpu_seconds = measure_cpu_seconds();
+        if is_measured {
+            self.measured_cpu_seconds += cpu_seconds - self.sampled_cpu_seconds;
+        }
+        self.sampled_cpu_seconds = cpu_seconds;
         reports.retain(|report| report.lsn.is_some());
         let find_max_lsn = |role| {
             reports
@@ -136,6 +144,12 @@ impl Metrics {
             (node.process.counters, node.gauges) = (counters, gauges);
         }
     }
+}
+
+/// Returns the CPU time of this process.
+pub fn measure_cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 #[cfg(test)]

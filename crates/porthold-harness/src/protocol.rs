@@ -1,9 +1,10 @@
 //! The commands that the benchmark sends, and the decoding of their replies.
 
-use porthold_core::PAGE_SIZE;
+use porthold_client::Commit;
+use porthold_core::{Lsn, PAGE_SIZE, PageId};
 use porthold_protocol::resp::{Reply, RespBuffer};
 
-use crate::history::{CommitRecord, Failure, SliceRecord};
+use crate::history::{CommitOutcome, CommitRecord, Failure, SliceRecord};
 use crate::layout::{CommitKind, SLICE_BYTES, compute_entry_offset};
 
 /// Wider steps are sent as several consecutive reads at the same LSN.
@@ -102,6 +103,23 @@ pub fn encode_commit(
         output.put_bulk_number(compute_entry_offset(commit.number.locate_entry(page, page_count)));
         output.put_bulk(&commit.number.generate_entry(page));
     }
+}
+
+/// Returns the commit that [`encode_commit`] encodes, for the client library.
+pub fn build_commit(record: &CommitRecord, page_count: u64) -> Commit {
+    let (number, since) = (record.number, Some(Lsn(record.since_lsn)));
+    let mut commit = match record.outcome {
+        CommitOutcome::Rejected => Commit::with_id(number.0.to_string(), since),
+        _ => Commit::resume(number.0.to_string(), since),
+    };
+    if number.get_kind() == CommitKind::Payment {
+        commit = commit.check_minimum(PageId(record.pages[0]), 0, i64::MIN);
+    }
+    record.pages.iter().fold(commit, |commit, &page| {
+        let offset = compute_entry_offset(number.locate_entry(page, page_count));
+        let commit = commit.add_i64(PageId(page), 0, 1);
+        commit.write_bytes(PageId(page), offset, &number.generate_entry(page))
+    })
 }
 
 /// Returns the kind of an error reply.

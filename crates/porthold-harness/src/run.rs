@@ -19,7 +19,7 @@ use crate::history::{CommitRecord, HistoryWriter, QueryRecord};
 use crate::history_directory::HistoryDirectory;
 use crate::layout::create_filler;
 use crate::load::{Load, LoadContext, LoadPlan, LoadState, Share, list_computes};
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, measure_cpu_seconds};
 use crate::progress::ProgressLine;
 use crate::protocol::classify_error;
 use crate::read_back::{ReadBack, read_back_pages, select_pages};
@@ -82,6 +82,8 @@ pub struct Observations {
     pub error_examples: Vec<String>,
     pub load_thread_count: usize,
     pub load_cpu_seconds: f64,
+    pub requests_per_write: Option<f64>,
+    pub share_count: usize,
     pub notes: Vec<String>,
 }
 
@@ -233,6 +235,7 @@ impl Bench {
                 self.run_clock(scenario, &active, &intervals, run_number, kind).await;
             self.progress.show_stage("settling open commits");
             observations.error_examples = active.finish().await?;
+            observations.requests_per_write = state.compute_requests_per_write();
             Ok(observations)
         };
         let (mut observations, _) = tokio::try_join!(run_load, serve_followers)?;
@@ -310,6 +313,8 @@ impl Bench {
             error_examples: Vec::new(),
             load_thread_count: active.thread_count,
             load_cpu_seconds,
+            requests_per_write: None,
+            share_count: self.share.count,
             notes,
         }
     }
@@ -382,10 +387,4 @@ impl Bench {
 pub async fn read_end_lsn(cluster: &Cluster) -> Result<u64> {
     let writer = cluster.find_primary().await?;
     Ok(cluster.get_node_status(&writer).await.lsn.unwrap_or_default().0)
-}
-
-/// Returns the CPU time of this process.
-fn measure_cpu_seconds() -> f64 {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

@@ -8,7 +8,7 @@ use porthold_protocol::resp::Reply;
 use rand::Rng;
 use smallvec::SmallVec;
 
-use super::connections::{ConnectionPool, OperationKey};
+use super::connections::{ConnectionPool, OperationKey, Purpose};
 use super::settling::SettlingQueue;
 use super::worker::{Worker, compute_backoff_us, prepare_command};
 use crate::history::{CommitOutcome, CommitRecord, Failure, Timing};
@@ -24,8 +24,8 @@ const MIN_SETTLE_TIMEOUT_US: u64 = 1_000_000;
 
 pub(super) struct Commit {
     /// Its outcome is `Unsettled` once any attempt may have committed, and `Rejected` before.
-    record: CommitRecord,
-    session_index: usize,
+    pub record: CommitRecord,
+    pub session_index: usize,
     due_us: u64,
     last_failure: Failure,
     retry_count: u32,
@@ -71,18 +71,20 @@ impl WriterRouter {
         compute_count: usize,
         now_us: u64,
     ) -> Option<usize> {
-        let is_connected = pool.is_connected(self.writer_index);
+        let is_connected = pool.is_connected(Purpose::Commits, self.writer_index);
         if (self.health != WriterHealth::Accepting || !is_connected) && now_us >= self.next_probe_us
         {
             self.next_probe_us = now_us + PROBE_INTERVAL_US;
-            if let Some(index) =
-                self.redirect_index.take().filter(|&index| pool.is_connected(index))
+            if let Some(index) = self
+                .redirect_index
+                .take()
+                .filter(|&index| pool.is_connected(Purpose::Commits, index))
             {
                 return Some(index);
             }
             self.probe_index = (1..=compute_count)
                 .map(|step| (self.probe_index + step) % compute_count)
-                .find(|&index| pool.is_connected(index))?;
+                .find(|&index| pool.is_connected(Purpose::Commits, index))?;
             return Some(self.probe_index);
         }
         (is_connected && self.health != WriterHealth::Refusing).then_some(self.writer_index)
@@ -190,18 +192,22 @@ impl Worker {
     }
 
     fn try_send_commit(&mut self, key: usize, now_us: u64) -> bool {
-        let compute_count = self.state.computes.len();
-        let Some(compute_index) = self.router.route_commit(&self.pool, compute_count, now_us)
-        else {
-            return false;
-        };
         let commit = &self.commits[key];
         let deadline_us = match commit.record.timing.failure {
             None => commit.due_us + self.timeout_us,
             Some(_) => now_us + self.timeout_us.max(MIN_SETTLE_TIMEOUT_US),
         };
+        if let Some(library) = self.library.clone() {
+            self.spawn_commit(library, key, deadline_us);
+            return true;
+        }
+        let compute_count = self.state.computes.len();
+        let Some(compute_index) = self.router.route_commit(&self.pool, compute_count, now_us)
+        else {
+            return false;
+        };
         let (timeout_ms, pending) = prepare_command(OperationKey::Commit(key), now_us, deadline_us);
-        self.pool.send_command(compute_index, pending, |output| {
+        self.pool.send_command(Purpose::Commits, compute_index, pending, |output| {
             encode_commit(output, &commit.record, self.state.page_count, timeout_ms);
         });
         true
@@ -222,10 +228,8 @@ impl Worker {
         let message = if let Reply::Error(message) = reply { message } else { "UNKNOWN reply" };
         self.state.error_examples.record_error(message);
         match classify_error(message) {
-            // This attempt did not run, and every later one would get the same reply.
             Failure::Unknown if message.starts_with("EXPIRED ") => {
-                self.report_to_session(key, Some(Failure::Unknown), now_us);
-                self.record_commit(key, now_us);
+                self.handle_expired_id(key, now_us);
             }
             Failure::Unknown => self.handle_open_outcome(key, Failure::Unknown, now_us),
             failure @ (Failure::ReadOnly | Failure::Loading) => {
@@ -247,7 +251,13 @@ impl Worker {
         }
     }
 
-    fn handle_acknowledgement(&mut self, key: usize, lsn: u64, now_us: u64) {
+    /// The last attempt did not run, and every later one would get `EXPIRED` too.
+    pub(super) fn handle_expired_id(&mut self, key: usize, now_us: u64) {
+        self.report_to_session(key, Some(Failure::Unknown), now_us);
+        self.record_commit(key, now_us);
+    }
+
+    pub(super) fn handle_acknowledgement(&mut self, key: usize, lsn: u64, now_us: u64) {
         let commit = &mut self.commits[key];
         if std::mem::take(&mut commit.is_reply_lost) {
             commit.record.discarded_lsn = Some(lsn);
@@ -287,7 +297,7 @@ impl Worker {
 
     /// Counts the commit as failed. An error rejects only its own attempt, so an outcome that an
     /// earlier attempt left open stays open, and the id is resent until it gets an LSN.
-    fn fail_commit(&mut self, key: usize, failure: Failure, now_us: u64) {
+    pub(super) fn fail_commit(&mut self, key: usize, failure: Failure, now_us: u64) {
         self.report_to_session(key, Some(failure), now_us);
         if self.commits[key].record.outcome == CommitOutcome::Unsettled {
             self.commits[key].retry_count += 1;

@@ -29,8 +29,15 @@ pub enum OperationKey {
     Commit(usize),
 }
 
+/// What a connection carries. With `shared_connections`, both name the same connections.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Commits,
+    Queries,
+}
+
 struct Connection {
-    compute_index: usize,
+    group_index: usize,
     /// The socket and the waker of the task that reads it, while connected.
     socket: Option<(Stream, Waker)>,
     /// Bytes that the socket has not accepted yet.
@@ -38,8 +45,9 @@ struct Connection {
     pending: VecDeque<Pending>,
 }
 
+/// The connections to one compute for one purpose.
 #[derive(Default)]
-struct ComputeConnections {
+struct ConnectionGroup {
     open: Vec<usize>,
     /// In least recently used order, so that the load spreads over all connections.
     idle: VecDeque<usize>,
@@ -48,21 +56,30 @@ struct ComputeConnections {
 
 pub struct ConnectionPool {
     connections: Vec<Connection>,
-    computes: Vec<ComputeConnections>,
+    groups: Vec<ConnectionGroup>,
+    compute_count: usize,
 }
 
 impl ConnectionPool {
-    pub fn new(connection_counts: &[usize]) -> Self {
+    /// `connection_counts` is as in [`ThreadPlan`](super::plan::ThreadPlan).
+    pub fn new(connection_counts: &[usize], compute_count: usize) -> Self {
         let connections = (connection_counts.iter().enumerate())
-            .flat_map(|(compute_index, &count)| std::iter::repeat_n(compute_index, count))
-            .map(|compute_index| Connection {
-                compute_index,
+            .flat_map(|(group_index, &count)| std::iter::repeat_n(group_index, count))
+            .map(|group_index| Connection {
+                group_index,
                 socket: None,
                 output: Vec::new(),
                 pending: VecDeque::new(),
             });
-        let computes = connection_counts.iter().map(|_| ComputeConnections::default());
-        Self { connections: connections.collect(), computes: computes.collect() }
+        let groups = connection_counts.iter().map(|_| ConnectionGroup::default());
+        Self { connections: connections.collect(), groups: groups.collect(), compute_count }
+    }
+
+    fn locate_group(&self, purpose: Purpose, compute_index: usize) -> usize {
+        match purpose {
+            Purpose::Commits => compute_index,
+            Purpose::Queries => self.groups.len() - self.compute_count + compute_index,
+        }
     }
 
     pub fn count_connections(&self) -> usize {
@@ -70,24 +87,23 @@ impl ConnectionPool {
     }
 
     pub fn get_compute_index(&self, connection_index: usize) -> usize {
-        self.connections[connection_index].compute_index
+        self.connections[connection_index].group_index % self.compute_count
     }
 
     pub fn is_fully_connected(&self) -> bool {
-        self.computes.iter().map(|compute| compute.open.len()).sum::<usize>()
-            == self.connections.len()
+        self.groups.iter().map(|group| group.open.len()).sum::<usize>() == self.connections.len()
     }
 
-    pub fn is_connected(&self, compute_index: usize) -> bool {
-        !self.computes[compute_index].open.is_empty()
+    pub fn is_connected(&self, purpose: Purpose, compute_index: usize) -> bool {
+        !self.groups[self.locate_group(purpose, compute_index)].open.is_empty()
     }
 
     pub fn attach_socket(&mut self, connection_index: usize, stream: Stream, waker: Waker) {
         let connection = &mut self.connections[connection_index];
         connection.socket = Some((stream, waker));
-        let compute = &mut self.computes[connection.compute_index];
-        compute.open.push(connection_index);
-        compute.idle.push_back(connection_index);
+        let group = &mut self.groups[connection.group_index];
+        group.open.push(connection_index);
+        group.idle.push_back(connection_index);
     }
 
     /// Closes a connection, wakes its task and returns its unanswered commands.
@@ -97,23 +113,25 @@ impl ConnectionPool {
             waker.wake();
         }
         connection.output.clear();
-        let compute = &mut self.computes[connection.compute_index];
-        compute.open.retain(|&index| index != connection_index);
-        compute.idle.retain(|&index| index != connection_index);
+        let group = &mut self.groups[connection.group_index];
+        group.open.retain(|&index| index != connection_index);
+        group.idle.retain(|&index| index != connection_index);
         std::mem::take(&mut connection.pending)
     }
 
     /// Sends the command that `encode_command` writes to a connected compute.
     pub fn send_command(
         &mut self,
+        purpose: Purpose,
         compute_index: usize,
         pending: Pending,
         encode_command: impl FnOnce(&mut Vec<u8>),
     ) {
-        let compute = &mut self.computes[compute_index];
-        let connection_index = compute.idle.pop_front().unwrap_or_else(|| {
-            compute.next_pipelined = (compute.next_pipelined + 1) % compute.open.len();
-            compute.open[compute.next_pipelined]
+        let group_index = self.locate_group(purpose, compute_index);
+        let group = &mut self.groups[group_index];
+        let connection_index = group.idle.pop_front().unwrap_or_else(|| {
+            group.next_pipelined = (group.next_pipelined + 1) % group.open.len();
+            group.open[group.next_pipelined]
         });
         let connection = &mut self.connections[connection_index];
         connection.pending.push_back(pending);
@@ -154,7 +172,7 @@ impl ConnectionPool {
         match connection.pending.front_mut() {
             // A connection that delivers replies is slow, not unresponsive.
             Some(next) => next.expiry_us = next.expiry_us.max(now_us + REPLY_GRACE_US),
-            None => self.computes[connection.compute_index].idle.push_back(connection_index),
+            None => self.groups[connection.group_index].idle.push_back(connection_index),
         }
         Some(pending.key)
     }

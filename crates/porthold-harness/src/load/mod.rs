@@ -6,6 +6,7 @@
 mod commits;
 mod connections;
 mod file_table;
+mod library;
 mod plan;
 mod queries;
 mod settling;
@@ -21,8 +22,11 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use porthold_client::ClientStatistics;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::Credentials;
+use tokio::sync::Semaphore;
 
 pub use plan::{LoadPlan, Share};
 pub use takeover::Takeover;
@@ -58,6 +62,10 @@ pub struct LoadState {
     own_replicas: Vec<usize>,
     /// For each compute, the highest LSN at which it has answered a first step.
     compute_lsns: Vec<AtomicU64>,
+    /// For `interface = "client"`, one permit for each query that may be in flight on a compute.
+    session_permits: Vec<Semaphore>,
+    /// Those of each load thread that has ended.
+    client_statistics: Mutex<Vec<ClientStatistics>>,
     /// The highest LSN of an acknowledged commit.
     acknowledged_lsn: AtomicU64,
     /// Makes the threads record what is still open and exit.
@@ -98,6 +106,14 @@ impl LoadState {
     /// older LSN would get `UNKNOWN` once filler has outnumbered the remembered ids.
     pub fn record_acknowledged_lsn(&self, lsn: u64) {
         self.acknowledged_lsn.fetch_max(lsn, Relaxed);
+    }
+
+    /// Returns the mean number of requests in a write of the client library, once the threads have ended.
+    pub fn compute_requests_per_write(&self) -> Option<f64> {
+        let statistics = self.client_statistics.lock();
+        let request_count: u64 = statistics.iter().map(|it| it.request_count).sum();
+        let batch_count: u64 = statistics.iter().map(|it| it.batch_count).sum();
+        (batch_count > 0).then(|| request_count as f64 / batch_count as f64)
     }
 
     /// Returns whether the generator is scheduling commits now.
@@ -164,6 +180,8 @@ impl Load {
             progress: Progress::default(),
             error_examples: ErrorExamples::default(),
             compute_lsns: computes.iter().map(|_| AtomicU64::new(0)).collect(),
+            session_permits: plan.session_counts.into_iter().map(Semaphore::new).collect(),
+            client_statistics: Mutex::default(),
             computes,
             credentials: context.credentials.clone(),
             page_count: context.config.page_count,

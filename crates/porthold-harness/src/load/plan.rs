@@ -13,12 +13,14 @@ use super::list_computes;
 use super::takeover::{Takeover, TakeoverCursor};
 use crate::payments::{Accounts, Partition, PaymentsGenerator};
 use crate::request::{RequestKind, RequestSource, Target};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Interface, Scenario};
 use crate::trace::Trace;
 
 /// Commands a second for each thread, which keep it about two thirds busy on loopback. See
 /// `journal/load-generator.md`.
 const COMMANDS_PER_THREAD: u64 = 24_000;
+/// The same through the client library. See `journal/client-library.md`.
+const CLIENT_COMMANDS_PER_THREAD: u64 = 160_000;
 /// Descriptors for files, status requests and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 256;
 const DEFAULT_SESSION_COUNT: u32 = 100_000;
@@ -69,7 +71,8 @@ pub struct ThreadPlan {
     pub source: RequestSource,
     pub commit_sequence: CommitSequence,
     pub takeover: Option<TakeoverCursor>,
-    /// The number of connections to each compute.
+    /// The number of connections to each compute for commits, and then to each for queries. With
+    /// `shared_connections`, one number for each compute.
     pub connection_counts: Vec<usize>,
     pub seed: u64,
     /// The core that the thread has to itself.
@@ -80,6 +83,8 @@ pub struct LoadPlan {
     pub threads: Vec<ThreadPlan>,
     /// The indexes of the replicas to which this share sends queries.
     pub own_replicas: Vec<usize>,
+    /// For each compute, how many sessions of this share may have a query in flight.
+    pub session_counts: Vec<usize>,
     /// Whether the connections exceed the open-file limit of one descriptor table.
     pub needs_file_tables: bool,
 }
@@ -109,14 +114,36 @@ impl LoadPlan {
         let primary_count = workload.primary_connections.map(usize::from);
         let shared_count = share.divide(connection_count).max(1);
         let own_primary_count = primary_count.map_or(shared_count, |count| share.divide(count));
-        let connection_counts: Vec<_> = (0..computes.len())
-            .map(|index| match own_replicas.contains(&index) {
+        let has_writer_queries = trace.is_some() || replicas.is_empty();
+        let count_connections = |(index, compute)| {
+            let is_own_replica = own_replicas.contains(&index);
+            let query_count = match is_own_replica {
                 true if is_split_by_replica => connection_count,
-                true => shared_count,
-                false if can_become_writer(&computes[index], scenario, config) => own_primary_count,
-                false => 0,
-            })
-            .collect();
+                false if !has_writer_queries => 0,
+                _ => shared_count,
+            };
+            match can_become_writer(compute, scenario, config) {
+                true => (own_primary_count, query_count),
+                // It may be promoted from outside.
+                false => (usize::from(is_own_replica), query_count),
+            }
+        };
+        let (commit_counts, query_counts): (Vec<_>, Vec<_>) =
+            computes.iter().enumerate().map(count_connections).unzip();
+        let combine_counts = |commit_counts: &[usize], query_counts: &[usize]| {
+            if !workload.shared_connections {
+                return [commit_counts, query_counts].concat();
+            }
+            let pairs = commit_counts.iter().zip(query_counts);
+            pairs.map(|(&commits, &queries)| if queries > 0 { queries } else { commits }).collect()
+        };
+        let (commands_per_thread, table_count) = match workload.interface {
+            Interface::Client => (CLIENT_COMMANDS_PER_THREAD, 1),
+            Interface::Resp => {
+                let counts = combine_counts(&commit_counts, &query_counts);
+                (COMMANDS_PER_THREAD, count_file_tables(&counts)?)
+            }
+        };
 
         let peak_rate = trace.map_or_else(
             || {
@@ -135,11 +162,10 @@ impl LoadPlan {
             .min(session_count / share.count)
             .min(connection_count / if is_split_by_replica { 1 } else { share.count });
         let thread_count = workload.load_threads.map_or(
-            (peak_rate.div_ceil(COMMANDS_PER_THREAD) as usize).min(max_threads).max(1),
+            (peak_rate.div_ceil(commands_per_thread) as usize).min(max_threads).max(1),
             usize::from,
         );
         let thread_count = if cpus.is_empty() { thread_count } else { cpus.len() };
-        let table_count = count_file_tables(&connection_counts)?;
         let thread_count = thread_count.max(table_count);
         // With `primary_connections`, only the shares and threads that get one send commits.
         let commit_share_count = primary_count.map_or(share.count, |count| count.min(share.count));
@@ -177,12 +203,15 @@ impl LoadPlan {
         };
         let common_counter = Arc::<AtomicU64>::default();
         let threads = sources.into_iter().enumerate().map(|(index, source)| {
-            let divide = |(compute_index, &count): (usize, &usize)| {
-                let is_used = index < commit_thread_count || own_replicas.contains(&compute_index);
-                let thread_part = Share { index, count: thread_count }.divide(count);
-                thread_part.max(usize::from(is_used && count > 0))
+            let divide = |counts: &[usize], is_used: bool| {
+                let thread = Share { index, count: thread_count };
+                let divide_count = |count: usize| thread.divide(count).max(count.min(1));
+                Vec::from_iter(counts.iter().map(|&it| if is_used { divide_count(it) } else { 0 }))
             };
-            let connection_counts = connection_counts.iter().enumerate().map(divide).collect();
+            let connection_counts = combine_counts(
+                &divide(&commit_counts, index < commit_thread_count),
+                &divide(&query_counts, true),
+            );
             let commit_sequence = match share.count {
                 // Consecutive numbers keep the ledger's tail on one page.
                 1 => CommitSequence { counter: common_counter.clone(), stride: 1, offset: 0 },
@@ -196,7 +225,13 @@ impl LoadPlan {
             let (seed, cpu) = (scenario.seed ^ index as u64, cpus.get(index).copied());
             ThreadPlan { source, commit_sequence, takeover: None, connection_counts, seed, cpu }
         });
-        Ok(Self { threads: threads.collect(), own_replicas, needs_file_tables: table_count > 1 })
+        let session_counts = query_counts.clone();
+        Ok(Self {
+            threads: threads.collect(),
+            own_replicas,
+            session_counts,
+            needs_file_tables: table_count > 1,
+        })
     }
 
     /// Reduces the plan of a failed share to its commits.
@@ -219,6 +254,7 @@ fn can_become_writer(compute: &NodeConfig, scenario: &Scenario, config: &Cluster
     let mut promotions = scenario.faults.iter().filter(|fault| fault.action == Action::Promote);
     compute.role == Role::Primary
         || compute.candidate
+        || scenario.chaos.is_some()
         || promotions.any(|fault| {
             config.match_nodes(&fault.nodes).is_ok_and(|nodes| nodes.contains(compute))
         })
@@ -252,6 +288,20 @@ mod tests {
         Vec::from_iter(shares.flat_map(|share| {
             LoadPlan::new(&scenario, None, &config, share, 0, &[]).unwrap().threads
         }))
+    }
+
+    #[test]
+    fn commits_and_queries_have_their_own_connections_unless_they_are_shared() {
+        for (is_shared, expected_counts) in [(false, &[8, 8, 1, 0, 8, 8][..]), (true, &[8, 8, 8])] {
+            let text = format!(
+                "[cluster]\nreplicas = 2\ncandidates = 1\n[workload]\ngenerator = 'payments'\n\
+                 connections = 8\nload_threads = 1\nshared_connections = {is_shared}"
+            );
+            let scenario = Scenario::parse(&text, "test".as_ref(), &[]).unwrap();
+            let config = scenario.preview_config().unwrap();
+            let plan = LoadPlan::new(&scenario, None, &config, Share::WHOLE, 0, &[]).unwrap();
+            assert_eq!(plan.threads[0].connection_counts, expected_counts);
+        }
     }
 
     #[test]

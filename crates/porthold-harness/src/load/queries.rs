@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use porthold_protocol::resp::Reply;
 use rand::Rng;
 use smallvec::SmallVec;
+use tokio::sync::oneshot;
 
-use super::connections::OperationKey;
+use super::connections::{OperationKey, Purpose};
 use super::worker::{Worker, compute_backoff_us, prepare_command};
 use crate::history::{Failure, LowerBounds, QueryRecord, SliceRecord, Timing};
 use crate::protocol::{MAX_SLICES_PER_READ, Position, classify_error, decode_read, encode_read};
@@ -19,17 +20,19 @@ const WHOLE_PAGE_PERIOD: u32 = 512;
 
 pub(super) struct Query {
     record: QueryRecord,
-    session_index: usize,
-    target: Target,
+    pub session_index: usize,
+    pub target: Target,
     /// The items not yet requested, in reverse order.
-    items: SmallVec<[Item; 8]>,
+    pub items: SmallVec<[Item; 8]>,
     /// The slices of `record` from this index on belong to the current read.
     answered_count: usize,
     /// Latency and the timeout count from this time. Waits between steps advance it.
-    origin_us: u64,
+    pub origin_us: u64,
     /// The compute that failed the last attempt, and how.
     last_failure: Option<(usize, Failure)>,
     retry_count: u32,
+    /// Set while a query of the client library waits between two steps.
+    pub wait_end: Option<oneshot::Sender<()>>,
 }
 
 impl Query {
@@ -63,11 +66,17 @@ impl Query {
             origin_us: due_us,
             last_failure: None,
             retry_count: 0,
+            wait_end: None,
         }
     }
 
+    /// Returns the slices of the current read.
+    pub fn get_requested_slices(&mut self) -> &mut [SliceRecord] {
+        &mut self.record.slices[self.answered_count..]
+    }
+
     /// Adds the slices of the next read to the record, and returns how long to wait before it.
-    fn prepare_read(&mut self, rng: &mut impl Rng) -> u64 {
+    pub fn prepare_read(&mut self, rng: &mut impl Rng) -> u64 {
         let mut delay_us = 0;
         if let Some(&Item::EndStep { wait_us }) = self.items.last() {
             self.items.pop();
@@ -106,6 +115,9 @@ impl Worker {
     }
 
     fn advance_query(&mut self, key: usize, now_us: u64) {
+        if let Some(library) = self.library.clone() {
+            return self.spawn_query(library, key);
+        }
         match self.queries[key].prepare_read(&mut self.rng) {
             0 => self.send_query(key, now_us),
             delay_us => self.timers.push(Reverse((now_us + delay_us, OperationKey::Query(key)))),
@@ -114,6 +126,9 @@ impl Worker {
 
     /// Sends the query's current read.
     pub(super) fn send_query(&mut self, key: usize, now_us: u64) {
+        if let Some(wait_end) = self.queries[key].wait_end.take() {
+            return wait_end.send(()).expect("the query's task is waiting");
+        }
         let deadline_us = self.queries[key].origin_us + self.timeout_us;
         if now_us >= deadline_us {
             let last_failure = self.queries[key].last_failure;
@@ -124,27 +139,34 @@ impl Worker {
             self.queries[key].retry_count = self.queries[key].retry_count.max(1);
             return self.retry_query(key, usize::MAX, Failure::Disconnected, now_us);
         };
-        let Query { record, session_index, answered_count, .. } = &mut self.queries[key];
-        let position = record.lsn.map(Position::At).unwrap_or_else(|| {
-            let is_latest = self.state.workload.position == ReadPosition::Latest;
-            let session_lsn = self.sessions[*session_index].token;
-            record.compute_index = compute_index as u16;
-            record.sent_us = now_us;
-            record.bounds = LowerBounds {
-                session_lsn,
-                compute_lsn: self.state.compute_lsns[compute_index].load(Relaxed),
-                acknowledged_lsn: if is_latest {
-                    self.state.acknowledged_lsn.load(Relaxed)
-                } else {
-                    0
-                },
-            };
-            if is_latest { Position::Latest } else { Position::Min(session_lsn) }
-        });
+        let position = match self.queries[key].record.lsn {
+            Some(lsn) => Position::At(lsn),
+            None => self.record_first_step(key, compute_index, now_us),
+        };
         let (timeout_ms, pending) = prepare_command(OperationKey::Query(key), now_us, deadline_us);
-        self.pool.send_command(compute_index, pending, |output| {
-            encode_read(output, position, timeout_ms, &record.slices[*answered_count..]);
+        self.pool.send_command(Purpose::Queries, compute_index, pending, |output| {
+            encode_read(output, position, timeout_ms, self.queries[key].get_requested_slices());
         });
+    }
+
+    /// Records what the answer to an attempt of the first step must cover, and returns its position.
+    pub(super) fn record_first_step(
+        &mut self,
+        key: usize,
+        compute_index: usize,
+        now_us: u64,
+    ) -> Position {
+        let Query { record, session_index, .. } = &mut self.queries[key];
+        let is_latest = self.state.workload.position == ReadPosition::Latest;
+        let session_lsn = self.sessions[*session_index].token;
+        record.compute_index = compute_index as u16;
+        record.sent_us = now_us;
+        record.bounds = LowerBounds {
+            session_lsn,
+            compute_lsn: self.state.compute_lsns[compute_index].load(Relaxed),
+            acknowledged_lsn: if is_latest { self.state.get_acknowledged_lsn() } else { 0 },
+        };
+        if is_latest { Position::Latest } else { Position::Min(session_lsn) }
     }
 
     /// Returns the query's target if it is usable, or else moves the query to a random replica.
@@ -155,7 +177,7 @@ impl Worker {
             Target::Compute(index) => index.into(),
         };
         let is_usable = |index| {
-            self.pool.is_connected(index)
+            self.pool.is_connected(Purpose::Queries, index)
                 && query.last_failure.is_none_or(|(failed_index, _)| failed_index != index)
         };
         if is_usable(target_index) {
@@ -164,7 +186,7 @@ impl Worker {
         let candidates: SmallVec<[usize; 64]> =
             self.state.own_replicas.iter().copied().filter(|&index| is_usable(index)).collect();
         if candidates.is_empty() {
-            return self.pool.is_connected(target_index).then_some(target_index);
+            return self.pool.is_connected(Purpose::Queries, target_index).then_some(target_index);
         }
         let index = candidates[self.rng.random_range(0..candidates.len())];
         query.target = Target::Compute(index as u16);
@@ -185,31 +207,42 @@ impl Worker {
                 failure => self.finish_query(key, Some(failure), now_us),
             };
         }
+        let answer = decode_read(reply, self.queries[key].get_requested_slices())
+            .ok_or_else(|| "the reply does not match the requested slices".into());
+        if self.record_answer(key, compute_index, answer) && !self.queries[key].items.is_empty() {
+            return self.advance_query(key, now_us);
+        }
+        self.finish_query(key, None, now_us);
+    }
+
+    /// Records the LSN of the current read, or the defect of its reply. Returns false after a defect.
+    pub(super) fn record_answer(
+        &mut self,
+        key: usize,
+        compute_index: usize,
+        answer: Result<u64, String>,
+    ) -> bool {
         let query = &mut self.queries[key];
         let record = &mut query.record;
-        match (decode_read(reply, &mut record.slices[query.answered_count..]), record.lsn) {
-            (Some(lsn), None) => {
+        record.protocol_violation = match (answer, record.lsn) {
+            (Ok(lsn), None) => {
                 record.lsn = Some(lsn);
                 let token = &mut self.sessions[query.session_index].token;
                 *token = lsn.max(*token);
                 self.state.compute_lsns[compute_index].fetch_max(lsn, Relaxed);
+                None
             }
-            (Some(lsn), Some(requested_lsn)) if lsn == requested_lsn => {}
-            (lsn, requested_lsn) => {
-                record.protocol_violation = Some(match lsn.zip(requested_lsn) {
-                    Some((lsn, requested_lsn)) => format!("AT {requested_lsn} returned lsn={lsn}"),
-                    None => "the reply does not match the requested slices".into(),
-                });
-                return self.finish_query(key, None, now_us);
+            (Ok(lsn), Some(requested_lsn)) => {
+                (lsn != requested_lsn).then(|| format!("AT {requested_lsn} returned lsn={lsn}"))
             }
+            (Err(defect), _) => Some(defect),
+        };
+        if record.protocol_violation.is_some() {
+            return false;
         }
         query.answered_count = record.slices.len();
         (query.last_failure, query.retry_count) = (None, 0);
-        if !query.items.is_empty() {
-            return self.advance_query(key, now_us);
-        }
-        let is_late = now_us > query.origin_us + self.timeout_us;
-        self.finish_query(key, is_late.then_some(Failure::ClientTimeout), now_us);
+        true
     }
 
     /// Sends the current read again, to another replica than `compute_index` if there is one.
@@ -230,10 +263,11 @@ impl Worker {
         }
     }
 
-    fn finish_query(&mut self, key: usize, failure: Option<Failure>, now_us: u64) {
+    pub(super) fn finish_query(&mut self, key: usize, failure: Option<Failure>, now_us: u64) {
         let Query { mut record, answered_count, origin_us, .. } = self.queries.remove(key);
         record.slices.truncate(answered_count);
         let latency_us = now_us.saturating_sub(origin_us);
+        let failure = failure.or((latency_us > self.timeout_us).then_some(Failure::ClientTimeout));
         record.timing = Timing { latency_us, finished_us: now_us, failure, ..record.timing };
         self.query_recorder.append_record(&record);
         let progress = &self.state.progress;

@@ -34,18 +34,23 @@ struct Fixture {
 
 impl Fixture {
     /// Starts a primary and two replicas for the `[workload]` keys in `workload`.
-    async fn start(workload: &str, trace_rows: &str) -> Self {
-        Self::start_with_id_count(workload, trace_rows, REMEMBERED_COMMIT_IDS).await
+    async fn start(interface: &str, workload: &str, trace_rows: &str) -> Self {
+        Self::start_with_id_count(interface, workload, trace_rows, REMEMBERED_COMMIT_IDS).await
     }
 
     /// As [`Self::start`], with computes that remember only `id_count` commit ids.
-    async fn start_with_id_count(workload: &str, trace_rows: &str, id_count: usize) -> Self {
+    async fn start_with_id_count(
+        interface: &str,
+        workload: &str,
+        trace_rows: &str,
+        id_count: usize,
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let trace = format!("time_us,session,node,op,pages\n{trace_rows}");
         std::fs::write(directory.path().join("trace.csv"), trace).unwrap();
         let text = format!(
             "[cluster]\nreplicas = 2\npage_count = 100000\ncache_size = '16MiB'\n\
-             [workload]\nconnections = 4\ntimeout = '30s'\n{workload}"
+             [workload]\ninterface = '{interface}'\nconnections = 4\ntimeout = '30s'\n{workload}"
         );
         let scenario = Scenario::parse(&text, &directory.path().join("test.toml"), &[]).unwrap();
         let mut config = scenario.preview_config().unwrap();
@@ -154,10 +159,9 @@ impl Fixture {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lost_replies_are_settled_by_resending_the_id() {
+async fn lost_replies_are_settled_by_resending_the_id(interface: &str) {
     let workload = "generator = 'payments'\nduration = '1s'\nlost_reply_share = 0.5\nsessions = 20\nload_threads = 2";
-    let fixture = Fixture::start(workload, "").await;
+    let fixture = Fixture::start(interface, workload, "").await;
     let measured = fixture.run_load(async {}).await.measured;
     assert!(measured.queries.verified > 1500 && measured.commits.verified > 800);
     assert_eq!((measured.queries.failed, measured.commits.failed), (0, 0));
@@ -165,12 +169,11 @@ async fn lost_replies_are_settled_by_resending_the_id() {
     assert!(commits.iter().filter(|commit| commit.discarded_lsn.is_some()).count() > 300);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait() {
+async fn a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait(interface: &str) {
     let rows = "0,1,primary,commit,5 10-2000\n\
                 1,1,replica-1,query,5;+2000;5 10-3000\n\
                 500000,2,primary,commit,5\n";
-    let fixture = Fixture::start("trace = 'trace.csv'", rows).await;
+    let fixture = Fixture::start(interface, "trace = 'trace.csv'", rows).await;
     fixture.log.gates().append.replies.set_delay(Duration::from_millis(100));
     assert_eq!(fixture.run_load(async {}).await.measured.queries.verified, 1);
     let commit: CommitRecord = fixture.read_records("commits").remove(0);
@@ -181,19 +184,18 @@ async fn a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait() {
     assert_eq!(waited_us, 2_000_000);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_batched_commit_is_held_and_the_wait_counts_in_its_latency() {
+async fn a_batched_commit_is_held_and_the_wait_counts_in_its_latency(interface: &str) {
     let workload = "trace = 'trace.csv'\ncommit_batch_interval = '400ms'";
     let rows: String = (0..4).map(|index| format!("{index}00000,1,primary,commit,5\n")).collect();
-    let fixture = Fixture::start(workload, &rows).await;
+    let fixture = Fixture::start(interface, workload, &rows).await;
     assert_eq!(fixture.run_load(async {}).await.measured.commits.verified, 4);
     let commits: Vec<CommitRecord> = fixture.read_records("commits");
     assert!(commits.iter().any(|commit| commit.timing.latency_us >= 300_000));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn commits_follow_a_promotion_and_queries_leave_a_stopped_replica() {
-    let mut fixture = Fixture::start("generator = 'payments'\nduration = '2s'", "").await;
+async fn commits_follow_a_promotion_and_queries_leave_a_stopped_replica(interface: &str) {
+    let mut fixture =
+        Fixture::start(interface, "generator = 'payments'\nduration = '2s'", "").await;
     let (port, start_lsn) = (fixture.ports.remove(1), fixture.log.end_lsn());
     let disturb = async {
         while fixture.log.end_lsn().0 < start_lsn.0 + 50_000 {
@@ -211,21 +213,44 @@ async fn commits_follow_a_promotion_and_queries_leave_a_stopped_replica() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_commit_after_more_filler_than_the_remembered_ids_succeeds() {
+async fn a_commit_after_more_filler_than_the_remembered_ids_succeeds(interface: &str) {
     let rows = "0,1,primary,commit,5\n";
-    let fixture = Fixture::start_with_id_count("trace = 'trace.csv'", rows, 3).await;
+    let fixture = Fixture::start_with_id_count(interface, "trace = 'trace.csv'", rows, 3).await;
     let statistics = fixture.run_load_after_filler(10, async {}).await;
     assert_eq!((statistics.filler_commits, statistics.measured.commits.verified), (10, 1));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_commit_whose_since_has_become_too_old_is_not_resent_for_ever() {
+async fn a_commit_whose_since_has_become_too_old_is_not_resent_for_ever(interface: &str) {
     // Both commits are sequenced before either is acknowledged, and the second displaces the first.
     let rows = "0,1,primary,commit,5\n0,2,primary,commit,6\n";
     let workload = "trace = 'trace.csv'\nlost_reply_share = 1.0";
-    let fixture = Fixture::start_with_id_count(workload, rows, 1).await;
+    let fixture = Fixture::start_with_id_count(interface, workload, rows, 1).await;
     fixture.log.gates().append.replies.set_delay(Duration::from_secs(1));
     let statistics = fixture.run_load(async {}).await;
     assert_eq!((statistics.measured.commits.verified, statistics.unsettled_commits), (1, 1));
 }
+
+macro_rules! test_each_interface {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn resp() {
+                super::$test("resp").await;
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn client() {
+                super::$test("client").await;
+            }
+        }
+    )*};
+}
+
+test_each_interface!(
+    lost_replies_are_settled_by_resending_the_id,
+    a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait,
+    a_batched_commit_is_held_and_the_wait_counts_in_its_latency,
+    commits_follow_a_promotion_and_queries_leave_a_stopped_replica,
+    a_commit_after_more_filler_than_the_remembered_ids_succeeds,
+    a_commit_whose_since_has_become_too_old_is_not_resent_for_ever,
+);

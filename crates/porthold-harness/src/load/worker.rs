@@ -25,11 +25,13 @@ use tokio::task::{LocalSet, spawn_local, unconstrained};
 use super::LoadState;
 use super::commits::{Commit, WriterRouter};
 use super::connections::{ConnectionPool, OperationKey, Pending, REPLY_GRACE_US};
+use super::library::Library;
 use super::plan::{CommitSequence, ThreadPlan};
 use super::queries::Query;
 use super::takeover::TakeoverCursor;
 use crate::history::{CommitRecord, Failure, QueryRecord, Recorder, Timing};
 use crate::request::{RequestKind, RequestSource};
+use crate::scenario::Interface;
 
 /// Requests that are due within this time of each other share one wake-up.
 const MIN_SLEEP_US: u64 = 50;
@@ -53,10 +55,13 @@ pub(super) struct Session {
     pub token: u64,
     /// Unfinished commits, and the queries that wait for them, in scheduled order.
     pub backlog: VecDeque<OperationKey>,
+    pub library_session: Option<Rc<porthold_client::Session>>,
 }
 
 pub(super) struct Worker {
     pub state: Arc<LoadState>,
+    /// Set for `interface = "client"`, in which case `pool` is empty.
+    pub library: Option<Rc<Library>>,
     pub pool: ConnectionPool,
     pub sessions: Vec<Session>,
     pub queries: Slab<Query>,
@@ -86,9 +91,13 @@ pub(super) fn run_worker(
 ) -> Result<()> {
     plan.cpu.map_or(Ok(()), |cpu| porthold_core::set_thread_cpus(&[cpu]))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let worker = Rc::new(RefCell::new(Worker {
+    let _runtime_guard = runtime.enter();
+    let uses_library = state.workload.interface == Interface::Client;
+    let counts = &plan.connection_counts[..];
+    let create_worker = |library| Worker {
         state: state.clone(),
-        pool: ConnectionPool::new(&plan.connection_counts),
+        library,
+        pool: ConnectionPool::new(if uses_library { &[] } else { counts }, state.computes.len()),
         sessions: Vec::new(),
         queries: Slab::new(),
         commits: Slab::new(),
@@ -105,7 +114,11 @@ pub(super) fn run_worker(
         next_sweep_us: 0,
         next_flush_us: 0,
         has_connected: false,
-    }));
+    };
+    let worker = Rc::new_cyclic(|worker| {
+        let create_library = || Rc::new(Library::new(state.clone(), worker.clone(), counts));
+        RefCell::new(create_worker(uses_library.then(create_library)))
+    });
     LocalSet::new().block_on(&runtime, async {
         let permits: Rc<[_]> =
             state.computes.iter().map(|_| Semaphore::new(MAX_CONNECTS_IN_FLIGHT)).collect();
@@ -121,6 +134,9 @@ pub(super) fn run_worker(
             poll_fn(|context| timer.poll_until(context, state.clock.to_instant(wake_us))).await;
         }
         worker.borrow_mut().abandon_commits();
+        if let Some(library) = &worker.borrow().library {
+            state.client_statistics.lock().push(library.client.get_statistics());
+        }
         Ok(())
     })
 }
@@ -173,7 +189,10 @@ impl Worker {
         if self.state.is_aborted.load(Relaxed) {
             return None;
         }
-        if !self.has_connected && self.pool.is_fully_connected() {
+        if !self.has_connected
+            && self.pool.is_fully_connected()
+            && self.library.as_ref().is_none_or(|library| library.is_fully_connected())
+        {
             self.has_connected = true;
             self.state.progress.connected_threads.fetch_add(1, Relaxed);
         }

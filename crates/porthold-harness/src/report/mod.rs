@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use resources::{Machine, Network};
+use resources::{Cpu, FetchDelay, Machine, Network};
 
 use crate::check::{ComputeTally, Distribution, Findings, Outage, Statistics, Tally, Violations};
 use crate::faults::FaultEvent;
@@ -19,7 +19,7 @@ use crate::read_back::ReadBack;
 use crate::recovery::Recovery;
 use crate::request::QueryClass;
 use crate::run::Observations;
-use crate::scenario::Scenario;
+use crate::scenario::{Interface, Scenario};
 use crate::search::Search;
 use crate::shares::MissingShare;
 
@@ -35,6 +35,7 @@ pub struct RunResults {
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub name: String,
+    pub interface: Interface,
     pub valid: bool,
     pub invalid_reasons: Vec<String>,
     /// Whether the queries' p99 is at or under `latency_limit`.
@@ -48,6 +49,9 @@ pub struct Report {
     pub queries: Queries,
     pub commits: Commits,
     pub cache: Cache,
+    pub cpu: Cpu,
+    /// Missing if no delay was injected.
+    pub fetch_delay: Option<FetchDelay>,
     /// By role.
     pub network: BTreeMap<String, Network>,
     pub machine: Machine,
@@ -110,6 +114,8 @@ pub struct Commits {
 pub struct Cache {
     pub miss_ratio: f64,
     pub fetches_per_query: f64,
+    /// The share of the replicas' fetches that were also sent to a second page node.
+    pub hedged_share: f64,
     pub max_rss_bytes: u64,
 }
 
@@ -118,6 +124,8 @@ pub struct Generator {
     /// On the coordinator, as is `cpu_seconds`, which includes the warm-up.
     pub thread_count: usize,
     pub cpu_seconds: f64,
+    /// For the client library, over the whole run.
+    pub requests_per_write: Option<f64>,
     /// How long after their scheduled times requests were started.
     pub lateness: Distribution,
     /// The time taken by the model, the read-back and the check.

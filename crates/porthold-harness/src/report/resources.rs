@@ -1,11 +1,14 @@
-//! The report's `network` and `machine` keys.
+//! The report's `cpu`, `fetch_delay`, `network` and `machine` keys.
 
 use std::collections::BTreeMap;
 
+use porthold_config::Role;
 use serde::Serialize;
 
 use super::compute_ratio;
+use super::summary::get_counter;
 use crate::metrics::{Counters, Metrics};
+use crate::run::Observations;
 
 /// The highest rates of any node of one role, each taken by itself.
 #[derive(Debug, Serialize)]
@@ -22,6 +25,47 @@ pub struct Machine {
     pub cpu_model: Option<String>,
     /// The cores that the host withheld on average, on the node's machine where that is most.
     pub steal_cores: f64,
+}
+
+/// All the CPU time of a process after the warm-up, divided by the number of queries.
+#[derive(Debug, Serialize)]
+pub struct Cpu {
+    /// It includes replay.
+    pub replica_us_per_query: f64,
+    /// The coordinator's. It includes the commits, and generating and recording the load.
+    pub client_us_per_query: f64,
+}
+
+/// The injected delay of fetches as it was delivered: the lowest p1 and p50 and the highest p99 of
+/// any page node.
+#[derive(Debug, Serialize)]
+pub struct FetchDelay {
+    pub p1_ms: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+pub fn summarize_cpu(observations: &Observations, query_count: u64) -> Cpu {
+    let Observations { metrics, share_count, .. } = observations;
+    let compute_us = |seconds: f64| compute_ratio(seconds * 1e6, query_count as f64);
+    let replica_seconds = get_counter(&metrics.roles, Role::Replica, "cpu_seconds_total");
+    Cpu {
+        replica_us_per_query: compute_us(replica_seconds),
+        client_us_per_query: compute_us(metrics.measured_cpu_seconds * *share_count as f64),
+    }
+}
+
+pub fn summarize_fetch_delay(metrics: &Metrics) -> Option<FetchDelay> {
+    let list_delays_ms = |quantile: &str| {
+        let name = format!("fetches_delay_{quantile}_seconds");
+        let values = metrics.nodes.values().filter_map(move |node| node.gauges.get(&name));
+        values.map(|seconds| seconds * 1e3).filter(|&delay_ms| delay_ms > 0.0)
+    };
+    Some(FetchDelay {
+        p1_ms: list_delays_ms("p1").reduce(f64::min)?,
+        p50_ms: list_delays_ms("p50").reduce(f64::min)?,
+        p99_ms: list_delays_ms("p99").reduce(f64::max)?,
+    })
 }
 
 fn find_max_rate<'a>(nodes: impl Iterator<Item = &'a Counters>, name: &str, seconds: f64) -> f64 {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use porthold_config::{ClusterConfig, Role};
 
-use super::resources::{summarize_machine, summarize_network};
+use super::resources::{
+    summarize_cpu, summarize_fetch_delay, summarize_machine, summarize_network,
+};
 use super::{
     Cache, Commits, Generator, Interval, Queries, Report, Restart, RunResults, Second,
     compute_ratio,
@@ -43,6 +45,7 @@ impl Report {
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
         let mut report = Self {
             name: scenario.name.clone().unwrap_or_default(),
+            interface: scenario.workload.interface,
             valid: false,
             invalid_reasons: Vec::new(),
             meets_latency_limit: queries.over_limit_share <= 0.01,
@@ -58,8 +61,14 @@ impl Report {
                     get_cache_counter("cache_fetches_total"),
                     queries.measured.scheduled as f64,
                 ),
+                hedged_share: compute_ratio(
+                    get_cache_counter("page_client_hedges_total"),
+                    get_cache_counter("page_client_requests_total"),
+                ),
                 max_rss_bytes: observations.metrics.replica_max_rss_bytes,
             },
+            cpu: summarize_cpu(&observations, queries.measured.scheduled),
+            fetch_delay: summarize_fetch_delay(&observations.metrics),
             network: summarize_network(&observations.metrics, measured_s),
             machine: summarize_machine(&observations.metrics, measured_s),
             queries,
@@ -72,6 +81,7 @@ impl Report {
             generator: Generator {
                 thread_count: observations.load_thread_count,
                 cpu_seconds: observations.load_cpu_seconds,
+                requests_per_write: observations.requests_per_write,
                 lateness: statistics.measured.lateness,
                 check_seconds,
             },

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use porthold_config::Role;
 
 use super::summary::get_counter;
-use super::{Report, Second, compute_ratio};
+use super::{Cpu, FetchDelay, Report, Second, compute_ratio};
 use crate::check::{Tally, Violations};
 
 /// Above this p99 lateness, the generator's own delay is a noticeable part of the latency.
@@ -117,6 +117,13 @@ impl Report {
             ByteSize(cache.max_rss_bytes)
         );
         write_row(formatter, "cache", text)?;
+        let mut text = format!("{:.2}% hedged", 100.0 * cache.hedged_share);
+        if let Some(FetchDelay { p1_ms, p50_ms, p99_ms }) = self.fetch_delay {
+            text += &format!(
+                "; injected delay as delivered: p1 {p1_ms:.2} ms, p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms"
+            );
+        }
+        write_row(formatter, "fetches", text)?;
         self.write_miss_sources(formatter)?;
         for interval in self.intervals.iter().filter(|_| self.intervals.len() > 1) {
             let seconds = interval.until_s - interval.from_s;
@@ -227,6 +234,12 @@ impl Report {
             format!("{role} {:.2}", compute_ratio(cpu_seconds, self.measured_s))
         }));
         write_row(formatter, "cores used", cores.join(", "))?;
+        let Cpu { replica_us_per_query: replica_us, client_us_per_query: client_us } = self.cpu;
+        let mut text = format!("replica {replica_us:.1} us, client {client_us:.1} us");
+        if let Some(count) = self.generator.requests_per_write {
+            text += &format!(", with {count:.1} requests a write");
+        }
+        write_row(formatter, "CPU a query", text)?;
         let rates = Vec::from_iter(self.network.iter().map(|(role, network)| {
             let (bytes_in, bytes_out) = (network.bytes_in_per_second, network.bytes_out_per_second);
             format!("{role} {:.1}/{:.1}", bytes_in / 1e6, bytes_out / 1e6)
@@ -255,8 +268,13 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "{}: replicas {}, seed {}, {:.1} s measured after {:.0} s of warm-up",
-            self.name, self.replica_count, self.scenario.seed, self.measured_s, self.warmup_s
+            "{}: replicas {}, seed {}, {:.1} s measured after {:.0} s of warm-up, interface {}",
+            self.name,
+            self.replica_count,
+            self.scenario.seed,
+            self.measured_s,
+            self.warmup_s,
+            get_name(self.interface)
         )?;
         self.write_load(formatter)?;
         if !self.restarts.is_empty() {

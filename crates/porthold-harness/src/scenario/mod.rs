@@ -19,7 +19,7 @@ use porthold_config::{
 use serde::{Deserialize, Serialize};
 
 pub use built_in::list_names as list_built_in_names;
-pub use workload::{Rates, ReadPosition, Workload};
+pub use workload::{Interface, Rates, ReadPosition, Workload};
 
 use crate::layout::mix_bits;
 use crate::payments::MIN_PAGE_COUNT;

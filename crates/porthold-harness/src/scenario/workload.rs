@@ -15,8 +15,13 @@ const MAX_RATE: u64 = 10_000_000;
 pub struct Workload {
     pub trace: Option<PathBuf>,
     pub generator: Option<Generator>,
-    /// Connections to each compute.
+    pub interface: Interface,
+    /// Connections to each compute. For `client`, the sessions that may have a query in flight on it.
     pub connections: u32,
+    /// For `resp`, sends a compute's commits and queries on the same connections. It is off because a
+    /// read waits for the commits pipelined before it: turn it on to test that ordering under faults.
+    /// See `journal/client-library.md`.
+    pub shared_connections: bool,
     /// Replaces `connections` for commits: the exact number over all shares and load threads.
     pub primary_connections: Option<u16>,
     /// Holds commits until the next multiple of this, so that they share packets. It is off because
@@ -57,7 +62,9 @@ impl Default for Workload {
         Self {
             trace: None,
             generator: None,
+            interface: Interface::Resp,
             connections: 512,
+            shared_connections: false,
             primary_connections: None,
             commit_batch_interval: Duration::ZERO,
             warmup: Duration::ZERO,
@@ -82,6 +89,16 @@ impl Default for Workload {
 #[serde(rename_all = "lowercase")]
 pub enum Generator {
     Payments,
+}
+
+/// How the load reaches the computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Interface {
+    /// Untagged commands, as a stock Redis client sends them.
+    Resp,
+    /// The client library.
+    Client,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +175,13 @@ impl Workload {
             ensure!(value > 0, "{key} is 0; it must be positive");
         }
         ensure!(self.connections <= 65_535, "connections = {} exceeds 65535", self.connections);
+        for (key, is_set) in [
+            ("primary_connections", self.primary_connections.is_some()),
+            ("shared_connections", self.shared_connections),
+        ] {
+            let is_resp = self.interface == Interface::Resp;
+            ensure!(!is_set || is_resp, "{key} applies only to interface = \"resp\"");
+        }
         let durations = [
             ("warmup", self.warmup),
             ("duration", self.duration.unwrap_or_default()),
