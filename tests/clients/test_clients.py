@@ -20,7 +20,7 @@ NODE_DIRECTORY = pathlib.Path(os.environ["NODE_DIRECTORY"])
 TIMEOUT_MS = 30_000
 # A real one takes 4 million commits: see tests/independent/forgotten_ids.py.
 EXPIRED_REPLY = b"-EXPIRED id_unix_seconds=1 is too old to check\r\n"
-addresses = {}
+addresses: dict[str, str] = {}
 unused_pages = itertools.count(1000)
 
 

@@ -25,7 +25,7 @@ BATCH_INTERVAL_SECONDS = 0.04
 # Each page has two regions of this many bytes in use.
 REGION_LENGTH = 16
 MAX_DISCARD_COUNT = 64
-ZERO_PAGE = 0, {}
+ZERO_PAGE: tuple[int, dict[int, int]] = 0, {}
 
 # Grows with every commit. Most operations are on the newest pages.
 used_page_count = multiprocessing.RawValue("q", 1)

@@ -1,0 +1,85 @@
+"""The network namespaces and cgroups of one run. Their names contain the process id.
+
+Each node has a namespace behind a router namespace of its own. The router shapes both directions,
+so a link's queue is in the network and not in the sender's socket.
+"""
+
+import os
+from contextlib import ExitStack
+from pathlib import Path
+
+from system import run_command
+
+# The namespace that joins the routers. The load generator runs in it.
+HUB = "bench"
+LINK_QUEUE = "200ms"
+MIN_CPU_PERIOD_US, MIN_CPU_QUOTA_US = 10_000, 1100
+CGROUP_ROOT = Path("/sys/fs/cgroup")
+IS_CGROUP_V2 = (CGROUP_ROOT / "cgroup.controllers").exists()
+
+
+def qualify_name(name: str) -> str:
+    return f"porthold-{os.getpid()}-{name}"
+
+
+class Network:
+    """Closing `cleanup` deletes the namespaces."""
+
+    def __init__(self, names: list[str], congestion_control: str, cleanup: ExitStack) -> None:
+        self.subnets = {name: f"10.{index + 1}" for index, name in enumerate(names)}
+        self.cleanup = cleanup
+        hub = self.create_namespace(HUB)
+        for name, subnet in self.subnets.items():
+            router, node = self.create_namespace(f"{name}-router"), self.create_namespace(name)
+            for parent, child, link in (hub, router, f"{subnet}.1"), (router, node, f"{subnet}.0"):
+                parent_commands = f"""link add {name} up type veth peer uplink netns {child}
+                    address add {link}.1/24 dev {name}"""
+                child_commands = f"""link set uplink up
+                    link set lo up
+                    address add {link}.2/24 dev uplink
+                    route add default via {link}.1 congctl {congestion_control}"""
+                run_command(f"ip -n {parent} -batch -", input_text=parent_commands)
+                run_command(f"ip -n {child} -batch -", input_text=child_commands)
+            route = f"{subnet}.0.0/24 via {subnet}.1.2 congctl {congestion_control}"
+            run_command(f"ip -n {hub} route add {route}")
+
+    def create_namespace(self, name: str) -> str:
+        namespace = qualify_name(name)
+        run_command("ip netns add", namespace)
+        self.cleanup.callback(run_command, "ip netns delete", namespace)
+        run_command(f"ip netns exec {namespace} sysctl -q net.ipv4.ip_forward=1")
+        return namespace
+
+    def get_host(self, name: str) -> str:
+        return f"{self.subnets[name]}.0.2"
+
+
+def limit_link(name: str, bytes_per_second: float, undo: ExitStack) -> None:
+    command = f"tc -n {qualify_name(name)}-router qdisc"
+    shape = f"tbf rate {bytes_per_second:.0f}bps burst 32kb latency {LINK_QUEUE}"
+    for device in name, "uplink":
+        run_command(f"{command} add dev {device} root {shape}")
+        # Deleting the qdisc would drop its queue.
+        unlimited = "tbf rate 30gbit burst 16mb limit 64mb"
+        undo.callback(run_command, f"{command} change dev {device} root {unlimited}")
+
+
+def get_cgroup(name: str) -> Path:
+    return CGROUP_ROOT / ("" if IS_CGROUP_V2 else "cpu") / qualify_name(name)
+
+
+def create_cgroup(name: str, cleanup: ExitStack) -> None:
+    get_cgroup(name).mkdir()
+    cleanup.callback(get_cgroup(name).rmdir)
+
+
+def limit_cpu(name: str, cores: float, undo: ExitStack) -> None:
+    cgroup = get_cgroup(name)
+    period_us = max(MIN_CPU_PERIOD_US, int(MIN_CPU_QUOTA_US / cores))
+    if IS_CGROUP_V2:
+        (cgroup / "cpu.max").write_text(f"{cores * period_us:.0f} {period_us}")
+        undo.callback((cgroup / "cpu.max").write_text, "max")
+    else:
+        (cgroup / "cpu.cfs_period_us").write_text(str(period_us))
+        (cgroup / "cpu.cfs_quota_us").write_text(f"{cores * period_us:.0f}")
+        undo.callback((cgroup / "cpu.cfs_quota_us").write_text, "-1")

@@ -1,0 +1,88 @@
+"""Measures a cell and compares it with its targets."""
+
+from dataclasses import dataclass
+
+from cells import Cell, Rates
+from ideals import sweep_commits, sweep_queries
+from run import DEMAND_START, FAULT_START, Run, Runner, Schedule
+
+FAULT_SECONDS, RECOVERY_SECONDS = 10, 4
+FAULT_END = FAULT_START + FAULT_SECONDS
+MIN_GOODPUT, MAX_RECOVERY_SECONDS, HEALTHY_SHARE = 0.8, 2, 0.99
+COLUMNS = "commits", "all queries", "miss queries"
+
+
+def select_columns(rates: Rates) -> list[float]:
+    """Misses have their own column, since the hits would hide their collapse."""
+    return [rates.commits, rates.hit_queries + rates.miss_queries, rates.miss_queries]
+
+
+@dataclass(frozen=True)
+class Result:
+    run: Run
+    # Requests a second during the faults, for each of COLUMNS.
+    offered: list[float]
+    goodputs: list[float]
+    # None where no sweep ran. The offered rate is then an upper bound.
+    ideals: list[float | None]
+    recovery_seconds: int
+    missed_targets: list[str]
+    is_valid: bool
+
+
+def is_healthy(run: Run, second: int) -> bool:
+    tallies = run.get_tallies(second)
+    return all(tally["verified"] >= HEALTHY_SHARE * tally["scheduled"] for tally in tallies)
+
+
+def count_late_failures(run: Run, cell: Cell, seconds: range) -> int:
+    failure_count = round(sum(run.compute_rates("failed", seconds)) * len(seconds))
+    for name in run.faulty_nodes if cell.may_fail_own_queries else []:
+        by_second = run.report["queries"]["by_node"][name]["failed_by_second"]
+        failure_count -= sum(by_second.get(str(second), 0) for second in seconds)
+    return failure_count
+
+
+def measure_ideals(
+    runners: list[Runner], name: str, cell: Cell, goodputs: list[float], offered: list[float]
+) -> list[float | None]:
+    """Sweeps only where the goodput is under MIN_GOODPUT of the offered rate."""
+    is_low = [rate < MIN_GOODPUT * limit for rate, limit in zip(goodputs, offered, strict=True)]
+    candidates: list[list[float]] = [[] for _ in COLUMNS]
+    for index, runner in enumerate(runners):
+        label = f"{name}-{index}"
+        if is_low[0]:
+            candidates[0] += [rates.commits for rates in sweep_commits(runner, label, cell)]
+        if any(is_low[1:]):
+            results = sweep_queries(runner, label, cell, goodputs[0])
+            for columns in goodputs, *map(select_columns, results):
+                candidates[1].append(columns[1])
+                candidates[2].append(columns[2])
+    pairs = zip(candidates, offered, strict=True)
+    return [min(max(rates), limit) if rates else None for rates, limit in pairs]
+
+
+def measure_cell(runner: Runner, sweep_runners: list[Runner], name: str, cell: Cell) -> Result:
+    schedule = Schedule([cell.rates.scale_by(cell.load_factor)], FAULT_SECONDS, RECOVERY_SECONDS)
+    run = runner.run_cell(name, cell, schedule)
+    offered = select_columns(run.compute_rates("scheduled", range(FAULT_START, FAULT_END)))
+    goodputs = select_columns(run.compute_rates("verified", range(FAULT_START, FAULT_END)))
+    ideals: list[float | None] = [None] * len(COLUMNS)
+    missed_targets = []
+    if cell.grace_seconds is None:
+        ideals = measure_ideals(sweep_runners, name, cell, goodputs, offered)
+        for column, goodput, ideal in zip(COLUMNS, goodputs, ideals, strict=True):
+            if ideal is not None and goodput < MIN_GOODPUT * ideal:
+                missed_targets.append(column)
+    else:
+        seconds = range(FAULT_START + cell.grace_seconds, FAULT_END + RECOVERY_SECONDS)
+        if failure_count := count_late_failures(run, cell, seconds):
+            missed_targets.append(f"{failure_count} failures after {cell.grace_seconds} s")
+    if goodputs[0] < cell.min_commit_share * offered[0]:
+        missed_targets.append(f"commits under {cell.min_commit_share:.0%}")
+    unhealthy = [each for each in range(RECOVERY_SECONDS) if not is_healthy(run, FAULT_END + each)]
+    recovery_seconds = max(unhealthy, default=-1) + 1
+    if recovery_seconds > MAX_RECOVERY_SECONDS:
+        missed_targets.append("recovery")
+    is_valid = is_healthy(run, DEMAND_START)
+    return Result(run, offered, goodputs, ideals, recovery_seconds, missed_targets, is_valid)
