@@ -1,7 +1,8 @@
 //! Snapshot pins and the retention horizon, both of which are log records (invariant 10).
 //!
-//! A pin expires once the primary's wall clock has passed its stated time, and primaries have run
-//! for its TTL (invariant 16). Each retention record carries the running time that remains.
+//! A pin expires once the wall clocks of the primary and the log have passed its stated time, and
+//! primaries have run for its TTL (invariant 16). Each retention record carries the running time
+//! that remains.
 
 use std::time::Duration;
 
@@ -172,6 +173,10 @@ fn save_retention(sequencer: &mut Sequencer) -> Decision {
 /// Updates the pins' remaining time, and returns whether it removed a pin.
 fn expire_pins(sequencer: &mut Sequencer, now_unix_ms: u64) -> bool {
     let elapsed_ms = sequencer.pin_timer.take_elapsed_ms();
+    // A pin of format 1 or 2 has no running time, so only a second clock protects it. The log's is
+    // rounded up, so that it delays no expiry while the clocks agree.
+    let log_unix_ms = sequencer.writer.get_unix_seconds().map(|seconds| (seconds + 1) * 1000);
+    let now_unix_ms = now_unix_ms.min(log_unix_ms.unwrap_or(u64::MAX));
     let pins = &mut sequencer.retention.pins;
     let previous_count = pins.len();
     pins.retain_mut(|pin| {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use porthold_compute::Position;
-use porthold_core::{Lsn, WallClock};
+use porthold_core::{Lsn, Pin, Retention, WallClock};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -51,6 +51,21 @@ async fn promoted_compute_whose_clock_is_ahead_keeps_a_pin_for_its_ttl() {
     // The failover loses at most 10 s of running time.
     sleep(13 * SECOND).await;
     assert_eq!(count_pins(&replica).await, 0);
+}
+
+/// The pins of formats 1 and 2 have only an expiry time.
+#[tokio::test(start_paused = true)]
+async fn pin_without_running_time_expires_only_once_the_log_clock_agrees() {
+    let (cluster, expires_unix_ms) = (Cluster::new(), START_UNIX_MS + TTL.as_millis() as u64);
+    let pins = vec![Pin { id: 1, lsn: Lsn(0), expires_unix_ms, remaining_ms: 0 }];
+    cluster.log.commit_retention(&Retention { horizon: Lsn(0), pins });
+    cluster.log.set_unix_seconds(expires_unix_ms / 1000 - 1);
+    let primary = start_primary(&cluster, &create_clock(8 * HOUR_MS).0).await;
+    sleep(10 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 1);
+    cluster.log.set_unix_seconds(expires_unix_ms / 1000 + 1);
+    sleep(2 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
