@@ -66,6 +66,9 @@ impl HealthMonitor {
             .filter(|confirmation| LastContact::is_instant_recent(confirmation.requested_at));
         let isolation = match confirmation {
             None => Some(IsolationCause::LogUnreachable),
+            Some(_) if compute.get_status().log.check_import_finished().is_err() => {
+                Some(IsolationCause::ImportUnfinished)
+            }
             Some(_) if compute.is_replay_behind() => Some(IsolationCause::ReplayBehind),
             Some(_) => (!self.check_pages()).then_some(IsolationCause::ShardUnreachable),
         };

@@ -17,6 +17,8 @@ pub enum IsolationCause {
     ShardUnreachable,
     /// The log's end: a replica's replay is a quarter of `max_staleness` behind.
     ReplayBehind,
+    /// The end of an import, below which no LSN is readable.
+    ImportUnfinished,
 }
 
 impl fmt::Display for IsolationCause {
@@ -26,6 +28,11 @@ impl fmt::Display for IsolationCause {
             Self::ShardUnreachable => "a serving copy of every page shard",
             Self::ReplayBehind => {
                 return formatter.write_str("behind: replay does not keep up with the log");
+            }
+            Self::ImportUnfinished => {
+                return formatter.write_str(
+                    "waiting for an import; if it was interrupted, import into a new database",
+                );
             }
         };
         write!(formatter, "isolated: it has not reached {peer} within {:?}", LastContact::TIMEOUT)

@@ -13,7 +13,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok, wait_until};
+use crate::fixture::{
+    SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok, send_http_get, wait_until,
+};
 
 /// Returns the first reply to `command` that is not a transient error, from the primary of the
 /// cluster that `target` names.
@@ -181,6 +183,9 @@ fn a_database_whose_import_was_interrupted_serves_nothing() {
             );
         }
         assert_error(workspace.call(name, "TXN.COMMIT new WRITE 1 0 y"), "READONLY");
+        wait_until(|| workspace.call(name, "PING").is_err_and(|text| text.contains("an import")));
+        let admin_address = workspace.get_address(name, "admin_address");
+        assert_eq!(send_http_get(&admin_address, "/ready", None).0, 503);
     }
     workspace.assert_refused("export partial", "an import has not finished");
 }
