@@ -5,7 +5,8 @@
 use libfuzzer_sys::fuzz_target;
 use porthold_core::{
     LogBatch, Lsn, PAGE_SIZE, PatchRedo, PatchView, Record, Redo, compute_checksum,
-    count_skipped_lsns, encode_epoch_after_gap, encode_outcome, encode_retention,
+    count_skipped_lsns, encode_epoch_after_gap, encode_imported_ids, encode_outcome,
+    encode_retention,
 };
 
 fn check_batch(bytes: Vec<u8>) {
@@ -16,6 +17,9 @@ fn check_batch(bytes: Vec<u8>) {
         match record {
             Record::Epoch(epoch) => encode_epoch_after_gap(&mut encoded, epoch, gap_length),
             Record::Retention(retention) => encode_retention(&mut encoded, &retention),
+            Record::Commit(commit) if let Some(ids) = commit.decode_imported_ids() => {
+                encode_imported_ids(&mut encoded, commit.outcome.digest, &ids)
+            }
             Record::Commit(commit) => {
                 let discards: Vec<_> = commit.discards().collect();
                 let pages = commit.pages().map(|(page, patch)| {
