@@ -179,7 +179,7 @@ class Fleet:
         nodes = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["nodes"]
         return next(node["lsn"] or 0 for node in nodes if node["name"] == name)
 
-    def record_restore(self, generator):
+    def record_restore(self, generator, is_marked):
         """Nine replicas return, with their old caches, once the new log is as long."""
         arguments = "--only-outcomes", "--first-page", "100000000"
         backup = self.directory.parent / "backup"
@@ -193,6 +193,9 @@ class Fleet:
         lost_lsn = self.get_lsn("log-0")
         self.run_command("fault", "kill", "*")
         self.copy_directories(backup, self.directory)
+        if is_marked:
+            directories = [self.directory / name for name in self.list_names("log")]
+            subprocess.run([self.binary, "mark-restored", *directories], check=True)
         # After a failover, only a candidate becomes the primary.
         early_names = ["primary", "replica-0", "replica-1"]
         early_names += generator.sample(self.list_names("replica")[2:], 9)
@@ -217,6 +220,7 @@ parser.add_argument("output_directory", type=Path, help="for the cluster and the
 parser.add_argument("--seed", type=int, default=1, help="fixes the faults, and not the workload")
 parser.add_argument("--seconds", type=int, default=120)
 parser.add_argument("--set", action="append", default=[], help="a setting of the cluster")
+parser.add_argument("--unmarked", action="store_true", help="omits mark-restored, so LSNs repeat")
 options = parser.parse_args()
 options.output_directory.mkdir(parents=True)
 fleet = Fleet(options.binary, options.output_directory / "cluster")
@@ -224,7 +228,7 @@ try:
     fleet.start(*(f"--set={setting}" for setting in options.set))
     with fleet.record_history("faults", *RECORDER_OPTIONS):
         fleet.apply_random_faults(options.seed, options.seconds)
-    fleet.record_restore(random.Random(options.seed))
+    fleet.record_restore(random.Random(options.seed), not options.unmarked)
 finally:
     fleet.run_command("down")
 required = REQUIRED_COUNTERS + ROLL_FORWARD_COUNTERS * ("roll_forward=false" not in options.set)

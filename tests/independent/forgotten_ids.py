@@ -55,8 +55,8 @@ def run_filler_phases(cluster):
         first_number += count
 
 
-def create_uuid_v7():
-    digits = f"{time.time_ns() // 1_000_000:012x}7{uuid.uuid4().hex[13:]}"
+def create_uuid_v7(offset_seconds=0):
+    digits = f"{time.time_ns() // 1_000_000 + 1000 * offset_seconds:012x}7{uuid.uuid4().hex[13:]}"
     return str(uuid.UUID(digits))
 
 
