@@ -3,24 +3,25 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Result,
+    Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Priority, Result,
 };
 
 use crate::log_client::Observation;
-use crate::page_reads::{Placement, ReadClient, convert_reply};
+use crate::page_reads::{Placement, ReadClient};
 use porthold_net::{Transport, Workers};
-use porthold_protocol::page_reads::ReadRequest;
+use porthold_routing::{Completion, Driver, Fetch};
 
 /// A [`PageService`] that sends each fetch to a copy of its page's shard.
 ///
 /// Its tasks run on the runtime that created it. Fetches may be polled on any runtime.
 pub struct PageClient {
     cluster: Arc<ClusterConfig>,
-    shards: Vec<ReadClient>,
+    shards: Vec<ReadClient<Fetch>>,
 }
 
 impl PageClient {
@@ -79,14 +80,14 @@ impl PageClient {
         (0..self.cluster.shard_count).filter(is_unreachable).collect()
     }
 
-    fn find_shard(&self, page: PageId) -> &ReadClient {
-        &self.shards[self.cluster.locate_shard(page) as usize]
+    fn find_driver(&self, page: PageId) -> &Driver<Fetch> {
+        self.shards[self.cluster.locate_shard(page) as usize].get_driver()
     }
 }
 
-/// Returns the read of the bytes in `range`, or of the whole page if that is empty.
-fn create_read(request: PageRequest, range: Range<usize>) -> Result<ReadRequest> {
-    let PageRequest { page, request_lsn, not_modified_since, priority, deadline } = request;
+/// Returns the bytes to fetch: `range`, or the whole page if that is empty.
+fn check_request(request: PageRequest, range: Range<usize>) -> Result<Range<usize>> {
+    let PageRequest { request_lsn, not_modified_since, .. } = request;
     if not_modified_since > request_lsn {
         return Err(Error::Invalid(format!(
             "not_modified_since={not_modified_since} exceeds request_lsn={request_lsn}"
@@ -94,9 +95,7 @@ fn create_read(request: PageRequest, range: Range<usize>) -> Result<ReadRequest>
     } else if range.end > PAGE_SIZE {
         return Err(Error::Invalid(format!("range={range:?} ends past page_size={PAGE_SIZE}")));
     }
-    let (need_lsn, low_lsn, high_lsn) = (not_modified_since, not_modified_since, request_lsn);
-    let (offset, length) = (range.start as u16, range.len() as u16);
-    Ok(ReadRequest { page, need_lsn, low_lsn, high_lsn, offset, length, priority, deadline })
+    Ok(if range.is_empty() { 0..PAGE_SIZE } else { range })
 }
 
 impl PageService for PageClient {
@@ -110,8 +109,10 @@ impl PageService for PageClient {
         range: Range<usize>,
     ) -> BoxFuture<'_, Result<PageImage>> {
         Box::pin(async move {
-            let read = create_read(request, range)?;
-            convert_reply(&read, self.find_shard(read.page).read(read).await?)
+            let range = check_request(request, range)?;
+            let create_fetch =
+                |sender| Fetch { request, range, completion: Completion::Channel(sender) };
+            self.find_driver(request.page).call(create_fetch).await
         })
     }
 
@@ -122,11 +123,18 @@ impl PageService for PageClient {
         sink: &Arc<dyn FetchSink>,
         tag: u64,
     ) -> bool {
-        match create_read(request, range.unwrap_or_default()) {
-            Ok(read) => self.find_shard(read.page).start_fetch(read, sink, tag),
+        match check_request(request, range.unwrap_or_default()) {
+            Ok(range) => {
+                let completion = Completion::Sink(sink.clone(), tag);
+                self.find_driver(request.page).submit(Fetch { request, range, completion });
+            }
             Err(error) => sink.complete_fetches(&mut [(tag, Err(error))].into_iter()),
         }
         true
+    }
+
+    fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
+        self.find_driver(page).estimate_wait(priority)
     }
 
     fn supports_fragments(&self) -> bool {
@@ -142,7 +150,7 @@ impl PageService for PageClient {
     }
 
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
-        Some(self.find_shard(page).get_progress()?.applied_lsn)
+        self.find_driver(page).get_applied_lsn()
     }
 
     fn get_durable_lsn(&self) -> Option<Lsn> {

@@ -9,6 +9,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 use std::vec::Drain;
 
+use crossbeam_utils::CachePadded;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -37,7 +38,7 @@ struct State<R: Request> {
 
 /// A [`Dispatcher`] that any thread may use. One task must run [`Self::run_timers`].
 pub struct Driver<R: Request> {
-    state: Mutex<State<R>>,
+    state: CachePadded<Mutex<State<R>>>,
     /// Copies of the dispatcher's values, for readers that must not take the lock.
     wait_micros: [AtomicU64; 3],
     applied_lsn: AtomicU64,
@@ -49,7 +50,7 @@ impl<R: Deliver> Driver<R> {
         let senders = vec![None; endpoints.get_count()];
         let dispatcher = Dispatcher::new(endpoints, Instant::now());
         Self {
-            state: Mutex::new(State { dispatcher, senders, timer: None }),
+            state: Mutex::new(State { dispatcher, senders, timer: None }).into(),
             wait_micros: Default::default(),
             applied_lsn: AtomicU64::new(UNKNOWN_LSN),
         }

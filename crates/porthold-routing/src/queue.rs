@@ -9,8 +9,6 @@ use tokio::time::Instant;
 const MIN_MEASURED_TIME: Duration = Duration::from_millis(100);
 /// At this, the measurement so far loses half of its weight.
 const MAX_MEASURED_TIME: Duration = Duration::from_millis(500);
-/// A longer interval between two departures is a stall, which says nothing of the rate after it.
-const MAX_DEPARTURE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
@@ -20,6 +18,8 @@ pub(crate) struct Queue {
     departure_count: f64,
     measured_time: Duration,
     departed_at: Option<Instant>,
+    /// Left out of `measured_time`, since a single stall says nothing of the rate after it.
+    longest_interval: Duration,
 }
 
 impl Queue {
@@ -39,7 +39,8 @@ impl Queue {
     /// Records that the first request has taken a slot.
     pub fn record_departure(&mut self, now: Instant) {
         let interval = now - self.departed_at.replace(now).unwrap_or(now);
-        self.measured_time += interval.min(MAX_DEPARTURE_INTERVAL);
+        self.measured_time += interval.min(self.longest_interval);
+        self.longest_interval = interval.max(self.longest_interval);
         self.departure_count += 1.0;
         if self.measured_time > MAX_MEASURED_TIME {
             self.measured_time /= 2;

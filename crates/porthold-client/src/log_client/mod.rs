@@ -23,24 +23,25 @@ use futures::stream::{self, BoxStream, Stream, StreamExt};
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
-    EpochId, Error, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter,
-    Lsn, PageChanges, PageChangesRequest, PageRecord, Result, Shard, ShardBatch, WriterIdentity,
+    ChangeSink, ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages,
+    Deadline, Epoch, EpochId, Error, Lineage, LogBatch, LogIndex, LogPosition, LogService,
+    LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest, PageId, Priority, Result, Shard,
+    ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes};
+use self::nodes::{ATTEMPT_TIMEOUT, Nodes};
 pub(crate) use self::observation::Observation;
 use self::page_sets::PageSetReader;
 use crate::PageClient;
 use crate::page_reads::{Placement, ReadClient};
 use porthold_net::Delay;
 use porthold_net::Transport;
-use porthold_protocol::page_reads::ReadRequest;
 use porthold_protocol::wire::LogDurableReport;
+use porthold_routing::{ChangeRead, Completion, Driver};
 
 /// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,7 +57,7 @@ pub struct LogClient {
     status_waiters: mpsc::Sender<status::Waiter>,
     id_waiters: mpsc::Sender<id_search::Waiter>,
     /// Created on first use, because page nodes never need it.
-    page_reads: OnceLock<Result<ReadClient>>,
+    page_reads: OnceLock<Result<ReadClient<ChangeRead>>>,
     transport: Transport,
     page_sets: PageSetReader,
     reports: Reports,
@@ -135,13 +136,15 @@ impl LogClient {
             ("log_subscription_bytes_total", &self.nodes.subscription_bytes),
             ("log_subscription_connects_total", &self.nodes.subscription_connects),
             ("log_page_set_bytes_total", &self.nodes.page_set_bytes),
-            ("log_page_read_bytes_total", &self.nodes.page_read_bytes),
             ("log_commit_id_bytes_total", &self.nodes.commit_id_bytes),
             ("log_lineage_bytes_total", &self.nodes.lineage_bytes),
         ] {
             metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
         }
-        if let Some(Ok(page_reads)) = self.page_reads.get() {
+        let page_reads = self.page_reads.get().and_then(|it| it.as_ref().ok());
+        let page_read_bytes = page_reads.map_or(0, ReadClient::count_received_bytes);
+        metrics.insert("log_page_read_bytes_total".into(), page_read_bytes as f64);
+        if let Some(page_reads) = page_reads {
             page_reads.collect_metrics("log_page_read", metrics);
         }
     }
@@ -172,7 +175,7 @@ impl LogClient {
             .unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
     }
 
-    fn get_page_reads(&self) -> Result<&ReadClient> {
+    fn get_page_reads(&self) -> Result<&Driver<ChangeRead>> {
         let cluster = &self.nodes.cluster;
         if !cluster.settings.log_page_reads {
             return Err(Error::Unsupported("per-page log reads"));
@@ -189,35 +192,38 @@ impl LogClient {
                 Placement::SHARED,
             )
         });
-        page_reads.as_ref().map_err(Error::clone)
+        page_reads.as_ref().map(ReadClient::get_driver).map_err(Error::clone)
     }
 }
 
 impl LogIndex for LogClient {
     fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
-        let PageChangesRequest { page, after_lsn, through_lsn, priority, deadline } = request;
-        Box::pin(async move {
-            let (need_lsn, low_lsn, high_lsn) = (through_lsn, after_lsn, through_lsn);
-            let request = ReadRequest {
-                page,
-                need_lsn,
-                low_lsn,
-                high_lsn,
-                offset: 0,
-                length: 0,
-                priority,
-                deadline,
-            };
-            let reply = self.get_page_reads()?.read(request).await?;
-            count_bytes(&self.nodes.page_read_bytes, &reply.bytes);
-            // The bytes are empty, or the LSN of the last change and the fold of every change.
-            let record = reply.bytes.first_chunk().map(|lsn| PageRecord {
-                lsn: Lsn(u64::from_le_bytes(*lsn)),
-                record: Some(reply.bytes.slice(lsn.len()..)),
-            });
-            let (after_lsn, through_lsn) = (reply.low_lsn, reply.high_lsn);
-            Ok(PageChanges { page, after_lsn, through_lsn, records: Vec::from_iter(record) })
-        })
+        let create_read =
+            move |sender| ChangeRead { request, completion: Completion::Channel(sender) };
+        Box::pin(async move { self.get_page_reads()?.call(create_read).await })
+    }
+
+    fn start_page_changes(
+        &self,
+        request: PageChangesRequest,
+        sink: &Arc<dyn ChangeSink>,
+        tag: u64,
+    ) -> bool {
+        match self.get_page_reads() {
+            Ok(driver) => {
+                driver.submit(ChangeRead {
+                    request,
+                    completion: Completion::Sink(sink.clone(), tag),
+                });
+            }
+            Err(error) => sink.complete_reads(&mut [(tag, Err(error))].into_iter()),
+        }
+        true
+    }
+
+    fn estimate_read_wait(&self, _page: PageId, priority: Priority) -> Duration {
+        let Some(Ok(page_reads)) = self.page_reads.get() else { return Duration::ZERO };
+        page_reads.get_driver().estimate_wait(priority)
     }
 
     fn read_changed_pages(

@@ -45,7 +45,6 @@ pub(super) struct Nodes {
     pub subscription_bytes: AtomicU64,
     pub subscription_connects: AtomicU64,
     pub page_set_bytes: AtomicU64,
-    pub page_read_bytes: AtomicU64,
     pub commit_id_bytes: AtomicU64,
     pub lineage_bytes: AtomicU64,
     /// Notified when a node refuses this client's history.
@@ -81,7 +80,6 @@ impl Nodes {
             subscription_bytes: AtomicU64::new(0),
             subscription_connects: AtomicU64::new(0),
             page_set_bytes: AtomicU64::new(0),
-            page_read_bytes: AtomicU64::new(0),
             commit_id_bytes: AtomicU64::new(0),
             lineage_bytes: AtomicU64::new(0),
             divergence_found: Notify::new(),

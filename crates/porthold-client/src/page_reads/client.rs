@@ -1,29 +1,21 @@
-//! The caller's side of a group's reads, and the task that drives their timers.
+//! The caller's side of a group's reads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Poll, Waker};
-use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
 use porthold_config::NodeConfig;
-use porthold_core::{
-    DatabaseId, Error, FetchSink, Lsn, PAGE_SIZE, PageImage, Result, lock_spinning,
-};
-use smallvec::SmallVec;
-use tokio::sync::Notify;
+use porthold_core::{DatabaseId, Error, Lsn, Result};
+use porthold_net::{Transport, Workers};
+use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
+use porthold_routing::{Driver, EndpointSet, MAX_ENDPOINTS};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 use tracing::Instrument;
 
 use super::connection::maintain_connection;
-use super::dispatcher::{Completion, Delivery, Dispatcher};
-use super::routing::{NodeSet, Router};
+use super::requests::{RawRead, WireRequest};
 use crate::log_client::Observation;
-use porthold_net::{Transport, Workers};
-use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
 
 const UNKNOWN_LSN: u64 = u64::MAX;
 
@@ -31,8 +23,8 @@ const UNKNOWN_LSN: u64 = u64::MAX;
 ///
 /// Each worker uses one lane: a connection to each node, and their requests. The lanes' tasks run
 /// until the client is dropped. Reads may be polled anywhere.
-pub struct ReadClient {
-    lanes: Vec<Arc<Lane>>,
+pub struct ReadClient<R: WireRequest = RawRead> {
+    lanes: Vec<Arc<Lane<R>>>,
     _tasks: JoinSet<()>,
 }
 
@@ -51,15 +43,15 @@ impl Placement {
 
 /// Aligned so that two workers' lanes share no cache line.
 #[repr(align(128))]
-pub(super) struct Lane {
+pub(super) struct Lane<R: WireRequest> {
     pub database: DatabaseId,
     /// The history that replies must belong to.
     pub observation: Option<Arc<Observation>>,
-    dispatcher: Mutex<Dispatcher>,
-    has_checks: Notify,
-    /// The router's summary, for readers that must not take the lock.
-    applied_lsn: AtomicU64,
-    durable_lsn: AtomicU64,
+    pub driver: Driver<R>,
+    /// The payload bytes of all replies.
+    pub received_bytes: AtomicU64,
+    /// Of each node, while it is serving.
+    durable_lsns: Vec<AtomicU64>,
 }
 
 impl ReadClient {
@@ -72,7 +64,16 @@ impl ReadClient {
         Self::with_observation(database, nodes, transport, None, Placement::SHARED)
     }
 
-    /// As [`Self::new`]. With an `observation`, it takes only replies from that history.
+    /// Sends `request`, and resolves by its deadline. While no node is serving, it waits for one.
+    ///
+    /// Dropping the future cancels the request and affects no other.
+    pub async fn read(&self, request: ReadRequest) -> Result<ReadReply> {
+        Ok(self.get_driver().call(|sender| RawRead(request, sender)).await?.1)
+    }
+}
+
+impl<R: WireRequest> ReadClient<R> {
+    /// As [`ReadClient::new`]. With an `observation`, it takes only replies from that history.
     pub(crate) fn with_observation<'a>(
         database: DatabaseId,
         nodes: impl Iterator<Item = &'a NodeConfig>,
@@ -81,8 +82,8 @@ impl ReadClient {
         Placement { lane_count, client_index }: Placement,
     ) -> Result<Self> {
         let nodes: Vec<_> = nodes.collect();
-        if !(1..=NodeSet::MAX_NODES).contains(&nodes.len()) {
-            let (node_count, limit) = (nodes.len(), NodeSet::MAX_NODES);
+        if !(1..=MAX_ENDPOINTS).contains(&nodes.len()) {
+            let (node_count, limit) = (nodes.len(), MAX_ENDPOINTS);
             return Err(Error::Invalid(format!("{node_count} copies, expected 1 to {limit}")));
         }
         // Reports a malformed address now, instead of on every attempt to connect.
@@ -93,75 +94,66 @@ impl ReadClient {
             let runtime = &runtimes[(lane_index
                 + client_index % (runtimes.len() / lane_count) * lane_count)
                 % runtimes.len()];
-            let now = Instant::now();
-            let router = Router::new(nodes.iter().map(|node| node.name.clone()), now);
+            let endpoints = EndpointSet::new(nodes.iter().map(|node| &node.name), rand::random());
             let lane = Arc::new(Lane {
                 database,
                 observation: observation.cloned(),
-                dispatcher: Mutex::new(Dispatcher::new(router, now)),
-                has_checks: Notify::new(),
-                applied_lsn: AtomicU64::new(UNKNOWN_LSN),
-                durable_lsn: AtomicU64::new(UNKNOWN_LSN),
+                driver: Driver::new(endpoints),
+                received_bytes: AtomicU64::new(0),
+                durable_lsns: nodes.iter().map(|_| AtomicU64::new(UNKNOWN_LSN)).collect(),
             });
             for (index, &node) in nodes.iter().enumerate() {
                 let task =
                     maintain_connection(lane.clone(), index, node.clone(), transport.clone());
                 tasks.spawn_on(task.in_current_span(), runtime);
             }
-            tasks.spawn_on(run_checks(lane.clone()), runtime);
-            lanes.push(lane);
+            lanes.push(lane.clone());
+            tasks.spawn_on(async move { match lane.driver.run_timers().await {} }, runtime);
         }
         Ok(Self { lanes, _tasks: tasks })
     }
 
-    fn get_lane(&self) -> &Lane {
+    fn get_lane(&self) -> &Lane<R> {
         &self.lanes[Workers::get_current_index() % self.lanes.len()]
     }
 
-    /// Sends `request`, and resolves by its deadline. While no node is serving, it waits for one.
-    ///
-    /// Dropping the future cancels the request and affects no other.
-    pub async fn read(&self, request: ReadRequest) -> Result<ReadReply> {
-        let mut registration = Registration { lane: self.get_lane(), id: None };
-        std::future::poll_fn(move |context| registration.poll_outcome(request, context.waker()))
-            .await
-    }
-
-    /// Sends the fetch `request`, and passes its image to `sink` by the deadline.
-    pub(crate) fn start_fetch(&self, request: ReadRequest, sink: &Arc<dyn FetchSink>, tag: u64) {
-        let (completion, now) = (Completion::Sink(sink.clone(), tag), Instant::now());
-        if let Err(error) =
-            self.get_lane().update(|dispatcher| dispatcher.submit(request, completion, now))
-        {
-            sink.complete_fetches(&mut [(tag, Err(error))].into_iter());
-        }
+    /// Returns the driver of the calling worker's requests.
+    pub(crate) fn get_driver(&self) -> &Driver<R> {
+        &self.get_lane().driver
     }
 
     /// Returns the highest applied LSN and the lowest durable LSN of the nodes that are serving,
     /// or `None` if none is. It never blocks.
     pub fn get_progress(&self) -> Option<Progress> {
-        let load =
-            |lsn: &AtomicU64| Some(Lsn(lsn.load(Relaxed))).filter(|lsn| lsn.0 != UNKNOWN_LSN);
-        let Lane { applied_lsn, durable_lsn, .. } = self.get_lane();
-        Some(Progress { applied_lsn: load(applied_lsn)?, durable_lsn: load(durable_lsn)? })
+        let lane = self.get_lane();
+        Some(Progress {
+            applied_lsn: lane.driver.get_applied_lsn()?,
+            durable_lsn: lane.list_durable_lsns().min()?,
+        })
+    }
+
+    /// Returns the payload bytes of all replies.
+    pub(crate) fn count_received_bytes(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.received_bytes.load(Relaxed)).sum()
     }
 
     /// Adds the client's measurements to any already present, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
         for (index, lane) in self.lanes.iter().enumerate() {
-            let dispatcher = lock_spinning(&lane.dispatcher);
-            let nodes = dispatcher.router.nodes.iter();
-            let serving_count = nodes.filter(|node| index == 0 && node.progress.is_some()).count();
+            let serving_count = if index == 0 { lane.list_durable_lsns().count() } else { 0 };
+            let (counters, request_count, queued_count) = lane
+                .driver
+                .update(|it, _| (it.get_counters(), it.count_requests(), it.count_queued()));
             let values = [
-                ("requests_total", dispatcher.counters.requests),
-                ("hedges_total", dispatcher.counters.hedges),
-                ("retries_total", dispatcher.counters.retries),
-                ("timeouts_total", dispatcher.counters.timeouts),
-                ("overloaded_total", dispatcher.counters.overloads),
-                ("in_flight", dispatcher.count_requests() as u64),
+                ("requests_total", counters.requests),
+                ("hedges_total", counters.hedges),
+                ("retries_total", counters.retries),
+                ("timeouts_total", counters.timeouts),
+                ("overloaded_total", counters.overloads),
+                ("in_flight", request_count.saturating_sub(queued_count) as u64),
+                ("queued", queued_count as u64),
                 ("serving_nodes", serving_count as u64),
             ];
-            drop(dispatcher);
             for (name, value) in values {
                 *metrics.entry(format!("{prefix}_{name}")).or_default() += value as f64;
             }
@@ -169,109 +161,16 @@ impl ReadClient {
     }
 }
 
-/// Returns the image in `reply`, if it answers the fetch `request`.
-pub(crate) fn convert_reply(request: &ReadRequest, reply: ReadReply) -> Result<PageImage> {
-    let ReadRequest { page, low_lsn, high_lsn, length, .. } = *request;
-    let ReadReply { low_lsn: page_lsn, high_lsn: through_lsn, bytes, .. } = reply;
-    let length = if length == 0 { PAGE_SIZE } else { length.into() };
-    if !(low_lsn.max(page_lsn)..=high_lsn).contains(&through_lsn) || bytes.len() != length {
-        return Err(Error::Corrupt(format!(
-            "page {page} has {} bytes for LSNs {page_lsn}..={through_lsn}, expected \
-             {length} bytes through an LSN in {low_lsn}..={high_lsn}",
-            bytes.len()
-        )));
-    }
-    Ok(PageImage { page, page_lsn, through_lsn, bytes })
-}
-
-/// Passes each run of results for one sink to it in one call.
-fn deliver_results(deliveries: Vec<Delivery>) {
-    let mut deliveries = deliveries.into_iter().peekable();
-    while let Some(sink) = deliveries.peek().map(|first| first.sink.clone()) {
-        let run = std::iter::from_fn(|| deliveries.next_if(|next| Arc::ptr_eq(&next.sink, &sink)));
-        sink.complete_fetches(&mut run.map(|Delivery { tag, request, outcome, .. }| {
-            (tag, outcome.and_then(|reply| convert_reply(&request, reply)))
-        }));
-    }
-}
-
-impl Lane {
-    /// Locks the dispatcher, for a change that finishes no request.
-    pub fn lock_dispatcher(&self) -> MutexGuard<'_, Dispatcher> {
-        lock_spinning(&self.dispatcher)
+impl<R: WireRequest> Lane<R> {
+    /// `durable_lsn` is `None` while node `index` is not serving.
+    pub fn set_durable_lsn(&self, index: usize, durable_lsn: Option<Lsn>) {
+        self.durable_lsns[index].store(durable_lsn.map_or(UNKNOWN_LSN, |lsn| lsn.0), Relaxed);
     }
 
-    /// Runs `change` under the lock, then wakes the tasks and calls the sinks that it made ready.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher) -> T) -> T {
-        let mut dispatcher = lock_spinning(&self.dispatcher);
-        let had_checks = dispatcher.has_checks();
-        let output = change(&mut dispatcher);
-        let has_first_check = !had_checks && dispatcher.has_checks();
-        let wakers: SmallVec<[Waker; 16]> = dispatcher.wakers.drain(..).collect();
-        let deliveries = std::mem::take(&mut dispatcher.deliveries);
-        drop(dispatcher);
-        if has_first_check {
-            self.has_checks.notify_one();
-        }
-        wakers.into_iter().for_each(Waker::wake);
-        deliver_results(deliveries);
-        output
-    }
-
-    /// As [`Self::update`], for a change that may alter a node's progress.
-    pub fn update_progress(&self, change: impl FnOnce(&mut Dispatcher, Instant)) {
-        let now = Instant::now();
-        self.update(|dispatcher| {
-            change(dispatcher, now);
-            let summary = dispatcher.router.summarize_progress();
-            self.applied_lsn.store(summary.map_or(UNKNOWN_LSN, |all| all.applied_lsn.0), Relaxed);
-            self.durable_lsn.store(summary.map_or(UNKNOWN_LSN, |all| all.durable_lsn.0), Relaxed);
-        });
-    }
-}
-
-async fn run_checks(lane: Arc<Lane>) {
-    loop {
-        lane.has_checks.notified().await;
-        loop {
-            // Tokio rounds up to its next millisecond, so this ticks about once a millisecond.
-            tokio::time::sleep(Duration::from_micros(500)).await;
-            let has_checks = lane.update(|dispatcher| {
-                dispatcher.run_checks(Instant::now());
-                dispatcher.has_checks()
-            });
-            if !has_checks {
-                break;
-            }
-        }
-    }
-}
-
-/// A request's entry in the dispatcher, which dropping removes.
-struct Registration<'a> {
-    lane: &'a Lane,
-    id: Option<u64>,
-}
-
-impl Registration<'_> {
-    fn poll_outcome(&mut self, request: ReadRequest, waker: &Waker) -> Poll<Result<ReadReply>> {
-        let Some(id) = self.id else {
-            let (completion, now) = (Completion::Poll(Some(waker.clone())), Instant::now());
-            self.id =
-                Some(self.lane.update(|dispatcher| dispatcher.submit(request, completion, now))?);
-            return Poll::Pending;
-        };
-        let outcome =
-            std::task::ready!(lock_spinning(&self.lane.dispatcher).poll_outcome(id, waker));
-        self.id = None;
-        Poll::Ready(outcome)
-    }
-}
-
-impl Drop for Registration<'_> {
-    fn drop(&mut self) {
-        if let Some(id) = self.id {
-            lock_spinning(&self.lane.dispatcher).cancel(id);
-        }
+    fn list_durable_lsns(&self) -> impl Iterator<Item = Lsn> {
+        self.durable_lsns
+            .iter()
+            .map(|lsn| Lsn(lsn.load(Relaxed)))
+            .filter(|lsn| lsn.0 != UNKNOWN_LSN)
     }
 }

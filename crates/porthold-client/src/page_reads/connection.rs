@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use porthold_config::{NodeConfig, Role};
+use porthold_config::NodeConfig;
 use porthold_core::{Error, Lineage, Result};
 use porthold_net::{FramedConnection, LazyTimer, Transport, describe_connection_error};
 use porthold_protocol::frame::{begin_frame, end_frame};
@@ -16,19 +17,14 @@ use porthold_protocol::page_reads::{
     HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, MAX_BATCH_INTERVAL,
     ReplyHeader, ReplyMessage, RequestHeader,
 };
-use rand::Rng;
+use porthold_routing::Liveness;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::client::Lane;
+use super::requests::WireRequest;
 use crate::log_client::Observation;
 
-/// After this many heartbeat intervals of silence, a node that owes a reply has unknown progress and
-/// its requests move. Intervals are counted, not timed, so a pause of this process is not silence.
-const SILENT_INTERVALS: u32 = 6;
-/// After this many, the connection is replaced: TCP's own retransmission can take minutes.
-const RECONNECT_INTERVALS: u32 = 40;
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_FRAME_BYTES: usize = 1 << 20;
 /// A frame with this many requests is sent without waiting for more, and the most that one takes.
 const FULL_FRAME_REQUESTS: usize = 64;
@@ -37,31 +33,28 @@ const MAX_FRAME_REQUESTS: usize = 1024;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(100);
 const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(1);
 
-pub(super) async fn maintain_connection(
-    lane: Arc<Lane>,
+pub(super) async fn maintain_connection<R: WireRequest>(
+    lane: Arc<Lane<R>>,
     index: usize,
     node: NodeConfig,
     transport: Transport,
 ) {
-    let mut reconnect_delay = MIN_RECONNECT_DELAY;
     loop {
         let opening = transport.connect_framed(&node.address, lane.database);
-        let error =
-            match tokio::time::timeout(RECONNECT_INTERVALS * HEARTBEAT_INTERVAL, opening).await {
-                Ok(Ok(frames)) => {
-                    let mut connection = Connection::new(&lane, index, node.role, frames);
-                    let Err(error) = poll_fn(|context| connection.poll_frames(context)).await;
-                    tracing::warn!(node = node.name, %error, "read connection broke");
-                    reconnect_delay = MIN_RECONNECT_DELAY;
-                    error
-                }
-                Ok(Err(error)) => error,
-                Err(_) => describe_silence(),
-            };
-        lane.update_progress(|dispatcher, now| dispatcher.handle_disconnect(index, error, now));
-        let jittered_delay = reconnect_delay.mul_f64(rand::rng().random_range(0.5..1.5));
-        tokio::time::sleep(jittered_delay).await;
-        reconnect_delay = (2 * reconnect_delay).min(MAX_RECONNECT_DELAY);
+        let error = match tokio::time::timeout(CONNECT_TIMEOUT, opening).await {
+            Ok(Ok(frames)) => {
+                let mut connection = Connection::new(&lane, index, frames);
+                let Err(error) = poll_fn(|context| connection.poll_frames(context)).await;
+                tracing::warn!(node = node.name, %error, "read connection broke");
+                error
+            }
+            Ok(Err(error)) => error,
+            Err(_) => describe_silence(),
+        };
+        lane.set_durable_lsn(index, None);
+        let delay =
+            lane.driver.update(|dispatcher, now| dispatcher.handle_disconnect(index, &error, now));
+        tokio::time::sleep(delay).await;
     }
 }
 
@@ -69,35 +62,33 @@ fn describe_silence() -> Error {
     Error::Unavailable("the node is silent".into())
 }
 
-struct Connection<'a> {
-    lane: &'a Lane,
+struct Connection<'a, R: WireRequest> {
+    lane: &'a Lane<R>,
     index: usize,
-    role: Role,
     frames: FramedConnection,
-    /// Storage for the replies of one frame.
-    replies: Vec<ReplyMessage>,
+    /// Storage for the replies of one frame, with their ids.
+    replies: Vec<(u64, Result<R::Reply>)>,
     opened_at: Instant,
     /// The moving average of the network's and both event loops' share of a read.
     round_trip: Duration,
     sent_at: Instant,
     timer: LazyTimer,
     ticks: Interval,
-    /// The heartbeat intervals since the last frame sent and received, and those of the latter in
-    /// which a frame was expected.
+    /// The heartbeat intervals since the last frame sent and received.
     unsent_ticks: u32,
     unheard_ticks: u32,
-    silent_ticks: u32,
+    /// The received part of the next frame, at the last tick.
+    partial_bytes: usize,
 }
 
-impl<'a> Connection<'a> {
-    fn new(lane: &'a Lane, index: usize, role: Role, mut frames: FramedConnection) -> Self {
+impl<'a, R: WireRequest> Connection<'a, R> {
+    fn new(lane: &'a Lane<R>, index: usize, mut frames: FramedConnection) -> Self {
         frames.codec_mut().max_body_bytes = MAX_REPLY_FRAME_BYTES;
         let (mut ticks, now) = (tokio::time::interval(HEARTBEAT_INTERVAL), Instant::now());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             lane,
             index,
-            role,
             frames,
             replies: Vec::new(),
             opened_at: now,
@@ -107,7 +98,7 @@ impl<'a> Connection<'a> {
             ticks,
             unsent_ticks: 0,
             unheard_ticks: 0,
-            silent_ticks: 0,
+            partial_bytes: 0,
         }
     }
 
@@ -140,39 +131,30 @@ impl<'a> Connection<'a> {
 
     /// Resolves once it has written a frame of the requests in the outbox.
     fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
-        let batch_interval = self.get_batch_interval();
-        loop {
-            let (now, batch_end) = (Instant::now(), self.sent_at + batch_interval);
+        let (driver, index, batch_interval) =
+            (&self.lane.driver, self.index, self.get_batch_interval());
+        if self.unsent_ticks < KEEPALIVE_INTERVALS {
+            ready!(driver.poll_unsent(index, 1, context.waker()));
+            if !batch_interval.is_zero()
+                && driver.poll_unsent(index, FULL_FRAME_REQUESTS, context.waker()).is_pending()
+            {
+                ready!(self.timer.poll_until(context, (self.sent_at + batch_interval).into_std()))?;
+            }
+        }
+        let offset = begin_frame(self.frames.write_buffer_mut());
+        driver.update(|dispatcher, now| {
             let header =
                 RequestHeader { clock_micros: self.read_clock_micros(now), batch_interval };
-            let mut dispatcher = self.lane.lock_dispatcher();
-            let outbox = &mut dispatcher.outboxes[self.index];
-            let request_count = outbox.requests.len();
-            let is_due =
-                request_count >= FULL_FRAME_REQUESTS || (request_count > 0 && now >= batch_end);
-            if is_due || self.unsent_ticks >= KEEPALIVE_INTERVALS {
-                let output = self.frames.write_buffer_mut();
-                let offset = begin_frame(output);
-                header.encode(output);
-                for (id, request) in outbox.requests.drain(..request_count.min(MAX_FRAME_REQUESTS))
-                {
-                    request.encode(id, now, output);
-                }
-                dispatcher.router.nodes[self.index].unsent_count -=
-                    request_count.min(MAX_FRAME_REQUESTS);
-                drop(dispatcher);
-                end_frame(output, offset);
-                (self.sent_at, self.unsent_ticks) = (now, 0);
-                return Poll::Ready(Ok(()));
+            let output = self.frames.write_buffer_mut();
+            header.encode(output);
+            for _ in 0..MAX_FRAME_REQUESTS {
+                let Some((id, request)) = dispatcher.poll_transmit(index, now) else { break };
+                request.create_message().encode(id, now, output);
             }
-            outbox.waker = Some(context.waker().clone());
-            outbox.wakeup_count = if request_count == 0 { 1 } else { FULL_FRAME_REQUESTS };
-            drop(dispatcher);
-            if request_count == 0 {
-                return Poll::Pending;
-            }
-            ready!(self.timer.poll_until(context, batch_end.into_std()))?;
-        }
+            (self.sent_at, self.unsent_ticks) = (now, 0);
+        });
+        end_frame(self.frames.write_buffer_mut(), offset);
+        Poll::Ready(Ok(()))
     }
 
     /// An error breaks the connection, which sends its requests elsewhere.
@@ -180,48 +162,48 @@ impl<'a> Connection<'a> {
         let header = ReplyHeader::decode(&mut frame)?;
         let observation = self.lane.observation.as_ref().filter(|_| !frame.is_empty());
         let history = observation.map(|observation| (observation, observation.get_lineage()));
+        let mut payload_bytes = 0;
         while !frame.is_empty() {
             let mut reply = ReplyMessage::decode(&mut frame)?;
             if let Some((observation, lineage)) = &history {
                 check_history(observation, lineage, &mut reply)?;
             }
-            self.replies.push(reply);
+            payload_bytes += reply.outcome.as_ref().map_or(0, |it| it.bytes.len() as u64);
+            self.replies.push((reply.id, reply.outcome.map(|it| R::convert_reply(reply.page, it))));
         }
+        self.lane.received_bytes.fetch_add(payload_bytes, Relaxed);
         if let Some(echo_micros) = header.echo_micros {
             let micros =
                 self.read_clock_micros(Instant::now()).wrapping_sub(echo_micros.get()) as i32;
             let sample = Duration::from_micros(micros.max(0) as u64).min(2 * MAX_BATCH_INTERVAL);
             self.round_trip = (self.round_trip * 15 + sample) / 16;
         }
-        (self.unheard_ticks, self.silent_ticks) = (0, 0);
-        let is_distant = self.round_trip >= DISTANT_ROUND_TRIP;
-        let is_leader = self.role == Role::Log
-            && self.lane.observation.as_ref().is_some_and(|log| log.is_leader(self.index));
-        self.lane.update_progress(|dispatcher, now| {
-            let health = &mut dispatcher.router.nodes[self.index];
-            (health.last_heard, health.refusal) = (Some(now), None);
-            (health.is_leader, health.is_distant) = (is_leader, is_distant);
-            dispatcher.handle_progress(self.index, header.progress, now);
-            self.replies
-                .drain(..)
-                .for_each(|reply| dispatcher.handle_reply(self.index, reply, now));
+        (self.unheard_ticks, self.partial_bytes) = (0, 0);
+        self.lane.set_durable_lsn(self.index, header.progress.map(|it| it.durable_lsn));
+        self.lane.driver.update(|dispatcher, now| {
+            dispatcher.set_distant(self.index, self.round_trip >= DISTANT_ROUND_TRIP);
+            dispatcher.handle_progress(self.index, header.progress.map(|it| it.applied_lsn), now);
+            for (id, result) in self.replies.drain(..) {
+                dispatcher.handle_reply(self.index, id, result, now);
+            }
         });
         Ok(())
     }
 
     fn handle_tick(&mut self) -> Result<()> {
         (self.unsent_ticks, self.unheard_ticks) = (self.unsent_ticks + 1, self.unheard_ticks + 1);
-        // A node that has just sent a frame needs no look at the lock.
-        let is_frame_expected = self.unheard_ticks == 1
-            || self.unheard_ticks > IDLE_HEARTBEAT_INTERVALS + SILENT_INTERVALS
-            || self.lane.lock_dispatcher().router.nodes[self.index].unanswered_count > 0;
-        self.silent_ticks += u32::from(is_frame_expected);
-        if is_frame_expected && self.silent_ticks == SILENT_INTERVALS {
-            self.lane.update_progress(|dispatcher, now| {
-                dispatcher.handle_progress(self.index, None, now)
-            });
+        let previous_bytes =
+            std::mem::replace(&mut self.partial_bytes, self.frames.read_buffer().len());
+        let liveness = self.lane.driver.update(|dispatcher, now| {
+            if self.partial_bytes > previous_bytes {
+                dispatcher.handle_bytes(self.index, now);
+            }
+            dispatcher.check_silence(self.index, self.unheard_ticks > IDLE_HEARTBEAT_INTERVALS, now)
+        });
+        if liveness != Liveness::Live {
+            self.lane.set_durable_lsn(self.index, None);
         }
-        if self.silent_ticks < RECONNECT_INTERVALS { Ok(()) } else { Err(describe_silence()) }
+        if liveness == Liveness::Lost { Err(describe_silence()) } else { Ok(()) }
     }
 }
 

@@ -1,12 +1,8 @@
-//! Per-page reads from a group of equivalent nodes: batching, deadlines, failover, hedging and retries.
+//! Per-page reads from a group of equivalent nodes. `porthold_routing` decides, and this does the I/O.
 
 mod client;
 mod connection;
-mod dispatcher;
-#[cfg(test)]
-mod dispatcher_tests;
-mod routing;
-mod schedule;
+mod requests;
 
+pub(crate) use self::client::Placement;
 pub use self::client::ReadClient;
-pub(crate) use self::client::{Placement, convert_reply};

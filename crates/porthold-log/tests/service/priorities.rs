@@ -1,4 +1,4 @@
-//! Readers leave the leader to the appends, and add no load to a congested link.
+//! Subscribers leave the leader to the appends, and readers add no load to a congested link.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -30,33 +30,37 @@ async fn subscribers_leave_the_leader_and_return_only_without_a_follower() {
 }
 
 #[tokio::test]
-async fn per_page_reads_use_the_leader_only_without_a_follower() {
+async fn per_page_reads_are_routed_by_page_over_every_node() {
     const READ_COUNT: u64 = 600;
     let cluster = TestCluster::start_with_stable_leader().await;
-    let [leader, followers @ ..] = cluster.list_roles().await;
+    let [_, followers @ ..] = cluster.list_roles().await;
     let mut history = History::open(&cluster.connect("primary")).await;
     history.write_commits(10).await;
     let log = cluster.connect("replica-0");
     let through_lsn = log.read_status(create_deadline()).await.unwrap().end_lsn;
-    let read_changes = async || {
-        let (page, after_lsn, priority) = (PageId(3), Lsn(0), Priority::Demand);
+    let read_changes = async |page| {
+        let (page, after_lsn, priority) = (PageId(page), Lsn(0), Priority::Demand);
         let deadline = create_deadline();
         let request = PageChangesRequest { page, after_lsn, through_lsn, priority, deadline };
-        assert_eq!(log.read_page_changes(request).await.unwrap().records.len(), 1);
+        log.read_page_changes(request).await.unwrap().records.len()
     };
     let count_reads = |node| cluster.get_metric(node, "log_page_reads_served_total");
-    while followers.map(count_reads).contains(&0) {
-        read_changes().await;
+    let mut pages = 0..READ_COUNT * 100;
+    while [0, 1, 2].map(count_reads).iter().any(|count| *count < READ_COUNT / 3) {
+        read_changes(pages.next().expect("a node gets no share of the pages")).await;
     }
-    let earlier_count = count_reads(leader);
+    let earlier_counts = [0, 1, 2].map(count_reads);
     for _ in 0..READ_COUNT {
-        read_changes().await;
+        assert_eq!(read_changes(3).await, 1);
     }
-    // An even spread would give a third. A late reply is repeated, and that may be on the leader.
-    let leader_count = count_reads(leader) - earlier_count;
-    assert!(leader_count < READ_COUNT / 6, "the leader served {leader_count} reads");
+    // An even spread would give each a third. A late reply is repeated on the page's second node.
+    let counts = [0, 1, 2].map(|node| count_reads(node) - earlier_counts[node]);
+    assert!(
+        counts.iter().any(|count| *count < READ_COUNT / 6),
+        "one page was read {counts:?} times"
+    );
     followers.iter().for_each(|follower| cluster.cut_link(CLIENT, *follower));
-    read_changes().await;
+    assert_eq!(read_changes(3).await, 1);
 }
 
 /// Invariant 14: each new connection would send its handshakes through the same queue.

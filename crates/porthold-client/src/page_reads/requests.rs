@@ -1,0 +1,93 @@
+//! The wire form of each kind of per-page read.
+
+use std::vec::Drain;
+
+use porthold_core::{
+    Error, Lsn, PAGE_SIZE, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord,
+    PageRequest, Result,
+};
+use porthold_protocol::page_reads::{ReadReply, ReadRequest};
+use porthold_routing::{ChangeRead, Deliver, Fetch, Request, RequestOptions};
+use tokio::sync::oneshot;
+
+/// A request that travels as a [`ReadRequest`].
+pub trait WireRequest: Deliver<Reply: Send> + Send + 'static {
+    /// Returns the message to send.
+    fn create_message(&self) -> ReadRequest;
+
+    /// Converts a `reply` that names `page`. The dispatcher validates the result.
+    fn convert_reply(page: PageId, reply: ReadReply) -> Self::Reply;
+}
+
+impl WireRequest for Fetch {
+    fn create_message(&self) -> ReadRequest {
+        let PageRequest { page, request_lsn, not_modified_since, priority, deadline } =
+            self.request;
+        let (need_lsn, low_lsn, high_lsn) = (not_modified_since, not_modified_since, request_lsn);
+        let (offset, length) = (self.range.start as u16, (self.range.len() % PAGE_SIZE) as u16);
+        ReadRequest { page, need_lsn, low_lsn, high_lsn, offset, length, priority, deadline }
+    }
+
+    fn convert_reply(page: PageId, reply: ReadReply) -> PageImage {
+        PageImage { page, page_lsn: reply.low_lsn, through_lsn: reply.high_lsn, bytes: reply.bytes }
+    }
+}
+
+impl WireRequest for ChangeRead {
+    fn create_message(&self) -> ReadRequest {
+        let PageChangesRequest { page, after_lsn, through_lsn, priority, deadline } = self.request;
+        let (need_lsn, low_lsn, high_lsn) = (through_lsn, after_lsn, through_lsn);
+        ReadRequest { page, need_lsn, low_lsn, high_lsn, offset: 0, length: 0, priority, deadline }
+    }
+
+    /// The bytes are empty, or the LSN of the last change and the fold of every change.
+    fn convert_reply(page: PageId, reply: ReadReply) -> PageChanges {
+        let record = reply.bytes.first_chunk().map(|lsn| PageRecord {
+            lsn: Lsn(u64::from_le_bytes(*lsn)),
+            record: Some(reply.bytes.slice(lsn.len()..)),
+        });
+        PageChanges {
+            page,
+            after_lsn: reply.low_lsn,
+            through_lsn: reply.high_lsn,
+            records: Vec::from_iter(record),
+        }
+    }
+}
+
+/// A read whose caller interprets the reply.
+pub struct RawRead(pub(super) ReadRequest, pub(super) oneshot::Sender<Result<(PageId, ReadReply)>>);
+
+impl Request for RawRead {
+    type Reply = (PageId, ReadReply);
+
+    fn get_options(&self) -> RequestOptions {
+        let ReadRequest { priority, deadline, need_lsn, .. } = self.0;
+        RequestOptions { priority, deadline, need_lsn, affinity: None }
+    }
+
+    fn validate_reply(&self, &(page, _): &Self::Reply) -> Result<()> {
+        if page == self.0.page {
+            return Ok(());
+        }
+        Err(Error::Corrupt(format!("reply names page {page}, expected {}", self.0.page)))
+    }
+}
+
+impl Deliver for RawRead {
+    fn deliver_results(results: Drain<'_, (Self, Result<Self::Reply>)>) {
+        for (Self(_, sender), result) in results {
+            sender.send(result).ok();
+        }
+    }
+}
+
+impl WireRequest for RawRead {
+    fn create_message(&self) -> ReadRequest {
+        self.0
+    }
+
+    fn convert_reply(page: PageId, reply: ReadReply) -> Self::Reply {
+        (page, reply)
+    }
+}
