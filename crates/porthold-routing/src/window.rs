@@ -17,8 +17,6 @@ const MIN_LIMIT: f64 = 1.0;
 /// The limit returns to this even while it is unused, so that a burst does not queue.
 const IDLE_LIMIT: f64 = 512.0;
 const MAX_LIMIT: f64 = 4096.0;
-/// The slots added in each round trip beside the doubling, which move clients toward equal shares.
-const ADDITIVE_INCREASE: f64 = 1.0;
 /// A refusal multiplies the limit by this factor, and suspends the doubling for this time.
 const REFUSAL_FACTOR: f64 = 0.7;
 const REFUSAL_MEMORY: Duration = Duration::from_millis(100);
@@ -105,7 +103,8 @@ impl Window {
         if self.limit < (2.0 * self.in_flight as f64).clamp(IDLE_LIMIT, MAX_LIMIT) {
             let gain =
                 f64::from(now >= self.doubling_resumes_at) * (1.0 - 0.75 * delay_ratio.max(0.0));
-            self.limit += gain + ADDITIVE_INCREASE / self.limit;
+            // A small limit grows by a larger factor, which moves clients toward equal shares.
+            self.limit += gain + 1.0 / self.limit.sqrt();
         }
     }
 
@@ -158,10 +157,11 @@ impl Window {
         }
     }
 
-    /// After a drain, the limit resumes at what the delivery rate needs with no queue.
+    /// After a drain, the limit resumes at what the delivery rate needs with half of the queue.
     fn finish_run(&mut self) {
         if let Some(LateRun { drain_rate: Some(rate), .. }) = self.late_run.take() {
-            self.limit = (self.limit + rate * self.base_seconds).min(MAX_LIMIT);
+            let seconds = self.base_seconds.max(self.timely_seconds / 2.0);
+            self.limit = (self.limit + rate * seconds).min(MAX_LIMIT);
         }
     }
 
