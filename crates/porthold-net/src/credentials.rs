@@ -195,7 +195,11 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
 /// An explicit provider leaves an embedding process's default provider alone.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
 fn build_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A server picks the strongest common group, whatever the order, and P-384 would take most of a
+    // handshake's time. Every TLS 1.3 client has P-256.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    Arc::new(provider)
 }
 
 fn load_connector(directory: &Path) -> Result<TlsConnector> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use porthold_compute_node::Limits;
 use porthold_config::ClusterSpec;
 use porthold_core::DatabaseId;
-use porthold_net::Credentials;
+use porthold_net::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -143,4 +143,13 @@ async fn skips_the_handshake_of_a_client_that_has_closed() {
         let reply_length = TcpStream::from_std(client).unwrap().read(&mut [0]).await.unwrap();
         assert_eq!(reply_length == 0, has_closed);
     }
+}
+
+#[tokio::test]
+async fn exchanges_keys_in_one_round_trip_without_p384() {
+    let server = start_secure_server(true, Limits::default()).await;
+    let Stream::Tls(stream) = server.connect().await.0.into_inner() else { panic!("expected TLS") };
+    let group = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_ne!(group.name(), rustls::NamedGroup::secp384r1);
+    assert_eq!(stream.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
 }
