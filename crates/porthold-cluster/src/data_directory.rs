@@ -111,13 +111,16 @@ impl DataDirectory {
         Some(self.path.join(REBUILD_MARKER_FILE)).filter(|path| path.exists()).map(RebuildMarker)
     }
 
-    /// Discards a compute's local state, for a cold start.
+    /// Discards a compute's local state, for a cold start. With `keeps_shared_memory`, the caller has
+    /// discarded the pages in that file.
     ///
     /// # Errors
     ///
     /// [`Error::Failed`] if a file cannot be removed.
-    pub fn discard_state(&self) -> Result<()> {
-        remove_file(&self.shared_memory_path)?;
+    pub fn discard_state(&self, keeps_shared_memory: bool) -> Result<()> {
+        if !keeps_shared_memory {
+            remove_file(&self.shared_memory_path)?;
+        }
         remove_directory(&self.path.join(ROLE_DIRECTORY))
     }
 

@@ -55,11 +55,15 @@ pub(crate) struct FramePool {
     pub(super) survivors: Option<Survivors>,
 }
 
+/// Returns how many frames the machine's memory could hold.
+pub(super) fn count_max_frames(page_size: usize) -> usize {
+    (get_physical_memory_bytes() / page_size as u64).min(MAX_FRAME_COUNT) as usize
+}
+
 impl FramePool {
     pub(crate) fn new(config: &CacheConfig) -> Result<Self> {
         let &CacheConfig { page_size, capacity_bytes, .. } = config;
-        let max_frame_count =
-            (get_physical_memory_bytes() / page_size as u64).min(MAX_FRAME_COUNT) as usize;
+        let max_frame_count = count_max_frames(page_size);
         let (file, saved_marker) = config.shared_memory.as_ref().and_then(|shared| {
             SharedFile::open(shared, page_size, max_frame_count, capacity_bytes)
                 .inspect_err(|error| tracing::warn!(path = ?shared.path, %error, "the cache will not survive a restart"))

@@ -18,17 +18,21 @@ use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
 use rustix::fs::{FallocateFlags, OFlags};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::pool::count_max_frames;
 use super::region::{HUGE_PAGE_BYTES, Region};
 use super::stamp::MAX_SAVED_GENERATION;
 use super::table::FrameHeader;
-use crate::SharedMemoryConfig;
 use crate::sync::AtomicU64;
+use crate::{CacheConfig, SharedMemoryConfig};
 
 /// A file of another version is emptied. Version 1 had no proof of its history.
 const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 2 };
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
+
+/// Above the end of every log, so no process accepts the frames of a marker at this LSN.
+pub(super) const DISCARDED_LSN: Lsn = Lsn(u64::MAX);
 
 /// States that each intact frame of `generation` below `frame_count` includes every change to its
 /// page at or below `position`, and no change of another history (invariant 12).
@@ -177,6 +181,25 @@ impl SharedFile {
                 target.store(word, std::sync::atomic::Ordering::Release);
             }
         }
+    }
+}
+
+impl SharedMemoryConfig {
+    /// Makes every page in the file unusable, for a cold start. Unlike deleting the file, it leaves
+    /// the memory to the next cache of `page_size`: freeing and committing gigabytes takes seconds.
+    ///
+    /// # Errors
+    ///
+    /// If the file cannot be opened, or a cache is using it. Its pages are then still usable.
+    pub fn discard_pages(&self, page_size: usize) -> io::Result<()> {
+        CacheConfig { page_size, capacity_bytes: 0, log_memory_bytes: 0, ..CacheConfig::default() }
+            .validate()
+            .map_err(io::Error::other)?;
+        let (file, marker) = SharedFile::open(self, page_size, count_max_frames(page_size), 0)?;
+        // The generation stays, so the next process starts above that of every frame.
+        let position = LogPosition { lsn: DISCARDED_LSN, ..LogPosition::default() };
+        file.write_marker(marker.map(|marker| Marker { position, ..marker }));
+        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ use porthold_core::{Lineage, Lsn, PageId, PageImage};
 use rangemap::RangeInclusiveSet;
 
 use super::pool::FramePool;
-use super::shared_file::Marker;
+use super::shared_file::{DISCARDED_LSN, Marker};
 use super::stamp::{CHANGED, UNVERIFIED, get_generation, get_next_generation};
 use super::table::FrameId;
 use crate::eviction::FrameUsage;
@@ -52,7 +52,7 @@ impl FramePool {
         if is_proved {
             let (lsn, restore_end) = (position.lsn, frame_count);
             self.survivors = Some(Survivors { generation, lsn, restore_end, is_promoted: false });
-        } else {
+        } else if position.lsn != DISCARDED_LSN {
             tracing::warn!(?position, %end_lsn, "dropped a saved cache that is not in the log's history");
         }
         is_proved

@@ -1,6 +1,6 @@
 //! Warm restart from shared memory. Dropping a cache leaves the file as a kill would.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use porthold_cache::{CacheConfig, SharedMemoryConfig};
@@ -78,6 +78,29 @@ async fn pages_survive_repeated_restarts_without_a_fetch() {
     }
     services.log.commit_discard(5, 2);
     assert_eq!(count_fetches_to_read_all(&services.start(1)).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn discarded_pages_keep_their_memory_and_no_later_process_uses_them() {
+    for start_count in 0..3 {
+        let services = Services::create_warm().await;
+        let config = services.create_config(1).shared_memory.unwrap();
+        let count_blocks = || config.path.metadata().unwrap().blocks();
+        let block_count = count_blocks();
+        config.discard_pages(PAGE_SIZE).unwrap();
+        // Each process ends before it has overwritten more than one of the old frames.
+        for _ in 0..start_count {
+            let fixture = services.start(1);
+            let (snapshot, page) = (fixture.cache.snapshot(), PageId(PAGE_COUNT));
+            snapshot.read(page, 0, &mut [0], create_options()).await.unwrap();
+        }
+        let fixture = services.start(1);
+        assert!(count_blocks() >= block_count);
+        assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT);
+        assert!(config.discard_pages(PAGE_SIZE).is_err(), "the file is in use");
+        drop(fixture);
+        assert_eq!(count_fetches_to_read_all(&services.start(1)).await, 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

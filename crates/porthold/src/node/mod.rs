@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use porthold_cache::SharedMemoryConfig;
 use porthold_cluster::{DataDirectory, RebuildMarker};
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
+use porthold_core::PAGE_SIZE;
 use porthold_net::{Credentials, DescriptorBudget, Transport, Workers};
 use porthold_protocol::NodeState;
 use porthold_server::{Node, NodeContext};
@@ -97,10 +99,12 @@ async fn serve_node(
     let listener = resources::bind_listener(address, &cluster).await?.into_std()?;
     let admin_listener = resources::bind_listener(admin_address, &cluster).await?;
     let directory = existing_directory.map_or_else(lock_directory, Ok)?;
-    if arguments.cold {
-        directory.discard_state()?;
-    }
     let is_warm = node.role.is_compute() && cluster.settings.warm_restart;
+    if arguments.cold {
+        let path = directory.shared_memory_path().to_owned();
+        let cache = SharedMemoryConfig { path, database: cluster.database };
+        directory.discard_state(is_warm && cache.discard_pages(PAGE_SIZE).is_ok())?;
+    }
     let context = NodeContext {
         shared_memory_path: is_warm.then(|| directory.shared_memory_path().to_owned()),
         cluster: cluster.clone(),
