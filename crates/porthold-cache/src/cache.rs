@@ -114,11 +114,7 @@ impl Cache {
             publication: CachePadded::default(),
             state: CachePadded::new(Mutex::new(State {
                 pool,
-                history: History::new(
-                    config.last_written,
-                    config.log_memory_bytes as usize,
-                    Lsn(0),
-                ),
+                history: History::new(config.last_written, config.log_memory_bytes as usize),
                 flights: FlightTable::default(),
                 fragments: FragmentPolicy::new(config.whole_fetches_per_second),
                 replayed_lsn: Lsn(0),

@@ -36,6 +36,8 @@ pub use cache::{Cache, CacheServices};
 pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
 pub use explain::{Explanation, ReadSource};
 pub use frames::PageGuard;
+#[doc(hidden)]
+pub use frames::PrefaultedArray;
 pub use hot_set::{CacheStatus, HotSet};
 pub use replay::CacheWriter;
 pub use snapshot::{ReadOptions, Slice, Snapshot};

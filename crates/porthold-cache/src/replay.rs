@@ -9,7 +9,6 @@ use crate::Cache;
 use crate::cache::{Shared, State};
 use crate::catch_up::CatchUp;
 use crate::discard::Discarder;
-use crate::history::History;
 use crate::metrics::Counter;
 
 /// Changes applied for each hold of the lock. Their memory accesses overlap.
@@ -172,12 +171,10 @@ impl CacheWriter {
         if lsn <= self.cache.visible_lsn() {
             return;
         }
-        let config = &self.cache.0.config;
-        let history = History::new(config.last_written, config.log_memory_bytes as usize, lsn);
         let mut state = self.cache.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
         state.pool.begin_generation(self.cache.visible_lsn());
-        let old_history = std::mem::replace(&mut state.history, history);
+        let old_history = state.history.skip_to(lsn);
         if std::mem::take(&mut self.has_diverged) {
             state.pool.abandon_survivors();
         }

@@ -1,14 +1,19 @@
 //! The outcomes of the most recent commit ids.
 
+use bytemuck::{Pod, Zeroable};
 use futures::StreamExt;
+use porthold_cache::PrefaultedArray;
 use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAge, Lsn, Result};
 
 use crate::latched_log::LatchedLog;
 
 /// Entries inserted between two yields, which keeps replay running on the same task.
 const LOAD_CHUNK_ENTRIES: usize = 8192;
+/// About one second of a busy primary's commits.
+const PREALLOCATED_SLOT_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 struct Slot {
     entry: [u8; CommitIdEntry::BYTES],
     /// The sequence number of the previous entry in the same bucket.
@@ -21,9 +26,11 @@ struct Slot {
 /// wrap, so an old link can point at an unrelated entry, which costs one comparison.
 pub(crate) struct CommitIdTable {
     capacity: usize,
-    slots: Vec<Slot>,
-    /// The sequence number of each bucket's newest entry. Allocated on the first insert.
-    heads: Vec<u32>,
+    slots: PrefaultedArray<Slot>,
+    /// How many of `slots` are in use.
+    slot_count: usize,
+    /// The sequence number of each bucket's newest entry.
+    heads: PrefaultedArray<u32>,
     next_sequence: u32,
     /// The index of `slots` that the next insert writes.
     next_index: usize,
@@ -45,8 +52,9 @@ impl CommitIdTable {
     pub fn new(capacity: usize) -> Self {
         Self {
             capacity,
-            slots: Vec::new(),
-            heads: Vec::new(),
+            slots: PrefaultedArray::new(capacity),
+            slot_count: 0,
+            heads: PrefaultedArray::new((2 * capacity).next_power_of_two()),
             // A zeroed head is then older than any entry.
             next_sequence: 1,
             next_index: 0,
@@ -56,6 +64,12 @@ impl CommitIdTable {
             forgotten_undated_lsn: Lsn(0),
             aging_undated_lsn: Lsn(0),
         }
+    }
+
+    /// Starts committing the memory that the first inserts touch.
+    pub fn preallocate(&mut self) {
+        self.heads.commit_all();
+        self.slots.commit_ahead(PREALLOCATED_SLOT_BYTES);
     }
 
     /// Returns the LSN at or below which commits may have been forgotten.
@@ -84,14 +98,14 @@ impl CommitIdTable {
     }
 
     pub fn find_entry(&self, id: CommitId) -> Option<CommitIdEntry> {
-        if self.slots.is_empty() {
+        if self.slot_count == 0 {
             return None;
         }
         let mut sequence = self.heads[self.locate_bucket(id)];
         let mut previous_age = 0;
         loop {
             let age = self.next_sequence.wrapping_sub(sequence) as usize;
-            if age <= previous_age || age > self.slots.len() {
+            if age <= previous_age || age > self.slot_count {
                 return None;
             }
             let Slot { entry, previous } = self.get_slot(age);
@@ -105,39 +119,35 @@ impl CommitIdTable {
     /// Loads the memory that [`Self::find_entry`] starts with. Consecutive calls overlap their
     /// cache misses, since none branches on what it loads.
     pub fn prefetch_entry(&self, id: CommitId) {
-        if !self.heads.is_empty() {
+        if self.slot_count > 0 {
             std::hint::black_box(self.heads[self.locate_bucket(id)]);
         }
     }
 
     /// Adds the next commit of the log, and forgets the oldest if the table is full.
     pub fn insert_entry(&mut self, entry: CommitIdEntry) {
-        if self.heads.is_empty() {
-            // Both allocations are untouched virtual memory until they are used.
-            self.heads = vec![0; (2 * self.capacity).next_power_of_two()];
-            self.slots.reserve_exact(self.capacity);
-        }
+        self.heads.count_random_write();
+        self.slots.commit_ahead(self.slot_count * size_of::<Slot>());
         let bucket = self.locate_bucket(entry.outcome.id);
         let previous = std::mem::replace(&mut self.heads[bucket], self.next_sequence);
         let middle_age = self.capacity.div_ceil(2);
-        if self.slots.len() >= middle_age
+        if self.slot_count >= middle_age
             && let middle = CommitIdEntry::decode(&self.get_slot(middle_age).entry)
             && middle.outcome.age == IdAge::UNDATED
         {
             self.aging_undated_lsn = middle.lsn;
         }
-        let slot = Slot { entry: entry.encode(), previous };
-        match self.slots.get_mut(self.next_index) {
-            Some(oldest) => {
-                let CommitIdEntry { outcome, lsn } = CommitIdEntry::decode(&oldest.entry);
-                (self.after_lsn, self.forgotten_age) = (lsn, self.forgotten_age.max(outcome.age));
-                if outcome.age == IdAge::UNDATED {
-                    self.forgotten_undated_lsn = lsn;
-                }
-                *oldest = slot;
+        let slot = &mut self.slots[self.next_index];
+        if self.slot_count == self.capacity {
+            let CommitIdEntry { outcome, lsn } = CommitIdEntry::decode(&slot.entry);
+            (self.after_lsn, self.forgotten_age) = (lsn, self.forgotten_age.max(outcome.age));
+            if outcome.age == IdAge::UNDATED {
+                self.forgotten_undated_lsn = lsn;
             }
-            None => self.slots.push(slot),
+        } else {
+            self.slot_count += 1;
         }
+        *slot = Slot { entry: entry.encode(), previous };
         self.through_lsn = entry.lsn;
         self.next_sequence = self.next_sequence.wrapping_add(1);
         self.next_index =
@@ -154,7 +164,7 @@ impl CommitIdTable {
         if self.through_lsn >= through_lsn {
             return Ok(());
         }
-        if self.slots.is_empty() {
+        if self.slot_count == 0 {
             // An import into a log without outcomes adds some at LSNs that were already read.
             self.through_lsn = self.after_lsn;
         }

@@ -175,6 +175,9 @@ impl Elector {
                     self.wait_for_trigger().await
                 }
             };
+            if shared.config.cache.preallocate {
+                self.ids.preallocate();
+            }
             let error = match self.open_writer(condition, request.as_ref()).await {
                 Ok(writer) => {
                     self.retry_condition = None;

@@ -11,7 +11,7 @@
 //! | `versions` | Installing images and applying records |
 //! | `stamp`, `survivors` | Generations, and frames that survive a skip or a restart |
 //! | `shared_file`, `checksum` | The shared memory that outlives the process |
-//! | `prefault` | Commits memory ahead of use |
+//! | `prefault`, `prefaulted_array` | Commit memory ahead of use |
 
 mod atomic_copy;
 mod checksum;
@@ -21,6 +21,7 @@ mod interleaving_tests;
 mod ordering_tests;
 mod pool;
 mod prefault;
+mod prefaulted_array;
 mod region;
 mod shared_file;
 mod stamp;
@@ -34,6 +35,7 @@ mod writer;
 
 pub(crate) use checksum::hash_image;
 pub(crate) use pool::FramePool;
+pub use prefaulted_array::PrefaultedArray;
 pub(crate) use region::prefetch_line;
 pub use table::PageGuard;
 pub(crate) use table::{FrameId, FrameTable};

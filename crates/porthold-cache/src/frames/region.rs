@@ -91,6 +91,13 @@ impl Region {
         populate(HUGE_PAGE_BYTES);
     }
 
+    /// Commits the part of `range` that is in the region. Failure only loses that gain.
+    pub(super) fn populate_range(&self, range: Range<usize>) {
+        if let Some(length) = range.end.min(self.length).checked_sub(range.start) {
+            _ = self.map.advise_range(Advice::PopulateWrite, self.start + range.start, length);
+        }
+    }
+
     /// Returns the memory of the whole pages in `range` to the kernel.
     ///
     /// # Safety
@@ -112,6 +119,12 @@ impl Region {
     fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
         assert!(length <= self.length && offset <= self.length - length);
         self.map.as_mut_ptr().wrapping_add(self.start + offset)
+    }
+
+    /// Returns the whole region, for an owner that shares it with no reader.
+    #[inline(always)]
+    pub(super) fn as_raw_slice(&self) -> *mut [u8] {
+        std::ptr::slice_from_raw_parts_mut(self.get_pointer(0, self.length), self.length)
     }
 
     /// Views the region as an array of `T`. A region is used either this way or as bytes.

@@ -62,7 +62,7 @@ struct Checkpoint {
 
 /// The shared side of the undo log.
 pub(super) struct UndoLog {
-    ring: Region,
+    pub(super) ring: Region,
     /// Zero or a power of two.
     capacity: AtomicU64,
     /// Entries below this position may have been overwritten.
@@ -149,7 +149,7 @@ impl UndoLog {
 
 /// The write side of an undo log. `FrameWriter` owns the only one.
 pub(super) struct UndoWriter {
-    end_position: u64,
+    pub(super) end_position: u64,
 }
 
 impl UndoWriter {

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Release, SeqCst};
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
 use super::checksum::{hash_blocks, hash_identity, hash_image};
+use super::prefaulted_array::SequentialPrefaulter;
 use super::shared_file::SharedFile;
 use super::stamp::{POISONED, UNLINKED};
 use super::table::{FrameHeader, FrameId, FrameTable, PageGuard, load_link, store_link};
@@ -20,6 +21,7 @@ use crate::sync::{AtomicU32, fence};
 pub(super) struct FrameWriter {
     table: Arc<FrameTable>,
     undo: UndoWriter,
+    undo_prefaulter: SequentialPrefaulter,
     /// One page, in which a `Redo` makes its changes.
     staging: Box<[u8]>,
     /// Present if the frames are in shared memory, and so carry checksums.
@@ -37,6 +39,7 @@ impl FrameWriter {
         Ok(Self {
             table,
             undo: UndoWriter::new(),
+            undo_prefaulter: SequentialPrefaulter::new(0),
             staging,
             checksum_seed: file.map(|file| file.seed),
         })
@@ -61,6 +64,8 @@ impl FrameWriter {
     /// Opens `frame` for writing, unless it is pinned.
     #[inline(always)]
     pub(super) fn edit(&mut self, frame: FrameId) -> Option<FrameEditor<'_>> {
+        let undo_bytes = self.undo.end_position as usize;
+        self.undo_prefaulter.advance(undo_bytes, &self.table, |table| &table.undo.ring);
         let section = WriteSection::begin(self.table.get_header(frame));
         if section.0.is_pinned() {
             return None;
@@ -163,6 +168,7 @@ impl FrameWriter {
 
     pub(super) fn resize_undo(&mut self, capacity_bytes: u64) {
         self.undo.resize(&self.table.undo, capacity_bytes);
+        self.undo_prefaulter = SequentialPrefaulter::new(capacity_bytes as usize);
     }
 
     /// Frees what an earlier process left in the frames from `start`, which this one has never used.

@@ -10,6 +10,7 @@ mod page_sets;
 mod tail;
 mod window;
 
+use std::mem::replace;
 use std::ops::Range;
 
 use porthold_core::{Change, Lsn, PageId, PageRange, PageSet};
@@ -45,11 +46,17 @@ pub(crate) struct History {
     discards: DiscardMap,
     /// Nothing is known of the changes at or below this LSN.
     start_lsn: Lsn,
+    memory_bytes: usize,
+}
+
+fn create_page_sets_and_discards(memory_bytes: usize) -> (PageSetList, DiscardMap) {
+    // The rest of the last quarter is left for a page set in transit.
+    (PageSetList::new(memory_bytes / 32 * 7), DiscardMap::new((memory_bytes / 16).min(4 << 20)))
 }
 
 impl History {
-    /// Creates the history of a replay that begins at `start_lsn`.
-    pub(crate) fn new(kind: LastWrittenKind, memory_bytes: usize, start_lsn: Lsn) -> Self {
+    /// Creates the history of a replay that begins at LSN 0.
+    pub(crate) fn new(kind: LastWrittenKind, memory_bytes: usize) -> Self {
         let (tail_bytes, index_bytes) = (memory_bytes / 2, memory_bytes / 4);
         let index = match kind {
             LastWrittenKind::Window => LastWrittenIndex::Window(WindowIndex::new(index_bytes)),
@@ -57,15 +64,18 @@ impl History {
                 LastWrittenIndex::GlobalFloor(GlobalFloorMap::new(entry_count))
             }
         };
-        Self {
-            tail: LogTail::new(tail_bytes),
-            evicted_lsn: start_lsn,
-            index,
-            // The rest of the last quarter is left for a page set in transit.
-            page_sets: PageSetList::new(memory_bytes / 32 * 7),
-            discards: DiscardMap::new((memory_bytes / 16).min(4 << 20)),
-            start_lsn,
-        }
+        let (page_sets, discards) = create_page_sets_and_discards(memory_bytes);
+        let (tail, start_lsn) = (LogTail::new(tail_bytes), Lsn(0));
+        Self { tail, evicted_lsn: start_lsn, index, page_sets, discards, start_lsn, memory_bytes }
+    }
+
+    /// Continues at `start_lsn`, which is at or above every recorded change, in the same memory. The
+    /// index keeps its entries, which can only raise a bound. Returns what to free outside the lock.
+    pub(crate) fn skip_to(&mut self, start_lsn: Lsn) -> impl Sized + use<> {
+        self.tail.clear();
+        (self.evicted_lsn, self.start_lsn) = (start_lsn, start_lsn);
+        let (page_sets, discards) = create_page_sets_and_discards(self.memory_bytes);
+        (replace(&mut self.page_sets, page_sets), replace(&mut self.discards, discards))
     }
 
     /// Starts loading what the first lookup of `page` reads.
@@ -102,6 +112,7 @@ impl History {
             evicted.iter().fold(self.evicted_lsn, |highest, entry| highest.max(entry.1));
         if let LastWrittenIndex::Window(window) = &mut self.index {
             let floor = durable_lsn.unwrap_or_default().min(self.evicted_lsn);
+            window.commit_ahead(self.tail.count_written_bytes());
             window.raise_floor(floor);
             self.page_sets.drop_through(floor);
             window.insert_batch(evicted.iter().copied());

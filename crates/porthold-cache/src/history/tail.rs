@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use porthold_core::{Lsn, PageId};
 
-use crate::frames::prefetch_line;
+use crate::frames::{PrefaultedArray, prefetch_line};
 use crate::hash::{hash_for_sample, hash_to_index};
 
 /// Ring bytes for each hash bucket: about one typical entry.
@@ -45,10 +45,10 @@ pub(super) struct TailEntry<'a> {
 /// Entries occupy the positions `start_position..end_position`. An entry starts at its position
 /// modulo `ring_bytes`, and may run on into the slack after the ring instead of wrapping.
 pub(super) struct LogTail {
-    buffer: Vec<u8>,
+    buffer: PrefaultedArray<u8>,
     ring_bytes: u64,
     max_entry_bytes: usize,
-    heads: Vec<Head>,
+    heads: PrefaultedArray<Head>,
     start_position: u64,
     end_position: u64,
 }
@@ -59,14 +59,24 @@ impl LogTail {
         let buffer_bytes = memory_bytes.saturating_sub(bucket_count * size_of::<Head>());
         let max_entry_bytes = (buffer_bytes / 4).min(2 << 20);
         Self {
-            buffer: vec![0; buffer_bytes],
+            buffer: PrefaultedArray::new(buffer_bytes),
             ring_bytes: (buffer_bytes - max_entry_bytes) as u64,
             max_entry_bytes,
-            heads: bytemuck::zeroed_vec(bucket_count),
+            heads: PrefaultedArray::new(bucket_count),
             // Position 0 ends a chain.
             start_position: 1,
             end_position: 1,
         }
+    }
+
+    /// Drops every entry, and keeps the memory.
+    pub(super) fn clear(&mut self) {
+        self.start_position = self.end_position;
+    }
+
+    /// Returns the length of all entries that were ever appended.
+    pub(super) fn count_written_bytes(&self) -> usize {
+        self.end_position as usize - 1
     }
 
     pub(super) fn prefetch_head(&self, page: PageId) {
@@ -110,6 +120,8 @@ impl LogTail {
         output[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
         output[HEADER_BYTES..].copy_from_slice(entry.record);
         self.end_position += entry_bytes as u64;
+        self.buffer.commit_ahead(self.end_position as usize);
+        self.heads.count_random_write();
     }
 
     /// Returns the entries that share a bucket with `page`, newest first. It includes other pages,

@@ -9,11 +9,10 @@
 //! two bitmaps with one LSN each. Every step only raises bounds (invariant 4).
 
 use bytemuck::{Pod, Zeroable};
-use memmap2::MmapMut;
 use porthold_core::{Lsn, PageId};
 use smallvec::SmallVec;
 
-use crate::frames::prefetch_line;
+use crate::frames::{PrefaultedArray, prefetch_line};
 
 const SLOT_COUNT: usize = 122;
 /// A rewrite leaves some slots free, so that the next insertions need none.
@@ -197,19 +196,27 @@ impl BitmapBucket {
     }
 }
 
-/// Bounds the last inserted change of every page, in fixed memory that is committed on first use.
+/// Bounds the last inserted change of every page, in fixed memory.
 pub(crate) struct WindowIndex {
-    memory: MmapMut,
+    buckets: PrefaultedArray<Bucket>,
     bucket_bits: u32,
     /// Changes at or below this LSN are not tracked page by page.
     floor: Lsn,
+    /// The highest LSN inserted. Unless it is above `floor`, a lookup touches no bucket.
+    newest_lsn: Lsn,
 }
 
 impl WindowIndex {
     pub(crate) fn new(memory_bytes: usize) -> Self {
         let bucket_bits = (memory_bytes / size_of::<Bucket>()).max(1).ilog2();
-        let memory = MmapMut::map_anon(size_of::<Bucket>() << bucket_bits).expect("out of memory");
-        Self { memory, bucket_bits, floor: Lsn(0) }
+        let buckets = PrefaultedArray::new(1 << bucket_bits);
+        Self { buckets, bucket_bits, floor: Lsn(0), newest_lsn: Lsn(0) }
+    }
+
+    /// Commits as much memory as the log tail, which is twice as large, has used. So all of it is
+    /// committed before the first record leaves the tail.
+    pub(crate) fn commit_ahead(&mut self, tail_bytes: usize) {
+        self.buckets.commit_ahead(tail_bytes);
     }
 
     /// Consecutive pages map to consecutive buckets, so a sorted page set loads sequentially.
@@ -218,10 +225,6 @@ impl WindowIndex {
         let rotation = high_bits.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         let index = page.0.wrapping_add(rotation) & ((1 << self.bucket_bits) - 1);
         (index as usize, (high_bits % u64::from(PADDING_TAG)) as u16)
-    }
-
-    fn get_buckets(&self) -> &[Bucket] {
-        bytemuck::cast_slice(&self.memory)
     }
 
     /// Allows the changes at or below `lsn` to be dropped. Every bound is then at least `lsn`.
@@ -236,20 +239,26 @@ impl WindowIndex {
         changes.clone().for_each(|(page, _)| self.prefetch_bucket(page));
         for (page, lsn) in changes {
             let (index, tag) = self.locate_page(page);
-            bytemuck::cast_slice_mut::<_, Bucket>(&mut self.memory)[index]
-                .insert(tag, lsn.0, floor.0);
+            self.buckets[index].insert(tag, lsn.0, floor.0);
+            self.buckets.count_random_write();
+            self.newest_lsn = self.newest_lsn.max(lsn);
         }
     }
 
     pub(crate) fn prefetch_bucket(&self, page: PageId) {
-        let bytes = bytemuck::bytes_of(&self.get_buckets()[self.locate_page(page).0]);
-        bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
+        if self.newest_lsn > self.floor {
+            let bytes = bytemuck::bytes_of(&self.buckets[self.locate_page(page).0]);
+            bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
+        }
     }
 
     /// Returns an LSN at or above the last inserted change to `page`.
     pub(crate) fn get_bound(&self, page: PageId) -> Lsn {
+        if self.newest_lsn <= self.floor {
+            return self.floor;
+        }
         let (index, tag) = self.locate_page(page);
-        Lsn(self.get_buckets()[index].get_bound(tag)).max(self.floor)
+        Lsn(self.buckets[index].get_bound(tag)).max(self.floor)
     }
 }
 
