@@ -6,16 +6,16 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::Parser;
 use futures::future::BoxFuture;
 use mimalloc::MiMalloc;
-use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, Slice};
+use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, SharedMemoryConfig, Slice};
 use porthold_core::{
-    Deadline, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, PatchRedo,
-    Priority, Result,
+    DatabaseId, Deadline, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
+    PatchRedo, Priority, Result,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 
 const SLICE_BYTES: usize = 120;
 const SESSION_COUNT: usize = 64;
-const FRAME_REPLIES: usize = 16;
+const HOT_PAGE_COUNT: u64 = 8192;
 
 #[derive(Clone, Copy, Parser)]
 struct Options {
@@ -43,6 +43,18 @@ struct Options {
     /// Hides `start_fetch`, so that every miss is a future.
     #[arg(long)]
     futures: bool,
+    /// The misses a second of all threads together. They serve hits, which are not timed, in
+    /// between. Without it they only miss.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// The most replies that arrive together.
+    #[arg(long, default_value_t = 16)]
+    frame_replies: usize,
+    #[arg(long, default_value_t = 256)]
+    cache_mib: u64,
+    /// Keeps the frames in `/dev/shm`, with checksums, as a compute node does.
+    #[arg(long)]
+    shared_memory: bool,
 }
 
 enum Completion {
@@ -52,6 +64,8 @@ enum Completion {
 
 thread_local! {
     static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
+    static NEXT_READ_AT: Cell<Instant> = Cell::new(Instant::now());
+    static HIT_SECONDS: Cell<f64> = const { Cell::new(0.0) };
     static FETCHES: RefCell<VecDeque<(PageRequest, usize, Completion)>> = RefCell::default();
     static PAGE_BYTES: Bytes = vec![7; PAGE_SIZE].into();
 }
@@ -118,11 +132,11 @@ impl PageService for QueuedPages {
     }
 }
 
-async fn answer_fetches() {
+async fn answer_fetches(frame_replies: usize) {
     let mut results = Vec::new();
     loop {
         let mut frame_sink = None;
-        for _ in 0..FRAME_REPLIES {
+        for _ in 0..frame_replies {
             let Some((request, length, completion)) = FETCHES.with_borrow_mut(VecDeque::pop_front)
             else {
                 break;
@@ -147,12 +161,38 @@ async fn answer_fetches() {
     }
 }
 
+/// Reads resident pages until the thread's next read is due, `interval` after the last.
+fn serve_hits(cache: &Cache, interval: Duration, random: &mut SmallRng) {
+    let (start, mut bytes) = (Instant::now(), [0; SLICE_BYTES]);
+    NEXT_READ_AT.set(NEXT_READ_AT.get() + interval);
+    while Instant::now() < NEXT_READ_AT.get() {
+        let page = PageId(random.random_range(0..HOT_PAGE_COUNT));
+        let offset = random.random_range(0..PAGE_SIZE - SLICE_BYTES);
+        let is_hit = cache.snapshot().try_read(page, offset, &mut bytes).is_some();
+        assert!(!is_hit || bytes == [7; SLICE_BYTES]);
+    }
+    HIT_SECONDS.set(HIT_SECONDS.get() + start.elapsed().as_secs_f64());
+}
+
+async fn load_hot_pages(cache: &Cache) {
+    // In ascending order they would be a scan.
+    for page in (0..HOT_PAGE_COUNT).rev() {
+        let options = ReadOptions::new(Deadline::now() + Duration::from_secs(9));
+        cache.snapshot().read(PageId(page), 0, &mut [], options).await.unwrap();
+    }
+}
+
 async fn run_session(cache: Cache, options: Options, seed: u64) {
     let mut random = SmallRng::seed_from_u64(seed);
     let priority = if options.fragments { Priority::Commit } else { Priority::Demand };
     let mut slices = vec![Slice { page: PageId(0), offset: 0, length: SLICE_BYTES }; options.pages];
     let (mut bytes, mut lsns) = (vec![0; options.pages * SLICE_BYTES], vec![Lsn(0); options.pages]);
     for _ in 0..options.misses / options.pages / SESSION_COUNT {
+        if let Some(rate) = options.rate {
+            let mean_seconds = options.threads as f64 * options.pages as f64 / rate;
+            let interval = Duration::from_secs_f64(random.random_range(0.0..2.0) * mean_seconds);
+            serve_hits(&cache, interval, &mut random);
+        }
         slices.iter_mut().for_each(|slice| slice.page = PageId(random.random_range(0..1 << 40)));
         bytes.fill(0);
         let options = ReadOptions { deadline: Deadline::now() + Duration::from_secs(9), priority };
@@ -161,16 +201,19 @@ async fn run_session(cache: Cache, options: Options, seed: u64) {
     }
 }
 
-/// Returns the thread's CPU seconds and allocations.
+/// Returns the thread's CPU seconds outside hits, and its allocations.
 #[tokio::main(flavor = "current_thread")]
 async fn run_thread(cache: &Cache, options: Options, seed: u64) -> (f64, u64) {
-    tokio::spawn(answer_fetches());
+    tokio::spawn(answer_fetches(options.frame_replies));
+    if seed == 0 {
+        load_hot_pages(cache).await;
+    }
     let seeds = (0..SESSION_COUNT as u64).map(|index| seed << 32 | index);
     JoinSet::from_iter(seeds.map(|seed| run_session(cache.clone(), options, seed)))
         .join_all()
         .await;
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    (time.tv_sec as f64 + time.tv_nsec as f64 / 1e9, ALLOCATION_COUNT.get())
+    (time.tv_sec as f64 + time.tv_nsec as f64 / 1e9 - HIT_SECONDS.get(), ALLOCATION_COUNT.get())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -178,8 +221,18 @@ async fn main() {
     let options = Options::parse();
     let pages = Arc::new(QueuedPages(options));
     let services = CacheServices { pages, log: None, redo: Arc::new(PatchRedo) };
-    let config = CacheConfig { whole_fetches_per_second: 0, ..CacheConfig::default() };
+    let path = format!("/dev/shm/miss-path-{}", std::process::id());
+    let shared_memory = SharedMemoryConfig { path: path.clone().into(), database: DatabaseId(1) };
+    let config = CacheConfig {
+        capacity_bytes: options.cache_mib << 20,
+        whole_fetches_per_second: 0,
+        shared_memory: options.shared_memory.then_some(shared_memory),
+        ..CacheConfig::default()
+    };
     let (cache, _writer) = &Cache::new(config, Lsn(0), services).expect("the settings are valid");
+    if options.shared_memory {
+        std::fs::remove_file(path).expect("the cache created the file");
+    }
     let run_round = |round: u64| {
         std::thread::scope(|scope| {
             let start_thread =
