@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Deadline, Error, LogIndex, Lsn, LsnGaps, PageService, Redo, Result};
+use porthold_core::{
+    Deadline, DivergenceLatch, Error, LogIndex, Lsn, LsnGaps, PageService, Redo, Result,
+};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -15,10 +17,9 @@ use crate::frames::{FramePool, FrameTable};
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::miss::{
-    Admission, FetchSlab, FlightTable, FragmentPolicy, PageSetGate, Prefetcher, ScanDetector,
-};
+use crate::miss::{FragmentPolicy, LoadTable, Prefetcher, ReplySink, ScanDetector};
 use crate::sampling::{ReadSample, spawn_tuner};
+use crate::source::{ImageSource, RecordSource, create_sources};
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, CacheWriter, Snapshot};
 
@@ -50,14 +51,14 @@ pub(crate) struct Shared {
     pub(crate) visible_lsn: CachePadded<AtomicU64>,
     pub(crate) publication: CachePadded<Notify>,
     pub(crate) state: CachePadded<Mutex<State>>,
-    pub(crate) admission: CachePadded<Admission>,
-    pub(crate) page_set_gate: Arc<PageSetGate>,
-    pub(crate) fetches: CachePadded<FetchSlab>,
+    pub(crate) images: Box<ImageSource>,
+    pub(crate) records: Box<RecordSource>,
     pub(crate) prefetcher: Prefetcher,
     pub(crate) scans: CachePadded<Mutex<ScanDetector>>,
     pub(crate) config: CacheConfig,
     /// Cleared when the log turns out to have no per-page reads.
     pub(crate) has_page_reads: AtomicBool,
+    pub(crate) divergence: Arc<DivergenceLatch>,
     pub(crate) metrics: Metrics,
     pub(crate) services: CacheServices,
     pub(crate) runtime: Handle,
@@ -76,7 +77,7 @@ impl Shared {
 pub(crate) struct State {
     pub(crate) pool: FramePool,
     pub(crate) history: History,
-    pub(crate) flights: FlightTable,
+    pub(crate) loads: LoadTable,
     pub(crate) fragments: FragmentPolicy,
     /// The LSN of the last change that replay applied, or of the last skip if that is higher.
     pub(crate) replayed_lsn: Lsn,
@@ -104,33 +105,37 @@ impl Cache {
     ) -> Result<(Self, CacheWriter)> {
         config.validate()?;
         let pool = FramePool::new(&config)?;
-        let shared = Arc::new_cyclic(|weak_shared| Shared {
-            frames: pool.table().clone(),
-            horizon: AtomicU64::default(),
-            gaps_end_lsn: AtomicU64::default(),
-            gaps: Mutex::default(),
-            sample: ReadSample::new(),
-            visible_lsn: CachePadded::default(),
-            publication: CachePadded::default(),
-            state: CachePadded::new(Mutex::new(State {
-                pool,
-                history: History::new(config.last_written, config.log_memory_bytes as usize),
-                flights: FlightTable::default(),
-                fragments: FragmentPolicy::new(config.whole_fetches_per_second),
-                replayed_lsn: Lsn(0),
-                skip_count: 0,
-            })),
-            admission: CachePadded::new(Admission::new(config.seed, services.pages.clone())),
-            page_set_gate: PageSetGate::new(config.start_up_log_reads),
-            fetches: CachePadded::new(FetchSlab::new(weak_shared.clone())),
-            prefetcher: Prefetcher::default(),
-            scans: CachePadded::new(Mutex::new(ScanDetector::new())),
-            has_page_reads: AtomicBool::new(services.log.is_some()),
-            metrics: Metrics::new(),
-            services: CacheServices { redo: Arc::new(GuardedRedo(services.redo)), ..services },
-            runtime: Handle::current(),
-            resize_lock: Mutex::default(),
-            config,
+        let shared = Arc::new_cyclic(|weak_shared| {
+            let (images, records) =
+                create_sources(&config, &services, ReplySink(weak_shared.clone()));
+            Shared {
+                frames: pool.table().clone(),
+                horizon: AtomicU64::default(),
+                gaps_end_lsn: AtomicU64::default(),
+                gaps: Mutex::default(),
+                sample: ReadSample::new(),
+                visible_lsn: CachePadded::default(),
+                publication: CachePadded::default(),
+                state: CachePadded::new(Mutex::new(State {
+                    pool,
+                    history: History::new(config.last_written, config.log_memory_bytes as usize),
+                    loads: LoadTable::new(services.pages.count_shards()),
+                    fragments: FragmentPolicy::new(config.whole_fetches_per_second),
+                    replayed_lsn: Lsn(0),
+                    skip_count: 0,
+                })),
+                images,
+                records,
+                prefetcher: Prefetcher::default(),
+                scans: CachePadded::new(Mutex::new(ScanDetector::new())),
+                has_page_reads: AtomicBool::new(services.log.is_some()),
+                divergence: Arc::default(),
+                metrics: Metrics::new(),
+                services: CacheServices { redo: Arc::new(GuardedRedo(services.redo)), ..services },
+                runtime: Handle::current(),
+                resize_lock: Mutex::default(),
+                config,
+            }
         });
         let cache = Self(shared);
         spawn_tuner(&cache.0);
@@ -154,6 +159,12 @@ impl Cache {
     #[inline]
     pub fn horizon(&self) -> Lsn {
         Lsn(self.0.horizon.get())
+    }
+
+    /// Returns the latch that records an [`Error::Diverged`] from [`CacheServices::log`]. Once it has
+    /// one, the cache belongs to a history that the log has left, and must be dropped (invariant 12).
+    pub fn get_divergence_latch(&self) -> &Arc<DivergenceLatch> {
+        &self.0.divergence
     }
 
     /// Waits until `lsn` is published. Cancel safe.
@@ -212,12 +223,6 @@ impl Cache {
         self.sweep_frames(0, FramePool::remove_pages);
     }
 
-    /// Halves the limit on fetches in flight if they are queueing, so that the log's records get
-    /// through the same link. Call it about five times a second while replay is late.
-    pub fn throttle_fetches(&self) {
-        self.0.admission.throttle_fetches();
-    }
-
     /// Changes the capacity. When it shrinks, blocks until the excess memory is freed.
     ///
     /// # Errors
@@ -257,7 +262,7 @@ impl Cache {
     /// Adds the cache's counters and gauges to `output`, by Prometheus name.
     pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
         self.0.metrics.collect(output);
-        self.0.admission.collect_metrics(output);
+        self.0.state.lock().loads.collect_metrics(output);
         let gauges = {
             let pool = &self.0.state.lock().pool;
             [

@@ -1,5 +1,5 @@
 //! Background work after a start or a skip. Reads are served throughout. Until this work makes it
-//! unnecessary, their misses ask the log for a page's records, a few at a time.
+//! unnecessary, their misses ask the log for a page's records.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,7 +12,6 @@ use crate::cache::{Shared, State};
 use crate::discard::to_inclusive;
 use crate::frames::FramePool;
 use crate::metrics::Counter;
-use crate::miss::{ClosedGate, PageSetGate};
 
 /// Pages or frames handled for each hold of the lock, which takes under 1 ms. Each hold is followed
 /// by a yield, which on a busy runtime takes about as long.
@@ -24,8 +23,7 @@ const MAX_DISCARDED_RANGES: usize = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const BYTES_PER_TIMEOUT: u64 = 64 << 20;
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long misses are limited while the page service's position is unknown, and how often it is
-/// polled meanwhile.
+/// For how long after a skip an unknown position of the page service is polled often, and how often.
 const POSITION_TIMEOUT: Duration = Duration::from_millis(500);
 const POSITION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -33,17 +31,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The work for one skip. Each step returns `None` once the cache is dropped or has skipped again.
 pub(crate) struct CatchUp {
     shared: Weak<Shared>,
-    gate: Arc<PageSetGate>,
     skip_count: u64,
 }
 
 impl CatchUp {
     pub(crate) fn spawn(shared: &Arc<Shared>, skip_count: u64) {
-        let gate = shared.page_set_gate.clone();
-        let closed_gate = gate.close();
-        let catch_up = Self { shared: Arc::downgrade(shared), gate, skip_count };
+        let catch_up = Self { shared: Arc::downgrade(shared), skip_count };
         shared.runtime.spawn(async move {
-            futures::join!(catch_up.load_lag_window(closed_gate), catch_up.revalidate_frames())
+            futures::join!(catch_up.load_lag_window(), catch_up.revalidate_frames())
         });
     }
 
@@ -73,11 +68,12 @@ impl CatchUp {
         let Some(log) = self.shared.upgrade()?.services.log.clone() else {
             return Some(PageSetReply::Unavailable);
         };
-        let _closed_gate = self.gate.close();
         let log_bytes = self.shared.upgrade()?.gaps.lock().count_log_bytes(after_lsn, through_lsn);
         let factor = 1.0 + (log_bytes / BYTES_PER_TIMEOUT) as f64;
         let deadline = Deadline::now() + REQUEST_TIMEOUT.mul_f64(factor).min(MAX_REQUEST_TIMEOUT);
-        Some(match log.read_compact_changed_pages(after_lsn, through_lsn, deadline).await {
+        let result = log.read_compact_changed_pages(after_lsn, through_lsn, deadline).await;
+        let result = self.shared.upgrade()?.divergence.check_result(result);
+        Some(match result {
             Ok(set) if set.through_lsn == through_lsn && set.after_lsn < through_lsn => {
                 self.shared.upgrade()?.metrics.add(Counter::PageSets, 1);
                 PageSetReply::Loaded(set)
@@ -140,27 +136,26 @@ impl CatchUp {
     ///
     /// An unknown position is not zero, which would load the whole log. While any shard's is unknown,
     /// the index is extended to the positions that misses find on the other shards.
-    async fn load_lag_window(&self, closed_gate: ClosedGate) -> Option<()> {
-        let mut closed_gate = Some(closed_gate);
+    async fn load_lag_window(&self) -> Option<()> {
         let (start, mut page_count) = (Deadline::now(), 0);
         // What misses found before this skip may be long out of date.
-        self.gate.take_lowest_applied_lsn();
+        let take_lowest_lsn = |state: &mut State| state.loads.lowest_applied_lsn.take();
+        take_lowest_lsn(&mut self.shared.upgrade()?.state.lock());
         let mut applied_lsn = None;
         loop {
             let through_lsn = self.run_step(|state| state.history.get_extendable_lsn()).await??;
             let durable_lsn = self.shared.upgrade()?.services.pages.get_durable_lsn();
-            applied_lsn = applied_lsn.into_iter().chain(self.gate.take_lowest_applied_lsn()).min();
+            let lowest_lsn = take_lowest_lsn(&mut self.shared.upgrade()?.state.lock());
+            applied_lsn = applied_lsn.into_iter().chain(lowest_lsn).min();
             let after_lsn = match durable_lsn.or(applied_lsn) {
                 Some(lsn) if lsn < through_lsn => lsn,
                 _ if durable_lsn.is_some() || through_lsn == Lsn(0) => break,
                 _ => {
-                    closed_gate.take_if(|_| start.elapsed() >= POSITION_TIMEOUT);
-                    let is_closed = closed_gate.is_some();
-                    sleep(if is_closed { POSITION_POLL_INTERVAL } else { RETRY_DELAY }).await;
+                    let is_starting = start.elapsed() < POSITION_TIMEOUT;
+                    sleep(if is_starting { POSITION_POLL_INTERVAL } else { RETRY_DELAY }).await;
                     continue;
                 }
             };
-            closed_gate.get_or_insert_with(|| self.gate.close());
             let set = match self.read_page_set(after_lsn, through_lsn).await? {
                 PageSetReply::Loaded(set) => set,
                 PageSetReply::Retry => continue,

@@ -41,9 +41,6 @@ pub struct CacheConfig {
     /// Whether a miss may be served from an older image and the page's later records. Otherwise it
     /// waits for the page service.
     pub roll_forward: bool,
-    /// How many misses may read the log at once while page sets are loading, after a start or a skip.
-    /// The others wait for the sets. Lower it if many caches share one log and may start together.
-    pub start_up_log_reads: u16,
     /// Whether sequential scans are read ahead.
     pub readahead: bool,
     /// How many pages a second the misses of commits may fetch whole before the pages have shown
@@ -72,7 +69,6 @@ impl Default for CacheConfig {
             page_size: PAGE_SIZE,
             last_written: LastWrittenKind::Window,
             roll_forward: true,
-            start_up_log_reads: 256,
             readahead: true,
             whole_fetches_per_second: 500,
             preallocate: false,

@@ -2,7 +2,7 @@
 
 use porthold_core::{Deadline, Lsn, PageId, Result};
 
-use crate::miss::LoadPlan;
+use crate::miss::Load;
 use crate::{ReadOptions, Snapshot};
 
 /// Where a read gets its page.
@@ -62,7 +62,7 @@ impl Snapshot<'_> {
         self.check_horizon()?;
         let (shared, lsn) = (&self.cache.0, self.lsn);
         let state = &mut *shared.state.lock();
-        let plan = LoadPlan::new(shared, state, page, lsn, ReadOptions::new(Deadline::now()));
+        let load = Load::new(shared, state, page, lsn, ReadOptions::new(Deadline::now()));
         let resident_lsn = state
             .pool
             .prepare_read(page)
@@ -71,9 +71,9 @@ impl Snapshot<'_> {
         let source = match resident_lsn {
             Some(_) if shared.frames.pin(page, lsn).is_some() => ReadSource::Hit,
             Some(_) => ReadSource::OlderVersion,
-            None => plan.predict_source(),
+            None => load.predict_source(),
         };
-        let bound_lsn = resident_lsn.unwrap_or(plan.required_lsn);
-        Ok(Explanation { lsn, bound_lsn, service_lsn: plan.applied_lsn, source })
+        let bound_lsn = resident_lsn.unwrap_or(load.plan.required_lsn);
+        Ok(Explanation { lsn, bound_lsn, service_lsn: load.plan.applied_lsn, source })
     }
 }

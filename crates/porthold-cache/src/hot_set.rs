@@ -5,6 +5,7 @@ use std::time::Duration;
 use porthold_core::PageId;
 
 use crate::Cache;
+use crate::cache::State;
 use crate::eviction::{FREQUENCY_COUNT, Placement};
 
 /// The resident pages of a cache.
@@ -25,9 +26,9 @@ pub struct CacheStatus {
     pub resident_pages: usize,
     /// Whether it started with the pages of an earlier process.
     pub is_restored: bool,
-    /// The moving average of the latency of successful fetches.
+    /// The moving average of the latency of successful fetches that did not queue.
     pub fetch_latency: Duration,
-    /// Whether the page service recently refused the fetch of a read or a commit.
+    /// Whether the fetch of a read or a commit was recently queued or refused.
     pub is_overloaded: bool,
 }
 
@@ -47,14 +48,13 @@ impl Cache {
 
     /// Returns the current status.
     pub fn get_status(&self) -> CacheStatus {
-        let (fetch_latency, is_overloaded) = self.0.admission.get_load();
-        let pool = &self.0.state.lock().pool;
+        let State { pool, loads, .. } = &*self.0.state.lock();
         CacheStatus {
             capacity_pages: pool.frame_limit() as usize,
             resident_pages: pool.resident_count() as usize,
             is_restored: pool.is_restored(),
-            fetch_latency,
-            is_overloaded,
+            fetch_latency: loads.get_fetch_latency(),
+            is_overloaded: loads.is_overloaded(),
         }
     }
 }

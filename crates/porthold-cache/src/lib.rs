@@ -9,7 +9,8 @@
 //! 1. Hits take no lock and write no shared cache line. They validate against a per-frame sequence
 //!    number, and rebuild older versions from an undo log.
 //! 2. One mutex, around `State`, orders every mutation: replay, planning a fetch, installing an
-//!    image and eviction. It is never held across I/O, and replay holds it for a bounded chunk.
+//!    image and eviction. It is never held across I/O or the copy of a fetched page, and replay holds
+//!    it for a bounded chunk.
 //! 3. Nothing waits for a reader. A frame that a [`PageGuard`] pins is copied on write.
 
 mod cache;
@@ -30,6 +31,7 @@ mod model_checking;
 mod replay;
 mod sampling;
 mod snapshot;
+mod source;
 mod sync;
 
 pub use cache::{Cache, CacheServices};
@@ -39,5 +41,6 @@ pub use frames::PageGuard;
 #[doc(hidden)]
 pub use frames::PrefaultedArray;
 pub use hot_set::{CacheStatus, HotSet};
+pub use miss::PendingRead;
 pub use replay::CacheWriter;
 pub use snapshot::{ReadOptions, Slice, Snapshot};

@@ -70,19 +70,6 @@ pub(crate) struct Metrics {
     estimated_misses: [AtomicU64; SIZE_FACTORS.len()],
 }
 
-/// The misses of one read that have not started. Each counts itself when it starts, and dropping this
-/// counts the rest, so that a refused or cancelled read does not count as hits.
-pub(crate) struct UnstartedMisses<'a> {
-    pub(crate) metrics: &'a Metrics,
-    pub(crate) count: usize,
-}
-
-impl Drop for UnstartedMisses<'_> {
-    fn drop(&mut self) {
-        self.metrics.add(Counter::Misses, self.count);
-    }
-}
-
 #[inline(always)]
 fn get_stripe_index() -> usize {
     static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);

@@ -1,13 +1,13 @@
 //! Reads at one LSN.
 
-use futures::{TryStreamExt, stream};
+use std::future::poll_fn;
+
 use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
-use smallvec::SmallVec;
 
 use crate::eviction::Placement;
-use crate::metrics::{Counter, UnstartedMisses};
-use crate::miss::{MAX_BATCH_MISSES, MAX_CONCURRENT_MISSES, Miss, MissReader};
-use crate::{Cache, PageGuard};
+use crate::metrics::Counter;
+use crate::miss::Miss;
+use crate::{Cache, PageGuard, PendingRead};
 
 /// Lookups whose memory accesses overlap in a batched read.
 const PIPELINE_WIDTH: usize = 16;
@@ -160,53 +160,59 @@ impl<'a> Snapshot<'a> {
     pub async fn read_batch(
         self,
         slices: &[Slice],
-        mut output: &mut [u8],
+        output: &mut [u8],
         page_lsns: &mut [Lsn],
         options: ReadOptions,
     ) -> Result<()> {
+        match &mut self.start_read(slices, output, page_lsns, options)? {
+            Some(read) => poll_fn(|context| read.poll_result(context, output, page_lsns)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Begins [`Self::read_batch`] without a future: reads the slices that are resident, and starts
+    /// loading the others. Returns `None` if every slice was resident, which takes no lock and no
+    /// allocation. Otherwise the caller polls the result, which completes the same buffers.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::read_batch`].
+    #[inline]
+    pub fn start_read(
+        self,
+        slices: &[Slice],
+        output: &mut [u8],
+        page_lsns: &mut [Lsn],
+        options: ReadOptions,
+    ) -> Result<Option<PendingRead>> {
         self.check_batch(slices, output.len(), page_lsns.len())?;
         self.check_horizon()?;
         let shared = &self.cache.0;
-        let mut misses = SmallVec::<[_; 8]>::new();
-        for (slice, page_lsn) in slices.iter().zip(page_lsns) {
-            let bytes =
-                output.split_off_mut(..slice.length).expect("check_batch measured the output");
-            shared.sample.record_read(slice.page);
-            match shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
-                Some(lsn) => *page_lsn = lsn,
-                None => {
-                    let Slice { page, offset, .. } = *slice;
-                    misses.push(Some(Miss { page, offset, output: bytes, page_lsn }));
+        let (mut misses, mut index, mut output_offset) = (Vec::new(), 0, 0);
+        for chunk in slices.chunks(PIPELINE_WIDTH) {
+            if chunk.len() > 1 {
+                self.prefetch_frames(chunk);
+            }
+            for slice in chunk {
+                let bytes = &mut output[output_offset..][..slice.length];
+                shared.sample.record_read(slice.page);
+                if let Some(lsn) = shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
+                    page_lsns[index] = lsn;
+                } else {
+                    misses.reserve(PIPELINE_WIDTH.min(slices.len() - index));
+                    misses.push(Miss::new(*slice, index, output_offset));
                 }
+                (index, output_offset) = (index + 1, output_offset + slice.length);
             }
         }
         shared.metrics.add(Counter::Reads, slices.len());
         if misses.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
-
-        let mut unstarted = UnstartedMisses { metrics: &shared.metrics, count: misses.len() };
-        // Admitting or refusing the batch whole wastes no fetch on a read that then fails.
-        let pages = misses.iter().flatten().map(|miss| miss.page);
-        let _reservation = shared
-            .admission
-            .admit_read(pages.clone(), options)
-            .inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
-        let is_scan =
-            options.priority == Priority::Demand && self.track_scan(pages.map(|page| page.0));
+        let pages = misses.iter().map(|miss| miss.slice.page.0);
+        let is_scan = options.priority == Priority::Demand && self.track_scan(pages);
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
-        let reader = MissReader { snapshot: self, placement, options };
-        if misses.len() <= MAX_BATCH_MISSES {
-            unstarted.count = 0;
-            return reader.read_misses(&mut misses).await;
-        }
-        let batches = stream::iter(misses.chunks_mut(MAX_BATCH_MISSES).map(Ok));
-        let batch_limit = MAX_CONCURRENT_MISSES / MAX_BATCH_MISSES;
-        Box::pin(batches.try_for_each_concurrent(batch_limit, |batch| {
-            unstarted.count -= batch.len();
-            reader.read_misses(batch)
-        }))
-        .await
+        PendingRead::start(self, misses, placement, options, (output, page_lsns)).map(Some)
     }
 
     /// Reports the `pages` of one read that left the hit path. If they continue a scan, reads ahead
@@ -276,7 +282,7 @@ impl<'a> Snapshot<'a> {
         let page_lsn = self.read(page, 0, &mut image, options).await?;
         let shared = &self.cache.0;
         (shared.frames.pin(page, self.lsn))
-            .or_else(|| shared.state.lock().pool.pin_copy(&shared.frames, page, page_lsn, &image))
+            .or_else(|| shared.state.lock().pool.pin_copy(&shared.frames, page_lsn, &image))
             .ok_or(Error::Overloaded { retry_after_ms: 1 })
     }
 }

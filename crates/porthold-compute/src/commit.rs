@@ -152,9 +152,6 @@ impl<'a> Attempt<'a> {
         let options = ReadOptions { deadline: commit.deadline, priority: Priority::Commit };
         loop {
             let snapshot = shared.cache.snapshot();
-            if snapshot.try_read_batch(slices, &mut commit.bytes, &mut commit.page_lsns) {
-                return Ok(());
-            }
             match snapshot
                 .read_batch(slices, &mut commit.bytes, &mut commit.page_lsns, options)
                 .await

@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering;
 
 use porthold_cache::{Cache, CacheServices, CacheWriter};
 use porthold_core::{
-    Deadline, DivergenceLatch, Error, LogFeed, LogIndex, LogService, LogStatus, Lsn, PageService,
-    PatchRedo, Result,
+    Deadline, Error, LogFeed, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
 };
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -182,11 +181,11 @@ pub(crate) fn create_shared(
     pages: Arc<dyn PageService>,
 ) -> Result<(Arc<Shared>, CacheWriter)> {
     config.validate()?;
-    let divergence = Arc::<DivergenceLatch>::default();
-    let log = Arc::new(LatchedLog::new(log, feed, divergence.clone()));
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
     let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
+    let divergence = cache.get_divergence_latch().clone();
+    let log = Arc::new(LatchedLog::new(log, feed, divergence.clone()));
     let shared = Arc::new(Shared {
         cache,
         config,

@@ -11,10 +11,6 @@ use crate::commit_ids::CommitIdTable;
 
 /// The size of Neon's last-written map, which is the baseline.
 const BASELINE_MAP_ENTRIES: usize = 131_072;
-/// The per-page reads that the log serves at once beside page sets if every replica starts together,
-/// and the least that one replica gets. See `journal/page-sets.md`.
-const FLEET_START_UP_LOG_READS: usize = 640;
-const MIN_START_UP_LOG_READS: usize = 4;
 
 /// Whether a compute opens the log's writer when it starts. Otherwise it runs as a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,12 +72,7 @@ impl ComputeConfig {
 
     /// Returns the configuration of a replica of `cluster` that is not listed in its file.
     pub fn for_cluster(cluster: &ClusterConfig, name: &str) -> Self {
-        let mut config = Self::from_settings(name, cluster.page_count, &cluster.settings);
-        let replica_count = cluster.list_nodes(Role::Replica).count().max(1);
-        config.cache.start_up_log_reads = (FLEET_START_UP_LOG_READS / replica_count)
-            .clamp(MIN_START_UP_LOG_READS, config.cache.start_up_log_reads.into())
-            as u16;
-        config
+        Self::from_settings(name, cluster.page_count, &cluster.settings)
     }
 
     /// Returns the configuration of the compute `node` of `cluster`.

@@ -1,4 +1,4 @@
-//! A compute's only handle to its log. Every result passes through one [`DivergenceLatch`], so
+//! A compute's handle to its log. Every result passes through its cache's [`DivergenceLatch`], so
 //! `Diverged` stops the compute even if the caller retries or ignores errors (invariant 12).
 
 use std::sync::Arc;
@@ -8,9 +8,8 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline,
-    DivergenceLatch, Epoch, Lineage, LogBatch, LogFeed, LogIndex, LogService, LogStatus, LogWriter,
-    Lsn, PageChanges, PageChangesRequest, Result, WriterIdentity,
+    CommitId, CommitIdBatch, CommitIdSearch, Deadline, DivergenceLatch, Epoch, Lineage, LogBatch,
+    LogFeed, LogService, LogStatus, LogWriter, Lsn, Result, WriterIdentity,
 };
 
 /// The calls that a compute makes, whose results are checked by `latch`.
@@ -18,30 +17,6 @@ pub(crate) struct LatchedLog {
     inner: Arc<dyn LogService>,
     feed: Box<dyn LogFeed>,
     latch: Arc<DivergenceLatch>,
-}
-
-impl LogIndex for LatchedLog {
-    fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
-        self.check_call(self.inner.read_page_changes(request))
-    }
-
-    fn read_changed_pages(
-        &self,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-        deadline: Deadline,
-    ) -> BoxFuture<'_, Result<ChangedPages>> {
-        self.check_call(self.inner.read_changed_pages(after_lsn, through_lsn, deadline))
-    }
-
-    fn read_compact_changed_pages(
-        &self,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-        deadline: Deadline,
-    ) -> BoxFuture<'_, Result<CompactChangedPages>> {
-        self.check_call(self.inner.read_compact_changed_pages(after_lsn, through_lsn, deadline))
-    }
 }
 
 impl LatchedLog {

@@ -17,9 +17,6 @@ use crate::shared::{RETRY_DELAY, Shared};
 /// The deadline of one `read_status` call. Its waiters then join the next round.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Replay that lacks an end this long after asking for it competes with fetches for the link.
-const LATE_REPLAY_TIME: Duration = Duration::from_millis(150);
-
 /// The result of one `read_status` call, shared by those who asked before it was sent.
 type Round = Arc<SetOnce<Result<LogStatus>>>;
 
@@ -124,7 +121,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let (monitor, config) = (&shared.monitor, &shared.config);
     // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
     let mut unreached_ends: VecDeque<(Instant, Lsn)> = VecDeque::new();
-    let (mut last_sample_at, mut throttled_at) = (None, Instant::now());
+    let mut last_sample_at = None;
     loop {
         let round = monitor.next_round.lock().take();
         monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
@@ -162,15 +159,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
             }
             unreached_ends.pop_front();
         }
-        let oldest_end = unreached_ends.front().copied();
-        *monitor.oldest_unreached_end.lock() = oldest_end;
-        if oldest_end.is_some_and(|(sent_at, _)| sent_at.elapsed() > LATE_REPLAY_TIME)
-            && throttled_at.elapsed() > LATE_REPLAY_TIME
-            && !shared.is_primary.load(Ordering::Relaxed)
-        {
-            throttled_at = Instant::now();
-            shared.cache.throttle_fetches();
-        }
+        *monitor.oldest_unreached_end.lock() = unreached_ends.front().copied();
         if let Some(round) = round {
             round.set(result).expect("a round is sent once");
         }

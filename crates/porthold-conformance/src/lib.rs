@@ -21,6 +21,7 @@ mod log_checks;
 mod log_index_checks;
 mod page_checks;
 mod report;
+mod sink;
 
 use porthold_core::{LogService, PageService};
 

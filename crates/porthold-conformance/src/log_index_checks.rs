@@ -1,12 +1,15 @@
 //! The contracts of `LogIndex`, whose capabilities are optional.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use porthold_core::{
-    Error, LogService, Lsn, PageChangesRequest, PageId, PatchRedo, Priority, Redo,
+    Error, LogService, Lsn, PageChanges, PageChangesRequest, PageId, PatchRedo, Priority, Redo,
 };
 
 use crate::history::History;
 use crate::report::{create_deadline, ensure};
+use crate::sink::{ResultSink, receive_result};
 use crate::{Outcome, Report};
 
 pub(crate) async fn run_checks(report: &mut Report, log: &dyn LogService, history: &History) {
@@ -49,6 +52,22 @@ async fn check_interval(
     let (priority, deadline) = (Priority::Demand, create_deadline());
     let request = PageChangesRequest { page, after_lsn, through_lsn, priority, deadline };
     let reply = log.read_page_changes(request).await.map_err(classify_error)?;
+    check_reply(history, request, reply)?;
+    // The cache prefers this form.
+    let start_read = |sink: Arc<ResultSink<PageChanges>>, tag| {
+        log.start_page_changes(request, &(sink as _), tag)
+    };
+    match receive_result(deadline, start_read).await? {
+        Some(result) => check_reply(history, request, result?),
+        None => Ok(()),
+    }
+}
+
+fn check_reply(
+    history: &History,
+    PageChangesRequest { page, after_lsn, through_lsn, .. }: PageChangesRequest,
+    reply: PageChanges,
+) -> Result<(), Outcome> {
     let subject = format!("page={page} in ({after_lsn}, {through_lsn}]");
     ensure!(
         reply.page == page && reply.after_lsn <= after_lsn && reply.through_lsn == through_lsn,

@@ -1,13 +1,16 @@
 //! The contracts of `PageService`.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use porthold_core::{Deadline, Lsn, PageId, PageRequest, PageService, Priority};
+use porthold_core::{Deadline, Lsn, PageId, PageImage, PageRequest, PageService, Priority};
 
 use crate::report::{create_deadline, ensure};
+use crate::sink::{ResultSink, receive_result};
 use crate::{Outcome, Report};
 
 /// The expected contents of a page from `page_lsn` until its next version.
@@ -58,11 +61,36 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
+    /// Checks each form of `request` that the service has. The cache prefers `start_fetch`.
     async fn check_image(&self, request: PageRequest) -> Result<(), Outcome> {
-        let PageRequest { page, request_lsn, not_modified_since, .. } = request;
         let image = self.pages.get_page(request).await?;
+        let page_size = image.bytes.len();
+        self.check_reply(request, None, image)?;
+        let fragment = self.pages.supports_fragments().then_some(1..page_size / 4);
+        if let Some(range) = fragment.clone() {
+            let image = self.pages.get_fragment(request, range).await?;
+            self.check_reply(request, fragment.clone(), image)?;
+        }
+        for range in [None].into_iter().chain(fragment.map(Some)) {
+            let start_fetch = |sink: Arc<ResultSink<PageImage>>, tag| {
+                self.pages.start_fetch(request, range.clone(), &(sink as _), tag)
+            };
+            if let Some(result) = receive_result(request.deadline, start_fetch).await? {
+                self.check_reply(request, range, result?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_reply(
+        &self,
+        PageRequest { page, request_lsn, not_modified_since, .. }: PageRequest,
+        range: Option<Range<usize>>,
+        image: PageImage,
+    ) -> Result<(), Outcome> {
         let subject = format!(
-            "page={page} request_lsn={request_lsn} not_modified_since={not_modified_since}"
+            "page={page} request_lsn={request_lsn} not_modified_since={not_modified_since} \
+             range={range:?}"
         );
         ensure!(
             image.page == page
@@ -80,7 +108,8 @@ impl Checker<'_> {
             image.page_lsn,
             expected.page_lsn
         );
-        ensure!(image.bytes == expected.bytes, "{subject} gave wrong bytes");
+        let range = range.unwrap_or(0..expected.bytes.len());
+        ensure!(image.bytes == expected.bytes[range], "{subject} gave wrong bytes");
         Ok(())
     }
 
@@ -126,8 +155,14 @@ impl Checker<'_> {
         let Ok(result) = tokio::time::timeout(Duration::from_secs(10), request).await else {
             return Err(Outcome::Failed("a request outlived its deadline by 10 s".into()));
         };
+        let request =
+            PageRequest { deadline: Deadline::now() + Duration::from_millis(200), ..unservable };
+        let start_fetch = |sink: Arc<ResultSink<PageImage>>, tag| {
+            self.pages.start_fetch(request, None, &(sink as _), tag)
+        };
+        let sink_result = receive_result(request.deadline, start_fetch).await?;
         ensure!(
-            result.is_err() && early.is_none_or(|result| result.is_err()),
+            [Some(result), early, sink_result].iter().flatten().all(Result::is_err),
             "not_modified_since={future_lsn} was served, past the log's end {}",
             self.end_lsn
         );

@@ -1,5 +1,8 @@
 //! The suite passes the reference services and catches broken ones.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
@@ -46,6 +49,8 @@ enum Defect {
     MissingPage,
     NewestImage,
     NoWaiting,
+    SinkIgnoresRange,
+    SinkGetsNoChanges,
 }
 
 struct BrokenServices {
@@ -55,6 +60,10 @@ struct BrokenServices {
 }
 
 impl LogIndex for BrokenServices {
+    fn start_page_changes(&self, _: PageChangesRequest, _: &Arc<dyn ChangeSink>, _: u64) -> bool {
+        self.defect == Defect::SinkGetsNoChanges
+    }
+
     fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
         Box::pin(self.log.read_page_changes(request).map_ok(|mut reply| {
             let keeps_discards = self.defect != Defect::MissingDiscard;
@@ -147,6 +156,20 @@ impl PageService for BrokenServices {
         }
     }
 
+    fn supports_fragments(&self) -> bool {
+        true
+    }
+
+    fn start_fetch(
+        &self,
+        request: PageRequest,
+        _range: Option<Range<usize>>,
+        sink: &Arc<dyn FetchSink>,
+        tag: u64,
+    ) -> bool {
+        self.defect == Defect::SinkIgnoresRange && self.pages.start_fetch(request, None, sink, tag)
+    }
+
     fn get_applied_lsn(&self, _page: PageId) -> Option<Lsn> {
         None
     }
@@ -167,6 +190,8 @@ async fn catches_each_defect() {
         (Defect::MissingDiscard, "log index: page changes roll forward"),
         (Defect::MissingPage, "log index: page sets miss no change"),
         (Defect::NewestImage, "pages: every version is exact"),
+        (Defect::SinkIgnoresRange, "pages: every version is exact"),
+        (Defect::SinkGetsNoChanges, "log index: page changes roll forward"),
         (Defect::NoWaiting, "pages: not_modified_since is waited for"),
     ] {
         let options =

@@ -22,7 +22,7 @@ const CLIENT_TIMEOUT: ClientTimeout = ClientTimeout::Detach(RECOVERY_LIMIT);
 /// Gauges that must return to zero when no request is in progress.
 const IDLE_GAUGES: [&str; 5] = [
     "cache_fetches_in_flight",
-    "cache_fetches_queued",
+    "cache_loads_in_progress",
     "cache_fetches_waiting",
     "cache_waiting_misses",
     "overlay_pages",

@@ -164,7 +164,7 @@ pub(crate) fn draw_capacity_bytes(context: &Context) -> u64 {
 
 pub(crate) fn draw_cache_config(context: &Context) -> CacheConfig {
     // No `..Default::default()`: a new setting must be added here before this compiles.
-    let config = CacheConfig {
+    CacheConfig {
         preallocate: false,
         capacity_bytes: draw_capacity_bytes(context),
         log_memory_bytes: context.choose(&[0, 500, 4000, 50_000, 1 << 20]),
@@ -174,12 +174,10 @@ pub(crate) fn draw_cache_config(context: &Context) -> CacheConfig {
             false => LastWrittenKind::GlobalFloor { entry_count: context.choose(&[1, 2, 4, 64]) },
         },
         roll_forward: context.draw_bool(0.75),
-        start_up_log_reads: 256,
         readahead: context.draw_bool(0.75),
         whole_fetches_per_second: context.choose(&[0, 0, 2, 500]),
         // The path is added after the configuration is traced, because it differs between runs.
         shared_memory: None,
         seed: context.draw(0..=u64::MAX),
-    };
-    CacheConfig { start_up_log_reads: [1, 2, 256][(config.seed % 3) as usize], ..config }
+    }
 }

@@ -208,12 +208,18 @@ async fn run_thread(cache: &Cache, options: Options, seed: u64) -> (f64, u64) {
     if seed == 0 {
         load_hot_pages(cache).await;
     }
+    let start = Instant::now();
     let seeds = (0..SESSION_COUNT as u64).map(|index| seed << 32 | index);
     JoinSet::from_iter(seeds.map(|seed| run_session(cache.clone(), options, seed)))
         .join_all()
         .await;
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    (time.tv_sec as f64 + time.tv_nsec as f64 / 1e9 - HIT_SECONDS.get(), ALLOCATION_COUNT.get())
+    let seconds = match options.rate {
+        // The thread never sleeps, and its hits were timed by this clock.
+        Some(_) => start.elapsed().as_secs_f64() - HIT_SECONDS.get(),
+        None => time.tv_sec as f64 + time.tv_nsec as f64 / 1e9,
+    };
+    (seconds, ALLOCATION_COUNT.get())
 }
 
 #[tokio::main(flavor = "current_thread")]

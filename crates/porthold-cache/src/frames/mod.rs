@@ -5,7 +5,7 @@
 //! | `region` | Raw mapped memory |
 //! | `atomic_copy` | Copies that may race |
 //! | `table` | Frame headers, the hash table and the read side of the sequence lock |
-//! | `writer` | The write side: the only code that changes a frame |
+//! | `writer`, `reservation` | The write side: the only code that changes a frame |
 //! | `undo` | Previous contents of changed bytes |
 //! | `pool` | Allocation and eviction |
 //! | `versions` | Installing images and applying records |
@@ -23,6 +23,7 @@ mod pool;
 mod prefault;
 mod prefaulted_array;
 mod region;
+mod reservation;
 mod shared_file;
 mod stamp;
 mod survivors;
@@ -33,9 +34,9 @@ mod undo;
 mod versions;
 mod writer;
 
-pub(crate) use checksum::hash_image;
 pub(crate) use pool::FramePool;
 pub use prefaulted_array::PrefaultedArray;
 pub(crate) use region::prefetch_line;
+pub(crate) use reservation::ReservedFrame;
 pub use table::PageGuard;
 pub(crate) use table::{FrameId, FrameTable};

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use porthold_core::{Error, LogPosition, PageId, Result};
 
 use super::prefault::Prefaulter;
+use super::reservation::ReservedFrame;
 use super::shared_file::{Marker, SharedFile};
 use super::stamp::{UNLINKED, get_next_generation};
 use super::survivors::Survivors;
 use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable};
 use super::undo::MAX_UNDO_BYTES;
-use super::writer::{FrameEditor, FrameWriter};
+use super::writer::FrameWriter;
 use crate::CacheConfig;
 use crate::config::get_physical_memory_bytes;
 use crate::eviction::{EvictionPolicy, FrameUsage, Usage};
@@ -26,7 +27,7 @@ const FILE_CHUNK_FRAMES: u32 = 256;
 const FRAMES_PER_LOGGED_LINK: u32 = 4;
 
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
-/// policy), `free`, `retired`, or, at or above `frame_limit`, none.
+/// policy), `free`, `retired`, a [`ReservedFrame`], or, at or above `frame_limit`, none.
 pub(crate) struct FramePool {
     pub(super) writer: FrameWriter,
     pub(super) policy: EvictionPolicy,
@@ -36,6 +37,7 @@ pub(crate) struct FramePool {
     allocated_count: u32,
     frame_limit: u32,
     resident_count: u64,
+    pub(super) reserved_count: u64,
     /// See [`Self::drain_link_log`].
     link_log: Option<Vec<PageId>>,
     /// The links that may be logged before the log is dropped.
@@ -82,6 +84,7 @@ impl FramePool {
             allocated_count: 0,
             frame_limit: 0,
             resident_count: 0,
+            reserved_count: 0,
             link_log: None,
             link_log_budget: 0,
             discard_visit_count: 0,
@@ -140,7 +143,8 @@ impl FramePool {
     }
 
     pub(crate) fn has_free_frame(&self) -> bool {
-        self.resident_count + (self.retired.len() as u64) < self.frame_limit.into()
+        self.resident_count + self.reserved_count + (self.retired.len() as u64)
+            < self.frame_limit.into()
     }
 
     /// Records in the shared file that every current frame includes the changes up to `position`.
@@ -183,7 +187,7 @@ impl FramePool {
         self.writer.resize_undo(undo_bytes);
         self.free.retain(|frame| frame.0 < frame_limit);
         self.retired.make_contiguous().sort_unstable();
-        let restored = restored.map(FrameId);
+        let restored = restored.map(FrameId).filter(|&frame| !self.writer.is_reserved(frame));
         self.free.extend(restored.filter(|frame| self.retired.binary_search(frame).is_err()));
         self.frame_limit = frame_limit;
         self.table().frame_limit.set(frame_limit);
@@ -330,18 +334,25 @@ impl FramePool {
         }
     }
 
-    /// Allocates a frame and runs `initialize` on it.
-    pub(super) fn allocate_with<T>(
-        &mut self,
-        initialize: impl FnOnce(&mut FrameEditor<'_>) -> T,
-    ) -> Option<(FrameId, T)> {
+    /// Allocates a frame, which the caller fills and then installs or cancels.
+    pub(super) fn reserve_frame(&mut self) -> Option<ReservedFrame> {
         loop {
             let frame = self.allocate()?;
             // A reader that lost a race can hold a free frame's pin for a moment.
-            if let Some(mut editor) = self.writer.edit(frame) {
-                return Some((frame, initialize(&mut editor)));
+            if let Some(reserved) = self.writer.reserve(frame) {
+                self.reserved_count += 1;
+                return Some(reserved);
             }
             self.retired.push_back(frame);
+        }
+    }
+
+    pub(crate) fn cancel_reservation(&mut self, reserved: ReservedFrame) {
+        self.reserved_count -= 1;
+        let frame = self.writer.cancel_reservation(reserved);
+        self.recycle(frame);
+        if frame.0 >= self.frame_limit {
+            self.writer.release_images(frame.0..frame.0 + 1);
         }
     }
 }

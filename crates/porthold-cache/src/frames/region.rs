@@ -163,8 +163,8 @@ impl Region {
     ///
     /// # Safety
     ///
-    /// No other thread may write to the region, and no reference from [`Self::get_bytes`] may
-    /// overlap the aligned 8-byte words that cover the range.
+    /// No other thread may write to the aligned 8-byte words that cover the range, and no reference
+    /// from [`Self::get_bytes`] may overlap them.
     #[inline(always)]
     pub(super) unsafe fn store(&self, offset: usize, bytes: &[u8]) {
         // SAFETY: the range is in bounds, and the caller excludes other writers and references.

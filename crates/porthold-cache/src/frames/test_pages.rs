@@ -27,5 +27,9 @@ pub(super) fn compute_byte(page: u64, lsn: u64) -> u8 {
 pub(super) fn install_page(pool: &mut FramePool, page: u64, lsn: u64) {
     let (page_lsn, bytes) = (Lsn(lsn), vec![compute_byte(page, lsn); PAGE_SIZE].into());
     let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };
-    pool.install(&image, None, [], &FillRedo, Placement::Ordinary).unwrap();
+    let mut placement = Placement::Ordinary;
+    if let Some(mut frame) = pool.reserve_frame_for(image.page, &mut placement) {
+        frame.fill(pool.table(), &image.bytes);
+        pool.install(frame, &image, [], &FillRedo, placement).unwrap();
+    }
 }

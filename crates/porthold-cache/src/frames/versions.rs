@@ -3,32 +3,35 @@
 use porthold_core::{Lsn, PageId, PageImage, Redo, Result};
 
 use super::pool::FramePool;
+use super::reservation::ReservedFrame;
 use super::stamp::{CHANGED, UNLINKED, UNREAD, UNVERIFIED, get_generation};
 use super::table::{FrameId, FrameTable, PageGuard};
 use super::undo::Version;
 use crate::eviction::{Placement, Usage};
 
 impl FramePool {
-    /// Makes `image`, brought up to date by `records`, the newest version of a page that has no
-    /// frame. Returns its frame, if one is available.
+    /// Makes the contents of `reserved`, brought up to date by `records`, the newest version of a page
+    /// that has no frame. Returns its frame, unless the cache has shrunk below that.
     fn insert_version<'a>(
         &mut self,
+        reserved: ReservedFrame,
         page: PageId,
         version: Version,
-        (image, block_sum): (&[u8], Option<u64>),
         records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
         redo: &dyn Redo,
     ) -> Result<Option<FrameId>> {
-        let stamp = self.table().stamp.get();
-        let allocation = self.allocate_with(|editor| {
-            editor.fill(page, version, image, block_sum);
-            let result = records
-                .into_iter()
-                .try_for_each(|(lsn, record)| editor.apply(lsn, |page| redo.apply(record, page)));
-            editor.set_stamp(if result.is_ok() { stamp } else { UNLINKED });
-            result
-        });
-        let Some((frame, result)) = allocation else { return Ok(None) };
+        let (frame, stamp) = (reserved.frame, self.table().stamp.get());
+        if frame.0 >= self.frame_limit() {
+            self.cancel_reservation(reserved);
+            return Ok(None);
+        }
+        self.reserved_count -= 1;
+        let mut editor = self.writer.edit_reserved(reserved, page, version);
+        let result = records
+            .into_iter()
+            .try_for_each(|(lsn, record)| editor.apply(lsn, |page| redo.apply(record, page)));
+        editor.set_stamp(if result.is_ok() { stamp } else { UNLINKED });
+        drop(editor);
         result.inspect_err(|_| self.recycle(frame))?;
         self.link(frame);
         Ok(Some(frame))
@@ -74,32 +77,45 @@ impl FramePool {
         true
     }
 
-    /// Caches a page, unless it is resident. `records` are all its changes after `image`, through
-    /// replay's position (invariant 5). `block_sum` is its [`hash_image`], if the caller computed that
-    /// before taking the lock.
-    ///
-    /// [`hash_image`]: super::hash_image
+    /// Returns false if `page` is resident. Otherwise removes any stale frame of it, which shows that
+    /// it is in use.
+    fn prepare_install(&mut self, page: PageId, placement: &mut Placement) -> bool {
+        if self.find_current_frame(page).is_some() {
+            return false;
+        }
+        if let Some(stale_frame) = self.writer.find_frame(page) {
+            *placement = Placement::Hot;
+            self.remove(stale_frame);
+        }
+        true
+    }
+
+    /// Reserves a frame for [`Self::install`], unless `page` is resident or guards pin every frame.
+    pub(crate) fn reserve_frame_for(
+        &mut self,
+        page: PageId,
+        placement: &mut Placement,
+    ) -> Option<ReservedFrame> {
+        self.prefetch_install(page);
+        self.prepare_install(page, placement).then(|| self.reserve_frame())?
+    }
+
+    /// Caches a page, unless it is resident. `reserved` holds the bytes of `image`, and `records` are
+    /// all the page's later changes, through replay's position (invariant 5).
     pub(crate) fn install<'a>(
         &mut self,
-        image: &PageImage,
-        block_sum: Option<u64>,
+        reserved: ReservedFrame,
+        &PageImage { page, page_lsn, .. }: &PageImage,
         records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
         redo: &dyn Redo,
         mut placement: Placement,
     ) -> Result<()> {
-        let page = image.page;
-        if self.find_current_frame(page).is_some() {
+        if !self.prepare_install(page, &mut placement) {
+            self.cancel_reservation(reserved);
             return Ok(());
         }
-
-        if let Some(stale_frame) = self.writer.find_frame(page) {
-            placement = Placement::Hot;
-            self.remove(stale_frame);
-        }
-        let version = Version { page_lsn: image.page_lsn, ..Version::default() };
-        if let Some(frame) =
-            self.insert_version(page, version, (&image.bytes, block_sum), records, redo)?
-        {
+        let version = Version { page_lsn, ..Version::default() };
+        if let Some(frame) = self.insert_version(reserved, page, version, records, redo)? {
             let usage = self.policy.insert(frame, page, placement);
             self.table().get_header(frame).store_usage(usage);
             // Storing an unchanged tick would still invalidate a cache line that every hit reads.
@@ -141,9 +157,9 @@ impl FramePool {
             (header.load_version(), header.load_usage(), header.undo_depth.get());
         let image = self.writer.get_image(frame).to_vec();
         self.remove(frame);
-        if let Some(copy) =
-            self.insert_version(page, version, (&image, None), [(lsn, record)], redo)?
-        {
+        let Some(mut reserved) = self.reserve_frame() else { return Ok(()) };
+        reserved.fill(self.table(), &image);
+        if let Some(copy) = self.insert_version(reserved, page, version, [(lsn, record)], redo)? {
             let header = self.table().get_header(copy);
             header.store_usage(usage);
             header.undo_depth.set(depth.saturating_add(header.undo_depth.get()));
@@ -156,12 +172,13 @@ impl FramePool {
     pub(crate) fn pin_copy<'a>(
         &mut self,
         table: &'a FrameTable,
-        page: PageId,
         page_lsn: Lsn,
         image: &[u8],
     ) -> Option<PageGuard<'a>> {
-        let (frame, ()) =
-            self.allocate_with(|editor| editor.fill(page, Version::default(), image, None))?;
+        let mut reserved = self.reserve_frame()?;
+        reserved.fill(table, image);
+        self.reserved_count -= 1;
+        let frame = self.writer.cancel_reservation(reserved);
         self.retired.push_back(frame);
         Some(self.writer.pin_unlinked(table, frame, page_lsn))
     }

@@ -1,6 +1,7 @@
 //! The write side of the frames' sequence locks and hash chains.
 //!
-//! A table has one `FrameWriter`, so `&mut self` proves that no other write is in progress.
+//! A table has one `FrameWriter`, so `&mut self` proves that no other write is in progress, but to a
+//! [`ReservedFrame`].
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -12,6 +13,7 @@ use porthold_core::{Lsn, PageId, PageMut, Result};
 
 use super::checksum::{hash_blocks, hash_identity, hash_image};
 use super::prefaulted_array::SequentialPrefaulter;
+use super::reservation::ReservedFrame;
 use super::shared_file::SharedFile;
 use super::stamp::{POISONED, UNLINKED};
 use super::table::{FrameHeader, FrameId, FrameTable, PageGuard, load_link, store_link};
@@ -55,7 +57,8 @@ impl FrameWriter {
     }
 
     pub(super) fn get_image(&self, frame: FrameId) -> &[u8] {
-        // SAFETY: writing needs `&mut self`.
+        assert_ne!(self.table.get_header(frame).stamp.get(), UNLINKED);
+        // SAFETY: writing a linked frame needs `&mut self`.
         unsafe {
             self.table.images.get_bytes(self.table.get_image_offset(frame), self.table.page_size)
         }
@@ -64,16 +67,67 @@ impl FrameWriter {
     /// Opens `frame` for writing, unless it is pinned.
     #[inline(always)]
     pub(super) fn edit(&mut self, frame: FrameId) -> Option<FrameEditor<'_>> {
+        self.open_frame(frame).then(|| self.create_editor(frame, None))
+    }
+
+    /// Hands an unlinked `frame` to the caller, unless it is pinned.
+    pub(super) fn reserve(&mut self, frame: FrameId) -> Option<ReservedFrame> {
+        self.open_frame(frame).then(|| ReservedFrame {
+            frame,
+            block_sum: self.checksum_seed.map(|_| 0),
+            is_filled: false,
+            table_address: Arc::as_ptr(&self.table).addr(),
+        })
+    }
+
+    /// Takes back a filled frame as `version` of `page`. It is unreadable until
+    /// [`FrameEditor::set_stamp`].
+    pub(super) fn edit_reserved(
+        &mut self,
+        ReservedFrame { frame, block_sum, is_filled, .. }: ReservedFrame,
+        page: PageId,
+        version: Version,
+    ) -> FrameEditor<'_> {
+        assert!(is_filled);
+        let mut editor = self.create_editor(frame, block_sum);
+        (editor.version, editor.lsn) = (version, version.page_lsn);
+        editor.section.0.page.set(page.0);
+        editor.section.0.undo_depth.set(0);
+        editor.store_version();
+        editor
+    }
+
+    /// Takes back a frame, which stays unlinked.
+    pub(super) fn cancel_reservation(&mut self, reserved: ReservedFrame) -> FrameId {
+        drop(WriteSection(self.table.get_header(reserved.frame)));
+        reserved.frame
+    }
+
+    /// Returns whether a frame that this process has adopted is reserved.
+    pub(super) fn is_reserved(&self, frame: FrameId) -> bool {
+        self.table.get_header(frame).sequence.get() & 1 == 1
+    }
+
+    /// Leaves the sequence number of `frame` odd and returns true, unless it is pinned. It must not be
+    /// reserved.
+    #[inline(always)]
+    fn open_frame(&mut self, frame: FrameId) -> bool {
+        let section = WriteSection::begin(self.table.get_header(frame));
+        (!section.0.is_pinned()).then(|| std::mem::forget(section)).is_some()
+    }
+
+    /// Edits an open frame. `block_sum` is that of its contents, if they were replaced.
+    #[inline(always)]
+    fn create_editor(&mut self, frame: FrameId, block_sum: Option<u64>) -> FrameEditor<'_> {
         let undo_bytes = self.undo.end_position as usize;
         self.undo_prefaulter.advance(undo_bytes, &self.table, |table| &table.undo.ring);
-        let section = WriteSection::begin(self.table.get_header(frame));
-        if section.0.is_pinned() {
-            return None;
-        }
+        let section = WriteSection(self.table.get_header(frame));
         let version = section.0.load_version();
         let checksum = self.checksum_seed.map(|seed| RunningChecksum {
             seed,
-            block_sum: section.0.checksum.get().wrapping_sub(hash_identity(section.0, seed)),
+            block_sum: block_sum.unwrap_or_else(|| {
+                section.0.checksum.get().wrapping_sub(hash_identity(section.0, seed))
+            }),
             open_range: 0..0,
         });
         let image = OpenImage {
@@ -83,7 +137,7 @@ impl FrameWriter {
             staged_range: Cell::default(),
         };
         let undo = &mut self.undo;
-        Some(FrameEditor { undo, image, version, lsn: version.page_lsn, checksum, section })
+        FrameEditor { undo, image, version, lsn: version.page_lsn, checksum, section }
     }
 
     /// Takes over a frame that this process has never used, and leaves it unlinked. Returns the
@@ -180,15 +234,18 @@ impl FrameWriter {
         };
     }
 
-    /// Returns the memory of the unpinned frames in `frames`, all unlinked, to the kernel.
+    /// Returns the memory of the unused frames in `frames`, all unlinked, to the kernel.
     pub(super) fn release_images(&mut self, frames: Range<u32>) {
         let mut start = frames.start;
         for index in frames.start..=frames.end {
-            if index == frames.end || self.is_pinned(FrameId(index)) {
+            if index == frames.end
+                || self.is_pinned(FrameId(index))
+                || self.is_reserved(FrameId(index))
+            {
                 let [from, to] =
                     [start, index].map(|index| self.table.get_image_offset(FrameId(index)));
-                // SAFETY: `&mut self` excludes the writer's borrows, and no frame in the range has
-                // a guard or can get one.
+                // SAFETY: `&mut self` excludes the writer's borrows, and no frame in the range is
+                // reserved, has a guard or can get one.
                 unsafe { self.table.images.release(from..to) };
                 start = index + 1;
             }
@@ -259,14 +316,6 @@ impl OpenImage<'_> {
         // SAFETY: the frame has no guard, and `&mut self` excludes the references from `flush`.
         unsafe { self.table.images.store(self.table.get_image_offset(self.frame) + offset, bytes) };
     }
-
-    fn replace(&mut self, image: &[u8]) {
-        assert_eq!(image.len(), self.flush().len());
-        let offset = self.table.get_image_offset(self.frame);
-        // SAFETY: the frame has no guard, and `&mut self` excludes the references from `flush`. The
-        // sequence number was stored with sequentially consistent ordering.
-        unsafe { self.table.images.store_bypassing_cache(offset, image) };
-    }
 }
 
 /// An unpinned frame, open for writing. Readers retry until it is dropped.
@@ -313,25 +362,6 @@ impl Drop for FrameEditor<'_> {
 }
 
 impl FrameEditor<'_> {
-    /// Replaces the frame's contents, leaving it unreadable until [`Self::set_stamp`].
-    pub(super) fn fill(
-        &mut self,
-        page: PageId,
-        version: Version,
-        image: &[u8],
-        block_sum: Option<u64>,
-    ) {
-        self.image.replace(image);
-        if let Some(checksum) = &mut self.checksum {
-            checksum.block_sum = block_sum.unwrap_or_else(|| hash_image(image));
-            checksum.open_range = 0..0;
-        }
-        self.version = version;
-        self.section.0.page.set(page.0);
-        self.section.0.undo_depth.set(0);
-        self.store_version();
-    }
-
     pub(super) fn set_stamp(&mut self, stamp: u32) {
         self.section.0.stamp.set(stamp);
     }

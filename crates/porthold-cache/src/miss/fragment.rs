@@ -27,12 +27,16 @@ impl FragmentPolicy {
         Self { slots: Vec::new(), rate, tokens: rate * BURST_SECONDS, refilled_at: Instant::now() }
     }
 
-    /// Records a miss on `page`, and returns whether a fragment should serve it.
-    pub(super) fn choose_fragment(&mut self, page: PageId, now: Instant) -> bool {
+    /// Records a miss on `page`, and returns whether a fragment should serve it. If the page service
+    /// `has_queue`, the budget is emptied, so only hot pages are fetched whole.
+    pub(super) fn choose_fragment(&mut self, page: PageId, has_queue: bool, now: Instant) -> bool {
         let max_tokens = self.rate * BURST_SECONDS;
         self.tokens =
             max_tokens.min(self.tokens + (now - self.refilled_at).as_secs_f64() * self.rate);
         self.refilled_at = self.refilled_at.max(now);
+        if has_queue {
+            self.tokens = 0.0;
+        }
         // A first miss leaves half of the budget to pages that have shown reuse.
         let is_whole = match self.count_miss(page) {
             1 => self.tokens >= max_tokens / 2.0 + 1.0,
@@ -70,7 +74,7 @@ mod tests {
         let (mut policy, start) = (FragmentPolicy::new(500), Instant::now());
         let mut count_whole = |pages: std::ops::Range<u64>, second| {
             let now = start + Duration::from_secs(second);
-            pages.filter(|page| !policy.choose_fragment(PageId(24 * page), now)).count()
+            pages.filter(|page| !policy.choose_fragment(PageId(24 * page), false, now)).count()
         };
         assert_eq!(count_whole(0..1000, 0), 1000);
         assert_eq!(count_whole(1000..11_000, 0), 0);

@@ -1,94 +1,96 @@
-//! Carries the results of one read's fetches in the slab to that read, with one wake-up for all.
+//! Carries the results of one read's loads to that read, with one wake-up for all.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::Waker;
 
-use porthold_core::{Lsn, PageImage};
+use porthold_core::{Error, Lsn, PageImage};
 use smallvec::SmallVec;
 
-use super::flight::SharedLoad;
 use crate::sync::Mutex;
 
-/// The bytes of a load's image that a miss reads, and the LSN at which it reads them.
-#[derive(Clone)]
-pub(super) struct Selection {
+/// A miss that waits for a load.
+pub(super) struct Waiter {
+    pub(super) inbox: Arc<Inbox>,
+    /// Identifies the miss to the owner of `inbox`.
+    pub(super) miss_index: usize,
     pub(super) lsn: Lsn,
+    /// The bytes of the load's image that the miss reads.
     pub(super) range: Range<usize>,
 }
 
-impl Selection {
-    /// Returns `None` unless `image` is exact at `lsn` (invariant 2).
-    pub(super) fn select_bytes<'a>(&self, image: &'a PageImage) -> Option<&'a [u8]> {
-        let is_exact = (image.page_lsn..=image.through_lsn).contains(&self.lsn);
-        is_exact.then(|| &image.bytes[self.range.clone()])
-    }
-}
-
-type SliceBytes = SmallVec<[u8; 1024]>;
-
-pub(super) enum Outcome {
-    /// The miss is served by the bytes in [`Results::bytes`] from `offset`.
-    Read { page_lsn: Lsn, offset: usize },
-    /// The load failed, is being retried or gave an image for another LSN.
-    Unfinished(SharedLoad, Selection),
+pub(super) enum Outcome<Bytes> {
+    Read {
+        page_lsn: Lsn,
+        bytes: Bytes,
+    },
+    /// The load's image is not exact at the miss's LSN.
+    OtherVersion,
+    Failed(Box<Error>),
 }
 
 #[derive(Default)]
-pub(super) struct Results {
-    /// Each with the index of its miss.
-    pub(super) outcomes: SmallVec<[(usize, Outcome); 5]>,
-    /// Copies, because an image would keep its whole reply frame in memory while the read waits.
-    pub(super) bytes: SliceBytes,
-}
-
 pub(super) struct Inbox(Mutex<InboxState>);
 
+#[derive(Default)]
 struct InboxState {
-    results: Results,
-    pending_count: usize,
+    /// Each with the index of its miss, and a range of `bytes`.
+    outcomes: SmallVec<[(usize, Outcome<Range<usize>>); 5]>,
+    /// Copies, because an image would keep its whole reply frame in memory while the read waits.
+    bytes: SmallVec<[u8; 640]>,
+    /// The owner is woken by this many outcomes, or by one that is not `Read`.
+    awaited_count: usize,
     waker: Option<Waker>,
 }
 
-impl Inbox {
-    pub(super) fn new(pending_count: usize) -> Self {
-        Self(Mutex::new(InboxState { results: Results::default(), pending_count, waker: None }))
-    }
-
-    /// Serves the miss at `index`. Wakes the read if no other fetch is pending.
-    pub(super) fn push_bytes(&self, index: usize, page_lsn: Lsn, bytes: &[u8]) {
-        self.push_outcome(index, |output| {
-            let offset = output.len();
-            output.extend_from_slice(bytes);
-            Outcome::Read { page_lsn, offset }
-        });
-    }
-
-    /// Leaves the miss at `index` to the read, and wakes it.
-    pub(super) fn push_load(&self, index: usize, load: SharedLoad, selection: Selection) {
-        self.push_outcome(index, |_| Outcome::Unfinished(load, selection));
-    }
-
-    fn push_outcome(&self, index: usize, create_outcome: impl FnOnce(&mut SliceBytes) -> Outcome) {
-        let mut state = self.0.lock();
-        let outcome = create_outcome(&mut state.results.bytes);
-        state.pending_count -= 1;
-        let is_due = state.pending_count == 0 || matches!(outcome, Outcome::Unfinished(..));
-        state.results.outcomes.push((index, outcome));
+impl Waiter {
+    pub(super) fn deliver_result(&self, result: Result<&PageImage, &Error>) {
+        let mut state = self.inbox.0.lock();
+        let outcome = match result {
+            // Invariant 2.
+            Ok(image) if (image.page_lsn..=image.through_lsn).contains(&self.lsn) => {
+                let start = state.bytes.len();
+                state.bytes.extend_from_slice(&image.bytes[self.range.clone()]);
+                Outcome::Read { page_lsn: image.page_lsn, bytes: start..state.bytes.len() }
+            }
+            Ok(_) => Outcome::OtherVersion,
+            Err(error) => Outcome::Failed(Box::new(error.clone())),
+        };
+        let is_due = state.outcomes.len() + 1 >= state.awaited_count
+            || !matches!(outcome, Outcome::Read { .. });
+        state.outcomes.push((self.miss_index, outcome));
         let waker = state.waker.take_if(|_| is_due);
         drop(state);
         waker.into_iter().for_each(Waker::wake);
     }
+}
 
-    /// Passes the new results to `consume`, under the inbox's lock. Returns whether they are the
-    /// last, and registers `waker` if not.
-    pub(super) fn drain_results(&self, waker: &Waker, consume: impl FnOnce(&mut Results)) -> bool {
+impl Inbox {
+    /// Passes each new outcome and the index of its miss to `consume`, under the inbox's lock, and
+    /// subtracts them from `pending_count`. `waker` is woken by the rest, or by `batch_length` more.
+    pub(super) fn drain_outcomes(
+        &self,
+        waker: &Waker,
+        pending_count: &mut usize,
+        batch_length: usize,
+        mut consume: impl FnMut(usize, Outcome<&[u8]>),
+    ) {
         let state = &mut *self.0.lock();
-        consume(&mut state.results);
-        state.results.outcomes.clear();
-        state.results.bytes.clear();
-        if state.pending_count > 0 {
+        *pending_count -= state.outcomes.len();
+        for (index, outcome) in state.outcomes.drain(..) {
+            let outcome = match outcome {
+                Outcome::Read { page_lsn, bytes } => {
+                    Outcome::Read { page_lsn, bytes: &state.bytes[bytes] }
+                }
+                Outcome::OtherVersion => Outcome::OtherVersion,
+                Outcome::Failed(error) => Outcome::Failed(error),
+            };
+            consume(index, outcome);
+        }
+        state.bytes.clear();
+        state.awaited_count = batch_length.min(*pending_count);
+        if *pending_count > 0 {
             state.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
         }
-        state.pending_count == 0
     }
 }

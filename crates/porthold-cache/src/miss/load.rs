@@ -1,45 +1,100 @@
-//! Gets the exact image of a page at an LSN: a base image, rolled forward by the log's records and
-//! then the tail's. Each part states the interval that it covers, and they must join (invariant 6).
+//! The state machine of one load. It does no I/O: it names its next request, and is given the reply.
+//!
+//! The exact image at an LSN has up to three parts: a base image, the log's records from there to
+//! `required_lsn`, and the tail's records above that. A load requests the parts that it lacks.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
 use porthold_core::{
-    Error, Lsn, PageChangesRequest, PageId, PageImage, PageRecord, Priority, Result,
+    Error, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord, PageRequest,
+    Priority, Result,
 };
-use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
-use super::budget::Reservation;
-use super::fetch::fetch_image;
+use super::roll_forward::roll_forward;
 use crate::cache::{Shared, State};
 use crate::metrics::Counter;
+use crate::source::ImageRequest;
 use crate::{CacheServices, ReadOptions, ReadSource};
 
-/// The least that all loads together may copy from the tail, however small `log_memory` is.
-const MIN_COPIED_RECORD_LIMIT_BYTES: usize = 4 << 20;
+const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
+
+pub(super) enum Request {
+    Image(ImageRequest),
+    Records(PageChangesRequest),
+    Timer(Instant),
+    /// The load needs no source, and is completed once the lock is released.
+    Completion,
+}
+
+pub(super) enum Reply {
+    Image(Result<PageImage>),
+    Records(Result<PageChanges>),
+    Timer,
+    Completion,
+}
+
+enum Part<T> {
+    Missing,
+    /// Holds the request's `not_modified_since` or `after_lsn`.
+    Requested(Lsn),
+    /// The reply was invalid, so a delay precedes the next request.
+    Invalid,
+    Ready(T),
+    /// The part is in that delay or has been taken, so replies to it are ignored.
+    Closed,
+}
 
 /// What the cache knew about a page when a miss began.
+#[derive(Clone)]
 pub(crate) struct LoadPlan {
     pub(super) page: PageId,
     pub(super) lsn: Lsn,
-    /// The page's only changes in `(required_lsn, lsn]` are `tail_records`.
+    /// The page's only changes in `(required_lsn, lsn]` are the tail's.
     pub(crate) required_lsn: Lsn,
-    tail_records: Vec<PageRecord>,
-    /// A copy from before a restart or a skip.
-    surviving_image: Option<PageImage>,
     /// The page service's position, if known.
     pub(crate) applied_lsn: Option<Lsn>,
-    may_read_log: bool,
     pub(super) options: ReadOptions,
-    /// The only bytes that the load fetches and returns, unless it is of the whole page.
-    pub(super) fragment: Option<Range<usize>>,
+    /// The bytes to load. Less than the whole page is a fragment, which is neither shared nor cached.
+    pub(super) range: Range<usize>,
 }
 
 impl LoadPlan {
+    pub(super) fn is_service_ready(&self) -> bool {
+        self.applied_lsn.is_some_and(|applied_lsn| applied_lsn >= self.required_lsn)
+    }
+
+    pub(super) fn is_fragment(&self, shared: &Shared) -> bool {
+        self.range.len() < shared.frames.page_size()
+    }
+
+    fn create_page_request(&self, not_modified_since: Lsn) -> PageRequest {
+        let (page, ReadOptions { deadline, priority }) = (self.page, self.options);
+        PageRequest { page, request_lsn: self.lsn, not_modified_since, priority, deadline }
+    }
+
+    fn create_log_request(&self, after_lsn: Lsn, now: Instant) -> PageChangesRequest {
+        let (page, ReadOptions { deadline, priority }) = (self.page, self.options);
+        // The last quarter of the time is left for waiting on the page service instead.
+        let deadline = deadline - (deadline - now) / 4;
+        PageChangesRequest { page, after_lsn, through_lsn: self.required_lsn, priority, deadline }
+    }
+}
+
+pub(crate) struct Load {
+    pub(crate) plan: LoadPlan,
+    base: Part<PageImage>,
+    /// Counts the load by the source of `base`.
+    base_counter: Counter,
+    log_records: Part<Box<PageChanges>>,
+    may_read_log: bool,
+    tail_records: Vec<PageRecord>,
+}
+
+impl Load {
     /// Plans a load at `lsn`, which was fixed before this reads the page's bound (invariant 4).
     pub(crate) fn new(
         shared: &Shared,
@@ -50,31 +105,27 @@ impl LoadPlan {
     ) -> Self {
         let applied_lsn = shared.services.pages.get_applied_lsn(page);
         let roll_forward = shared.config.roll_forward;
-        let surviving_image =
-            roll_forward.then(|| state.pool.copy_surviving_image(page, lsn)).flatten();
-        let base_lsn = match &surviving_image {
-            Some(image) => image.through_lsn,
-            None if roll_forward => applied_lsn.unwrap_or_default(),
-            None => lsn,
-        };
+        let (base_lsn, base) =
+            match roll_forward.then(|| state.pool.copy_surviving_image(page, lsn)).flatten() {
+                Some(image) => (image.through_lsn, Part::Ready(image)),
+                None if roll_forward => (applied_lsn.unwrap_or_default(), Part::Missing),
+                None => (lsn, Part::Missing),
+            };
         let (required_lsn, records) = state.history.split_changes(page, base_lsn, lsn);
         let copy_record =
             |&(lsn, record)| PageRecord { lsn, record: Some(Bytes::copy_from_slice(record)) };
+        let range = 0..shared.frames.page_size();
         Self {
-            page,
-            lsn,
-            required_lsn,
-            tail_records: records.iter().map(copy_record).collect(),
-            surviving_image,
-            applied_lsn,
+            plan: LoadPlan { page, lsn, required_lsn, applied_lsn, options, range },
+            base,
+            base_counter: Counter::SurvivingLoads,
+            log_records: Part::Missing,
             may_read_log: shared.can_read_log(),
-            options,
-            fragment: None,
+            tail_records: records.iter().map(copy_record).collect(),
         }
     }
 
     /// Limits the load to `range` and returns true, if it is a commit's and the policy prefers that.
-    /// The result must then not be cached or shared.
     pub(super) fn choose_fragment(
         &mut self,
         shared: &Shared,
@@ -82,267 +133,196 @@ impl LoadPlan {
         range: Range<usize>,
         now: Instant,
     ) -> bool {
-        let CacheServices { pages, redo, .. } = &shared.services;
-        let is_fragment = self.options.priority == Priority::Commit
-            && self.surviving_image.is_none()
+        let (CacheServices { pages, redo, .. }, page) = (&shared.services, self.plan.page);
+        let has_queue = || !shared.images.estimate_wait(page, Priority::Demand).is_zero();
+        let is_fragment = self.plan.options.priority == Priority::Commit
+            && !self.has_base()
             && (1..=shared.frames.page_size() / 4).contains(&range.len())
             && pages.supports_fragments()
             && redo.is_bytewise()
-            && state.fragments.choose_fragment(self.page, now);
-        self.fragment = is_fragment.then_some(range);
+            && state.fragments.choose_fragment(page, has_queue(), now);
+        if is_fragment {
+            self.plan.range = range;
+        }
         is_fragment
     }
 
-    fn is_service_ready(&self) -> bool {
-        self.applied_lsn.is_some_and(|applied_lsn| applied_lsn >= self.required_lsn)
-    }
-
-    /// Returns whether the load waits for a page service that is known to be behind.
-    pub(super) fn is_waiting(&self) -> bool {
-        self.applied_lsn.is_some() && self.predict_source() == ReadSource::Wait
-    }
-
-    /// Returns how the load proceeds if nothing fails.
+    /// Returns how a load that has sent nothing proceeds if nothing fails.
     pub(crate) fn predict_source(&self) -> ReadSource {
-        match &self.surviving_image {
-            Some(image) if self.may_read_log || image.through_lsn >= self.required_lsn => {
-                ReadSource::SurvivingImage
-            }
-            _ if !self.is_service_ready() && self.may_read_log => ReadSource::LogRecords,
-            _ if !self.is_service_ready() => ReadSource::Wait,
+        match self.base {
+            Part::Ready(_) if self.may_read_log || self.is_complete() => ReadSource::SurvivingImage,
+            _ if !self.plan.is_service_ready() && self.may_read_log => ReadSource::LogRecords,
+            _ if !self.plan.is_service_ready() => ReadSource::Wait,
             _ if self.tail_records.is_empty() => ReadSource::Fetch,
             _ => ReadSource::TailRecords,
         }
     }
 
-    /// Returns whether the load takes one fetch with no wait, and holds too little to account for.
-    pub(super) fn is_single_fetch(&self, shared: &Shared) -> bool {
-        self.surviving_image.is_none()
-            && self.is_service_ready()
-            && self.count_accounted_bytes(shared).is_none()
-    }
-
-    /// Returns the size of `tail_records` if they exceed a page.
-    fn count_accounted_bytes(&self, shared: &Shared) -> Option<usize> {
+    /// Returns the memory of the records that the load copied from the tail.
+    pub(super) fn count_record_bytes(&self) -> usize {
         let count_bytes = |record: &PageRecord| {
             size_of_val(record) + record.record.as_ref().map_or(0, Bytes::len)
         };
-        let record_bytes = self.tail_records.iter().map(count_bytes).sum();
-        (record_bytes > shared.frames.page_size()).then_some(record_bytes)
+        self.tail_records.iter().map(count_bytes).sum()
     }
 
-    /// Accounts for `tail_records`. Loads of different pages copy at most the whole tail, but each
-    /// load of one page at another LSN copies that page's records again.
-    fn reserve_records<'a>(&self, shared: &'a Shared) -> Result<Option<Reservation<'a>>> {
-        let Some(record_bytes) = self.count_accounted_bytes(shared) else { return Ok(None) };
-        let limit_bytes =
-            (shared.config.log_memory_bytes as usize / 2).max(MIN_COPIED_RECORD_LIMIT_BYTES);
-        let reservation = shared.admission.admit_records(record_bytes, limit_bytes);
-        reservation.map(Some).inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))
+    pub(super) fn has_base(&self) -> bool {
+        matches!(self.base, Part::Ready(_))
     }
 
-    /// Returns whether the load asks the log for records, if nothing fails.
-    fn needs_log(&self) -> bool {
-        self.may_read_log
-            && match &self.surviving_image {
-                Some(image) => image.through_lsn < self.required_lsn,
-                None => !self.is_service_ready(),
-            }
-    }
-
-    /// Waits at the gate, and then lowers `required_lsn` as far as the page sets now allow.
-    async fn wait_for_page_sets<'a>(
-        &mut self,
-        shared: &'a Shared,
-    ) -> Result<Option<SemaphorePermit<'a>>> {
-        let slot = shared.page_set_gate.admit_load(self.options).await;
-        let slot = slot.inspect_err(|_| shared.metrics.add(Counter::Refusals, 1))?;
-        self.applied_lsn = shared.services.pages.get_applied_lsn(self.page);
-        // With `base_lsn` at the end no record is listed, so the page is unchanged above the bound.
-        let lsn = self.required_lsn;
-        self.required_lsn = shared.state.lock().history.split_changes(self.page, lsn, lsn).0;
-        Ok(slot)
-    }
-
-    /// Returns an image whose `through_lsn` is the plan's LSN.
-    pub(super) async fn load(&mut self, shared: &Shared) -> Result<PageImage> {
-        let _reservation = self.reserve_records(shared)?;
-        let gate = &shared.page_set_gate;
-        if let Some(applied_lsn) = self.applied_lsn.filter(|_| !self.is_service_ready()) {
-            gate.record_applied_lsn(applied_lsn);
+    /// Returns whether the load has every part that it needs.
+    pub(super) fn is_complete(&self) -> bool {
+        let Part::Ready(base) = &self.base else { return false };
+        match &self.log_records {
+            Part::Ready(changes) => base.through_lsn >= changes.after_lsn,
+            _ => base.through_lsn >= self.plan.required_lsn,
         }
-        let is_gated =
-            self.needs_log() && self.options.priority != Priority::Commit && gate.is_closed();
-        let _slot = if is_gated { Box::pin(self.wait_for_page_sets(shared)).await? } else { None };
-        let surviving_image = self.surviving_image.take();
-        let is_surviving = surviving_image.is_some();
-        // Boxing the rare paths keeps the future of an ordinary miss small.
-        let rolled = match surviving_image {
-            Some(base) => Box::pin(self.complete_base(shared, base)).await,
-            None if self.may_read_log && !self.is_service_ready() => {
-                Box::pin(self.fetch_with_records(shared)).await?
-            }
-            None => None,
-        };
-        let (source, base, log_records) = match rolled {
-            Some((base, records)) if is_surviving => (Counter::SurvivingLoads, base, records),
-            Some((base, records)) if base.through_lsn < self.required_lsn => {
-                (Counter::LogLoads, base, records)
-            }
-            Some((base, records)) => (Counter::FetchLoads, base, records),
-            None => {
-                let source =
-                    if self.is_service_ready() { Counter::FetchLoads } else { Counter::WaitLoads };
-                (source, fetch_image(shared, self, self.required_lsn).await?, Vec::new())
-            }
-        };
-        self.finish_load(shared, source, base, &log_records)
     }
 
-    /// Does the rest of [`Self::load`], given the valid `base` that the single fetch returned.
-    pub(super) fn finish_fetch(&self, shared: &Shared, base: PageImage) -> Result<PageImage> {
-        self.finish_load(shared, Counter::FetchLoads, base, &[])
-    }
-
-    /// Rolls `base` forward, and counts the load.
-    fn finish_load(
-        &self,
-        shared: &Shared,
-        mut source: Counter,
-        base: PageImage,
-        log_records: &[PageRecord],
-    ) -> Result<PageImage> {
-        let base_page_lsn = base.page_lsn;
-        let image = self.roll_forward(shared, base, log_records)?;
-        if matches!(source, Counter::FetchLoads) && image.page_lsn != base_page_lsn {
-            source = Counter::TailLoads;
-        }
-        shared.metrics.add(source, 1);
-        if self.applied_lsn.is_some_and(|applied_lsn| image.page_lsn <= applied_lsn)
-            && !matches!(source, Counter::SurvivingLoads)
-        {
-            shared.metrics.add(Counter::UnchangedLoads, 1);
-            shared.metrics.add(Counter::NeedlessWaits, usize::from(!self.is_service_ready()));
-        }
-        Ok(image)
-    }
-
-    /// Fetches the image that the page service has and, in parallel, the page's later records.
-    /// Returns `None` if the log cannot supply them.
-    async fn fetch_with_records(
-        &self,
-        shared: &Shared,
-    ) -> Result<Option<(PageImage, Vec<PageRecord>)>> {
-        let Some(applied_lsn) = self.applied_lsn else {
-            let base = fetch_image(shared, self, Lsn(0)).await?;
-            return Ok(self.complete_base(shared, base).await);
-        };
-        // Starting from the slowest copy's position lets any copy supply the base.
-        let after_lsn =
-            shared.services.pages.get_durable_lsn().map_or(applied_lsn, |lsn| lsn.min(applied_lsn));
-        let base = pin!(fetch_image(shared, self, after_lsn));
-        let records = pin!(self.read_log_records(shared, after_lsn));
-        let (base, records) = match select(base, records).await {
-            Either::Left((Ok(base), records)) if base.through_lsn < self.required_lsn => {
-                (base, records.await)
+    /// Returns a request that the load needs now. Call it until it returns `None`.
+    pub(super) fn poll_request(&mut self, shared: &Shared, now: Instant) -> Option<Request> {
+        let plan = &self.plan;
+        let after_lsn = match (&self.base, &self.log_records) {
+            (Part::Missing, _) => return Some(self.request_image(shared)),
+            (Part::Invalid, _) => {
+                self.base = Part::Closed;
+                return Some(Request::Timer(plan.options.deadline.min(now + INVALID_REPLY_DELAY)));
             }
-            Either::Left((base, _)) => (base?, None),
-            Either::Right((records, base)) => (base.await?, records),
+            (_, Part::Requested(_)) => return None,
+            (Part::Ready(_), _) if self.is_complete() => return None,
+            (Part::Ready(_), _) if !self.may_read_log => return Some(self.request_image(shared)),
+            (Part::Ready(base), _) => base.through_lsn,
+            // The records are read beside the image, unless its position is unknown.
+            (&Part::Requested(lsn), Part::Missing)
+                if lsn < plan.required_lsn && self.may_read_log && plan.applied_lsn.is_some() =>
+            {
+                lsn
+            }
+            _ => return None,
         };
-        let is_base_enough = base.through_lsn >= self.required_lsn;
-        Ok(records.or(is_base_enough.then(Vec::new)).map(|records| (base, records)))
+        self.log_records = Part::Requested(after_lsn);
+        Some(Request::Records(plan.create_log_request(after_lsn, now)))
     }
 
-    /// Pairs `base` with the records that take it to `required_lsn`, if the log can supply them.
-    async fn complete_base(
-        &self,
-        shared: &Shared,
-        base: PageImage,
-    ) -> Option<(PageImage, Vec<PageRecord>)> {
-        let records = if base.through_lsn < self.required_lsn {
-            self.read_log_records(shared, base.through_lsn).await?
+    fn request_image(&mut self, shared: &Shared) -> Request {
+        let plan = &self.plan;
+        let (counter, not_modified_since) = if plan.is_service_ready() {
+            (Counter::FetchLoads, plan.required_lsn)
+        } else if self.may_read_log {
+            // Starting from the slowest copy's position lets any copy supply the base.
+            let applied_lsn = plan.applied_lsn.unwrap_or_default();
+            let durable_lsn = shared.services.pages.get_durable_lsn().unwrap_or(applied_lsn);
+            (Counter::FetchLoads, applied_lsn.min(durable_lsn))
         } else {
-            Vec::new()
+            (Counter::WaitLoads, plan.required_lsn)
         };
-        Some((base, records))
+        (self.base, self.base_counter) = (Part::Requested(not_modified_since), counter);
+        let request = plan.create_page_request(not_modified_since);
+        Request::Image(ImageRequest { request, range: plan.range.clone() })
     }
 
-    /// Returns the page's changes in `(after_lsn, required_lsn]`.
-    async fn read_log_records(&self, shared: &Shared, after_lsn: Lsn) -> Option<Vec<PageRecord>> {
-        let log = shared.services.log.as_ref().filter(|_| self.may_read_log)?;
-        let (page, through_lsn, now) = (self.page, self.required_lsn, Instant::now());
-        // The other half of the time is left for waiting on the page service instead.
-        let deadline = now + self.options.deadline.saturating_duration_since(now) / 2;
-        let request = PageChangesRequest {
-            page,
-            after_lsn,
-            through_lsn,
-            priority: self.options.priority,
-            deadline,
-        };
-        let result = loop {
-            shared.metrics.add(Counter::LogReads, 1);
-            let result = log.read_page_changes(request).await;
-            // The alternative is a page service that may be minutes behind.
-            if matches!(result, Err(Error::Overloaded { .. }))
-                && request.priority != Priority::Prefetch
-                && let Some(delay) = shared.admission.admit_retry(deadline)
-            {
-                tokio::time::sleep(delay).await;
-            } else {
-                break result;
-            }
-        };
-        match result {
-            Ok(changes)
-                if (changes.page, changes.through_lsn) == (page, through_lsn)
-                    && changes.after_lsn <= after_lsn
-                    && changes.records.is_sorted_by_key(|record| record.lsn)
-                    && changes.records.last().is_none_or(|record| record.lsn <= through_lsn) =>
-            {
-                return Some(changes.records);
-            }
-            Err(Error::Unsupported(_)) => shared.has_page_reads.store(false, Relaxed),
-            _ => shared.metrics.add(Counter::FailedLogReads, 1),
-        }
-        None
-    }
-
-    /// Applies the records that `base` does not include.
-    fn roll_forward(
-        &self,
+    /// Validates and keeps `reply`. An error ends the load.
+    pub(super) fn handle_reply(
+        &mut self,
         shared: &Shared,
-        base: PageImage,
-        log_records: &[PageRecord],
-    ) -> Result<PageImage> {
-        let tail_records = self.tail_records.iter().filter(|record| record.lsn > self.required_lsn);
-        let mut records = log_records
-            .iter()
-            .chain(tail_records)
-            .filter(|record| record.lsn > base.through_lsn)
-            .peekable();
-        if records.peek().is_none() {
-            return Ok(PageImage { through_lsn: self.lsn, ..base });
-        }
-        // Records apply to a whole page. Around a fragment it holds zeros, which are dropped again.
-        let (page_size, mut page_lsn) = (shared.frames.page_size(), base.page_lsn);
-        let range = self.fragment.clone().unwrap_or(0..page_size);
-        let mut bytes = Vec::with_capacity(page_size);
-        bytes.resize(range.start, 0);
-        bytes.extend_from_slice(&base.bytes);
-        bytes.resize(page_size, 0);
-        for record in records {
-            match &record.record {
-                Some(record) => shared.services.redo.apply(record, &mut &mut bytes[..])?,
-                None => bytes.fill(0),
+        reply: Reply,
+        now: Instant,
+    ) -> Result<()> {
+        match (reply, &self.base, &self.log_records) {
+            (Reply::Image(result), &Part::Requested(lsn), _) => {
+                let (request, length) = (self.plan.create_page_request(lsn), self.plan.range.len());
+                let validate_image = |image| request.validate_image(&image, length).map(|()| image);
+                self.base = match result.and_then(validate_image) {
+                    Ok(image) => Part::Ready(image),
+                    Err(error @ Error::Corrupt(_)) => {
+                        tracing::warn!(%error, "retrying the fetch");
+                        Part::Invalid
+                    }
+                    Err(error) => return Err(error),
+                };
             }
-            page_lsn = record.lsn;
+            (Reply::Records(result), _, &Part::Requested(lsn)) => {
+                let request = self.plan.create_log_request(lsn, now);
+                match result {
+                    Ok(changes) if request.validate_changes(&changes).is_ok() => {
+                        self.log_records = Part::Ready(Box::new(changes));
+                        return Ok(());
+                    }
+                    Err(Error::Unsupported(_)) => shared.has_page_reads.store(false, Relaxed),
+                    // A prefetch does not take a wait for the page service from reads.
+                    Err(error) if request.priority == Priority::Prefetch => return Err(error),
+                    _ => shared.metrics.add(Counter::FailedLogReads, 1),
+                }
+                (self.log_records, self.may_read_log) = (Part::Missing, false);
+            }
+            (Reply::Timer, ..) => self.base = Part::Missing,
+            _ => {}
         }
-        Ok(PageImage {
-            page: self.page,
-            page_lsn,
-            through_lsn: self.lsn,
-            bytes: Bytes::from(bytes).slice(range),
+        Ok(())
+    }
+
+    /// Takes the parts of a complete load, which then ignores every reply.
+    pub(super) fn take_parts(&mut self) -> Option<LoadParts> {
+        if !self.is_complete() {
+            return None;
+        }
+        let LoadPlan { page, lsn: through_lsn, required_lsn: after_lsn, .. } = self.plan;
+        let records = std::mem::take(&mut self.tail_records);
+        Some(LoadParts {
+            plan: self.plan.clone(),
+            image: self.base.close()?,
+            base_counter: self.base_counter,
+            log_records: self.log_records.close(),
+            tail_records: PageChanges { page, after_lsn, through_lsn, records },
         })
     }
+}
+
+impl<T> Part<T> {
+    fn close(&mut self) -> Option<T> {
+        match std::mem::replace(self, Self::Closed) {
+            Self::Ready(value) => Some(value),
+            _ => None,
+        }
+    }
+}
+
+/// What a complete load makes its image of, without the lock.
+pub(super) struct LoadParts {
+    pub(super) plan: LoadPlan,
+    /// The base, until [`Self::build_image`] has succeeded.
+    pub(super) image: PageImage,
+    base_counter: Counter,
+    log_records: Option<Box<PageChanges>>,
+    tail_records: PageChanges,
+}
+
+impl LoadParts {
+    /// Rolls `image` forward to the plan's LSN, and counts the load.
+    pub(super) fn build_image(&mut self, shared: &Shared) -> Result<()> {
+        let Self { plan, image, .. } = self;
+        let (base_page_lsn, base_through_lsn) = (image.page_lsn, image.through_lsn);
+        let intervals = self.log_records.as_deref().into_iter().chain([&self.tail_records]);
+        let (redo, page_size) = (&*shared.services.redo, shared.frames.page_size());
+        roll_forward(image, plan.range.start, intervals, redo, page_size)?;
+
+        let counter = match self.base_counter {
+            Counter::FetchLoads if base_through_lsn < plan.required_lsn => Counter::LogLoads,
+            Counter::FetchLoads if image.page_lsn != base_page_lsn => Counter::TailLoads,
+            counter => counter,
+        };
+        shared.metrics.add(counter, 1);
+        if plan.applied_lsn.is_some_and(|applied_lsn| image.page_lsn <= applied_lsn)
+            && !matches!(counter, Counter::SurvivingLoads)
+        {
+            shared.metrics.add(Counter::UnchangedLoads, 1);
+            shared.metrics.add(Counter::NeedlessWaits, usize::from(!plan.is_service_ready()));
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn describe_timeout(shared: &Shared, page: PageId, need_lsn: Lsn) -> Error {
+    let have_lsn = shared.services.pages.get_applied_lsn(page).unwrap_or(need_lsn);
+    Error::Timeout { waiting_on: "page-service".into(), need_lsn, have_lsn }
 }

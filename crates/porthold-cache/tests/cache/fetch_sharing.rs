@@ -19,7 +19,7 @@ const PRIORITY_PAIRS: [(Priority, Priority); 3] = [
 ];
 
 fn create_fixture() -> Fixture {
-    Fixture::new(CacheConfig { readahead: false, ..create_config(64) })
+    Fixture::with_adapter(CacheConfig { readahead: false, ..create_config(64) })
 }
 
 /// Reads the value of `page` after `delay_ms`, with a timeout of `timeout_ms` from then.
@@ -43,13 +43,15 @@ async fn commit_overtakes_a_prefetch_queued_in_the_cache() {
     let fixture = &create_fixture();
     fixture.write_value(PAGE, 42);
     fixture.pages.gates().requests.hold_if(|request| request.page != PageId(PAGE));
-    // These take more than the half of the slots that prefetches may use.
+    // These exceed their window, and a prefetch waits for every higher priority's queue.
     let reads = (100..700).map(|page| read_after_delay(fixture, page, Priority::Demand, 0, 2000));
     let (_, value) = tokio::join!(join_all(reads), async {
         sleep(Duration::from_millis(1)).await;
+        let fetch_count = fixture.get_fetch_count();
         fixture.cache.prefetch([PageId(PAGE)]);
         sleep(Duration::from_millis(1)).await;
-        assert_eq!(fixture.get_metric("cache_fetches_queued"), 1);
+        assert_eq!(fixture.get_metric("cache_prefetch_loads_total"), 1);
+        assert_eq!(fixture.get_fetch_count(), fetch_count);
         read_after_delay(fixture, PAGE, Priority::Commit, 0, 50).await
     });
     assert_eq!(value, Ok(42));
@@ -60,7 +62,7 @@ async fn commit_overtakes_a_read_queued_in_the_cache() {
     let fixture = &create_fixture();
     fixture.write_value(PAGE, 42);
     fixture.pages.gates().replies.set_delay(Duration::from_millis(20));
-    // At 1,024 fetches in flight, the queue ahead of the read of `PAGE` takes over 100 ms.
+    // The queue ahead of the read of `PAGE` takes longer than the commit's timeout.
     let reads =
         (100..10_000).map(|page| read_after_delay(fixture, page, Priority::Demand, 0, 1000));
     let (_, read_value, commit_value) = tokio::join!(
@@ -131,7 +133,7 @@ async fn refusal_of_a_shared_fetch_is_not_retried_by_each_read() {
     let results = join_all(reads).await;
     assert!(results.iter().all(|result| matches!(result, Err(Error::Overloaded { .. }))));
     // One fetch, and the retry budget.
-    assert_eq!(fixture.get_fetch_count(), 33);
+    assert_eq!(fixture.get_fetch_count(), 17);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheConfig, CacheServices, CacheWriter, ReadOptions};
 use porthold_core::{
-    Change, Deadline, EpochId, EpochStart, Lineage, Lsn, PAGE_SIZE, PageId, PatchRedo, Result,
+    Change, Deadline, EpochId, EpochStart, Lineage, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest,
+    PageService, PatchRedo, Result,
 };
 use porthold_memory::{MemoryLog, MemoryPages};
 
@@ -16,6 +18,23 @@ pub struct Fixture {
     pub pages: MemoryPages,
     pub cache: Cache,
     pub writer: Mutex<CacheWriter>,
+}
+
+/// A page service with only the required methods, which the cache gives a window and retries.
+struct FuturePages(MemoryPages);
+
+impl PageService for FuturePages {
+    fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
+        self.0.get_page(request)
+    }
+
+    fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
+        self.0.get_applied_lsn(page)
+    }
+
+    fn get_durable_lsn(&self) -> Option<Lsn> {
+        self.0.get_durable_lsn()
+    }
 }
 
 pub fn create_options() -> ReadOptions {
@@ -46,6 +65,13 @@ impl Fixture {
         Self::attach(config, &log, &MemoryPages::new(&log, None))
     }
 
+    /// As [`Self::new`], with fetches going through the adapter's window, queue and retry budget.
+    pub fn with_adapter(config: CacheConfig) -> Self {
+        let log = MemoryLog::default();
+        let pages = MemoryPages::new(&log, None);
+        Self::with_service(config, &log, &pages, Arc::new(FuturePages(pages.clone())), Lsn(0))
+    }
+
     /// Starts a cache at the end of `log`.
     pub fn attach(config: CacheConfig, log: &MemoryLog, pages: &MemoryPages) -> Self {
         Self::attach_at(config, log, pages, log.end_lsn())
@@ -57,8 +83,19 @@ impl Fixture {
         pages: &MemoryPages,
         start_lsn: Lsn,
     ) -> Self {
+        Self::with_service(config, log, pages, Arc::new(pages.clone()), start_lsn)
+    }
+
+    /// Starts a cache that reads `pages` through `service`.
+    pub fn with_service(
+        config: CacheConfig,
+        log: &MemoryLog,
+        pages: &MemoryPages,
+        service: Arc<dyn PageService>,
+        start_lsn: Lsn,
+    ) -> Self {
         let services = CacheServices {
-            pages: Arc::new(pages.clone()),
+            pages: service,
             log: Some(Arc::new(log.clone())),
             redo: Arc::new(PatchRedo),
         };

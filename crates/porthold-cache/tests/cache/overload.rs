@@ -81,14 +81,20 @@ async fn reads_that_share_one_wait_on_a_stalled_service_are_bounded_too() {
 
 #[tokio::test(start_paused = true)]
 async fn refusals_shrink_the_limit_and_retries_are_bounded() {
-    let fixture = Fixture::new(CacheConfig { readahead: false, ..create_config(64) });
+    let fixture = Fixture::with_adapter(CacheConfig { readahead: false, ..create_config(64) });
     let requests = &fixture.pages.gates().requests;
     requests.set_delay(Duration::from_millis(2));
     requests.fail_all(Error::Overloaded { retry_after_ms: 5 });
     let results = join_all((0..500).map(|page| fixture.read_value(page, Lsn(0)))).await;
     assert!(results.iter().all(|result| matches!(result, Err(Error::Overloaded { .. }))));
-    assert!(fixture.get_fetch_count() <= 532);
-    assert!(fixture.get_metric("cache_fetch_limit") <= 400);
+    // The budget starts at 16 retries, and each request adds a tenth.
+    assert!(fixture.get_fetch_count() <= 500 + 16 + 50);
+    requests.open();
+    requests.hold_all();
+    let reads = join_all((0..500).map(|page| fixture.read_value(page, Lsn(0))));
+    tokio::time::timeout(Duration::from_millis(10), reads).await.unwrap_err();
+    let held_count = requests.get_held_count();
+    assert!((1..=400).contains(&held_count), "{held_count}");
 
     requests.open();
     tokio::time::sleep(Duration::from_secs(1)).await;

@@ -78,7 +78,7 @@ async fn refused_log_read_is_sent_again_within_a_budget() {
     for page in 1000..1100 {
         assert!(fixture.read_value(page, lsn).await.is_err());
     }
-    let read_count = fixture.get_metric("cache_log_reads_total");
+    let read_count = fixture.get_log_read_count();
     assert!((102..150).contains(&read_count), "read_count={read_count}");
 }
 

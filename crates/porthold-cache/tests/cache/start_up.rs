@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions};
+use porthold_cache::{Cache, CacheServices, ReadOptions};
 use porthold_core::{
-    Error, Lsn, PageId, PageImage, PageRequest, PageService, PatchRedo, Priority, Result,
+    Lsn, PageId, PageImage, PageRequest, PageService, PatchRedo, Priority, Result,
 };
 use porthold_memory::MemoryPages;
 use tokio::time::timeout;
@@ -21,7 +21,7 @@ fn start_with_held_page_sets() -> (Fixture, Lsn) {
     old.pages.set_applied_limit(old.write_value(7, 1));
     let lsn = old.write_value(7, 2);
     old.log.gates().changed_pages.requests.hold_all();
-    let config = CacheConfig { start_up_log_reads: 16, ..create_config(1024) };
+    let config = create_config(1024);
     (Fixture::attach(config, &old.log, &old.pages), lsn)
 }
 
@@ -31,47 +31,22 @@ fn list_unchanged_pages() -> impl Iterator<Item = u64> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn misses_wait_for_the_page_sets_instead_of_flooding_the_log() {
+async fn misses_queue_for_the_log_and_commits_overtake_them() {
     let (fixture, lsn) = start_with_held_page_sets();
-    let gates = fixture.log.gates();
-    gates.page_changes.requests.hold_all();
-    let pages = list_unchanged_pages().chain([7]);
+    let log_requests = &fixture.log.gates().page_changes.requests;
+    log_requests.hold_if(|request| request.priority != Priority::Commit);
+    let pages = (1..=5000).map(|index| index * 100);
     let mut reads = pin!(join_all(pages.map(|page| fixture.read_value(page, lsn))));
-    timeout(Duration::from_millis(100), &mut reads).await.unwrap_err();
-    assert_eq!(fixture.get_log_read_count(), 16);
+    timeout(Duration::from_millis(550), &mut reads).await.unwrap_err();
+    assert_eq!(fixture.get_log_read_count(), 512);
 
-    gates.changed_pages.requests.open();
-    timeout(Duration::from_millis(100), &mut reads).await.unwrap_err();
-    gates.page_changes.requests.open();
-    let mut results = reads.await;
-    assert_eq!(results.pop(), Some(Ok((2, lsn))));
-    assert!(results.iter().all(|result| *result == Ok((0, Lsn(0)))));
-    assert_eq!(fixture.get_log_read_count(), 17);
-}
+    let options = ReadOptions { priority: Priority::Commit, ..create_options() };
+    let commit_read = fixture.cache.snapshot().read(PageId(7), 0, &mut [], options);
+    assert_eq!(timeout(Duration::from_millis(1), commit_read).await, Ok(Ok(lsn)));
 
-#[tokio::test(start_paused = true)]
-async fn misses_proceed_a_few_at_a_time_if_the_page_sets_never_arrive() {
-    let (fixture, lsn) = start_with_held_page_sets();
-    let results = join_all(list_unchanged_pages().map(|page| fixture.read_value(page, lsn))).await;
-    assert!(results.iter().all(|result| *result == Ok((0, Lsn(0)))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn waiting_misses_are_refused_before_they_fetch_and_commits_do_not_wait() {
-    let (fixture, lsn) = start_with_held_page_sets();
-    fixture.log.gates().page_changes.requests.hold_all();
-    let mut reads =
-        pin!(join_all(list_unchanged_pages().map(|page| fixture.read_value(page, lsn))));
-    timeout(Duration::from_millis(10), &mut reads).await.unwrap_err();
-
-    let (options, mut bytes) =
-        (ReadOptions { priority: Priority::Commit, ..create_options() }, [0]);
-    let commit_read = fixture.cache.snapshot().read(PageId(7), 0, &mut bytes, options);
-    timeout(Duration::from_millis(10), commit_read).await.unwrap_err();
-    assert_eq!((fixture.get_log_read_count(), fixture.get_fetch_count()), (17, 17));
-
-    let results = reads.await;
-    assert!(results[32..].iter().all(|result| matches!(result, Err(Error::Overloaded { .. }))));
+    // Over half of their time is gone, and the page sets never arrive.
+    log_requests.open();
+    assert!(reads.await.iter().all(|result| *result == Ok((0, Lsn(0)))));
 }
 
 /// A page service with a shard that is down, so that its durable position is unknown.

@@ -209,29 +209,3 @@ async fn reports_that_replay_is_behind_before_min_reads_fail() {
     run_until_idle().await;
     assert!(!replica.is_replay_behind());
 }
-
-#[tokio::test(start_paused = true)]
-async fn limits_fetches_only_while_they_queue_and_replay_is_late() {
-    for (fetch_delay_ms, is_late, expected) in
-        [(60, true, true), (60, false, false), (3, true, false)]
-    {
-        let cluster = Cluster::new();
-        let replica = cluster.start_replica().await;
-        replica.pages.gates().replies.set_delay(Duration::from_millis(fetch_delay_ms));
-        if is_late {
-            replica.log.gates().stream.hold_all();
-        }
-        commit_number(&cluster, 0, 1);
-        let read_pages = async |first_page: u64| {
-            for page in (first_page..PAGE_COUNT).step_by(997).take(1000 / fetch_delay_ms as usize) {
-                let _ = replica.read_number(Position::Min(Lsn(0)), page).await;
-            }
-        };
-        let (_, fetch_limit) =
-            tokio::join!(join_all((1..=64).map(|index| read_pages(3 * index))), async {
-                sleep(Duration::from_millis(900)).await;
-                replica.get_metric("cache_fetch_limit")
-            });
-        assert_eq!(fetch_limit < 64, expected, "{fetch_delay_ms} ms, is_late={is_late}");
-    }
-}

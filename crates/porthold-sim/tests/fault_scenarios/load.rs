@@ -129,8 +129,7 @@ async fn demand_reads_overtake_the_prewarming_of_many_caches() {
             assert!(read.is_finished(), "the read of page={page} waits behind background loads");
             fixture.assert_exact(page, lsn, read.await.unwrap());
         }
-        let background_count =
-            requests.get_held_count() + fixture.get_metric("cache_fetches_queued") as usize;
+        let background_count = fixture.get_metric("cache_loads_in_progress") as usize;
         assert!((1..=512).contains(&background_count), "{background_count} background fetches");
         prewarm.abort();
     };

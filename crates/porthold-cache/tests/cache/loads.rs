@@ -1,5 +1,6 @@
-//! Misses in the slab, against a page service whose results the test delivers.
+//! Loads, against a page service whose results the test delivers.
 
+use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use futures::{FutureExt, poll};
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, Slice};
 use porthold_core::{
-    Error, FetchSink, Lsn, PageId, PageImage, PageRequest, PageService, PatchRedo, Priority, Result,
+    Error, FetchSink, Lsn, PageId, PageImage, PageMut, PageRequest, PageService, PatchRedo,
+    Priority, Redo, Result,
 };
 use porthold_memory::{MemoryLog, MemoryPages};
 
@@ -38,6 +40,8 @@ struct ManualPages {
     pages: MemoryPages,
     has_start_fetch: bool,
     started: Mutex<Vec<StartedFetch>>,
+    /// How long the fetches of reads would queue for shard 0.
+    expected_wait: Mutex<Duration>,
 }
 
 impl ManualPages {
@@ -80,6 +84,11 @@ impl PageService for ManualPages {
         self.has_start_fetch
     }
 
+    fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
+        *self.expected_wait.lock()
+            * u32::from(self.locate_shard(page) == 0 && priority != Priority::Commit)
+    }
+
     fn count_shards(&self) -> u32 {
         4
     }
@@ -99,15 +108,23 @@ impl PageService for ManualPages {
 
 /// Returns a cache whose commits fetch fragments. Pages 0 to 19 begin with their number and 100 more.
 fn create_fixture(has_start_fetch: bool) -> (Fixture, Arc<ManualPages>) {
+    let config = CacheConfig { whole_fetches_per_second: 0, readahead: false, ..create_config(64) };
+    create_fixture_with(config, has_start_fetch)
+}
+
+fn create_fixture_with(config: CacheConfig, has_start_fetch: bool) -> (Fixture, Arc<ManualPages>) {
     let log = MemoryLog::default();
     for page in 0..20 {
         log.commit_writes(&[(page.into(), 0, &[page, 100 + page])]);
     }
     let pages = MemoryPages::new(&log, None);
-    let service =
-        Arc::new(ManualPages { pages: pages.clone(), has_start_fetch, started: Mutex::default() });
+    let service = Arc::new(ManualPages {
+        pages: pages.clone(),
+        has_start_fetch,
+        started: Mutex::default(),
+        expected_wait: Mutex::default(),
+    });
     let services = CacheServices { pages: service.clone(), log: None, redo: Arc::new(PatchRedo) };
-    let config = CacheConfig { whole_fetches_per_second: 0, readahead: false, ..create_config(64) };
     let (cache, writer) = Cache::new(config, log.end_lsn(), services).unwrap();
     (Fixture { log, pages, cache, writer: Mutex::new(writer) }, service)
 }
@@ -230,8 +247,10 @@ async fn invalid_reply_is_retried_once_for_earlier_and_later_waiters() {
     assert!(!is_resident(&fixture, 7) && !is_resident(&fixture, 8));
     // The retry outlives the read that started the load.
     reads[0] = read_page();
+    assert!(poll!(&mut reads[0]).is_pending());
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    service.deliver_replies(&service.take_started::<1>());
     assert_eq!(join_all(reads).await, [Ok(vec![7]), Ok(vec![7])]);
-    assert_eq!(fixture.get_fetch_count(), 1);
     service.take_started::<0>();
 }
 
@@ -242,10 +261,11 @@ async fn fetch_of_a_cancelled_read_is_installed_but_not_retried() {
     assert_eq!(fixture.get_metric("cache_waiting_misses"), 0);
     let [first, second] = service.take_started();
     service.deliver_replies(&[first]);
-    second.deliver_result(Err(Error::Overloaded { retry_after_ms: 1 }));
+    second.deliver_result(Err(Error::Corrupt("wrong checksum".into())));
     tokio::time::sleep(Duration::from_millis(100)).await;
     assert!(is_resident(&fixture, 3) && !is_resident(&fixture, 9));
-    assert_eq!((fixture.get_fetch_count(), fixture.get_metric("cache_fetches_in_flight")), (0, 0));
+    service.take_started::<0>();
+    assert_eq!(fixture.get_metric("cache_loads_in_progress"), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -255,14 +275,12 @@ async fn waiters_of_a_replaced_load_still_get_its_result() {
         pin!(join_all([0, 1].map(|offset| read_bytes(&fixture, [7], offset, Priority::Demand))));
     assert!(poll!(&mut reads).is_pending());
     // The commit reads too much for a fragment. It leaves the late load, and starts its own.
-    fixture.pages.gates().requests.hold_all();
     let options = ReadOptions { priority: Priority::Commit, ..create_options() };
     let commit = fixture.cache.snapshot().read_page(PageId(7), options);
-    tokio::select! {
-        _ = commit => panic!("the commit's fetch is held"),
-        _request = fixture.pages.gates().requests.wait_for_held() => {}
-    }
-    service.deliver_replies(&service.take_started::<1>());
+    tokio::time::timeout(Duration::from_millis(100), commit).await.unwrap_err();
+    let [first, second] = service.take_started();
+    assert_eq!(second.request.priority, Priority::Commit);
+    service.deliver_replies(&[first]);
     assert_eq!(reads.now_or_never(), Some(vec![Ok(vec![7]), Ok(vec![107])]));
 }
 
@@ -286,16 +304,156 @@ async fn fetches_stuck_on_one_shard_delay_no_read_of_another() {
     let stuck_reads = join_all((0..10_000).map(|index| read_page(4 * index)));
     let (stuck_results, ()) = tokio::join!(stuck_reads, async {
         tokio::time::sleep(Duration::from_millis(1)).await;
-        // The first round fits in its shard's share of 256 slots, and the second queues for it.
-        for (shard, read_count, expected_ms) in [(1, 250, 2), (2, 500, 4)] {
+        // Each shard has its own window.
+        for (shard, read_count, expected_ms) in [(1, 250, 2), (2, 500, 2)] {
             let start = tokio::time::Instant::now();
             let reads = (100..100 + read_count).map(|index| read_page(4 * index + shard));
             assert_eq!(join_all(reads).await, vec![Ok(vec![0]); read_count as usize]);
             assert_eq!(start.elapsed(), Duration::from_millis(expected_ms));
         }
-        assert!(fixture.get_metric("cache_fetches_queued") > 0);
+        assert!(gates.requests.get_held_count() < 10_000);
         gates.requests.open();
     });
     assert!(stuck_results.iter().all(Result::is_ok));
     assert_eq!(fixture.get_metric("cache_fetches_in_flight"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_waiting_on_a_paused_shard_get_no_read_of_another_refused() {
+    let (fixture, service) = &create_fixture(true);
+    let read_shard = |shard: u64, index: u64| {
+        let pages = (0..4).map(move |step| 100 + 4 * (4 * index + step) + shard);
+        read_bytes(fixture, pages, 0, Priority::Demand).boxed()
+    };
+    let mut stuck_reads = Vec::from_iter((0..20_000).map(|index| read_shard(0, index)));
+    stuck_reads.retain_mut(|read| read.now_or_never().is_none());
+    assert_eq!(fixture.get_metric("cache_waiting_misses"), 49_152);
+    service.started.lock().clear();
+
+    let mut reads = Vec::from_iter((0..3000).map(|index| read_shard(1, index)));
+    assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+    let fetches = std::mem::take(&mut *service.started.lock());
+    service.deliver_replies(&fetches);
+    assert_eq!(join_all(reads).await, vec![Ok(vec![0; 4]); 3000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_is_refused_whole_only_for_a_queue_that_it_would_join() {
+    let (fixture, service) = &create_fixture(true);
+    let start_read =
+        |pages: &[u64], priority| read_bytes(fixture, pages.to_vec(), 0, priority).now_or_never();
+    *service.expected_wait.lock() = Duration::from_millis(500);
+    assert_eq!(start_read(&[8], Priority::Demand), None);
+    service.take_started::<1>();
+
+    *service.expected_wait.lock() = Duration::from_millis(501);
+    let result = start_read(&[1, 2, 4], Priority::Demand);
+    assert!(matches!(result, Some(Err(Error::Overloaded { .. }))));
+    service.take_started::<0>();
+    // Page 8 is being loaded, page 1 is in another shard, and commits have their own queue.
+    assert_eq!(start_read(&[1, 8], Priority::Demand), None);
+    assert_eq!(start_read(&[4], Priority::Commit), None);
+    service.take_started::<2>();
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_fetches_only_hot_pages_whole_while_fetches_queue() {
+    let (fixture, service) = &create_fixture_with(create_config(64), true);
+    let is_fetched_whole = |page| {
+        assert_eq!(read_bytes(fixture, [page], 0, Priority::Commit).now_or_never(), None);
+        service.take_started::<1>()[0].range.is_none()
+    };
+    assert!(is_fetched_whole(4));
+    *service.expected_wait.lock() = Duration::from_millis(1);
+    assert_eq!([8; 4].map(is_fetched_whole), [false, false, false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn started_read_keeps_its_hits_and_completes_moved_buffers() {
+    let (fixture, service) = &create_fixture(true);
+    assert_eq!(read_bytes(fixture, [5], 0, Priority::Demand).now_or_never(), None);
+    service.deliver_replies(&service.take_started::<1>());
+    let slices = [3, 5, 9].map(|page| Slice { page: PageId(page), offset: 0, length: 2 });
+    let (snapshot, mut bytes, mut lsns) = (fixture.cache.snapshot(), [0; 6], [Lsn(0); 3]);
+    let read = snapshot.start_read(&slices, &mut bytes, &mut lsns, create_options());
+    let mut read = read.unwrap().unwrap();
+    fixture.cache.clear();
+    service.deliver_replies(&service.take_started::<2>());
+
+    let (mut bytes, mut lsns) = (bytes.to_vec(), lsns.to_vec());
+    poll_fn(|context| read.poll_result(context, &mut bytes, &mut lsns)).await.unwrap();
+    assert_eq!(bytes, [3, 103, 5, 105, 9, 109]);
+    assert_eq!(
+        lsns,
+        slices.map(|it| fixture.pages.compute_image(it.page, snapshot.lsn()).page_lsn)
+    );
+}
+
+/// Runs an action inside the next roll-forward, which is between the two holds of the cache's lock.
+#[derive(Default)]
+struct HookedRedo(Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+impl Redo for HookedRedo {
+    fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
+        let action = self.0.lock().take();
+        action.into_iter().for_each(|action| action());
+        PatchRedo.apply(record, page)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_to_the_cache_while_a_frame_is_reserved_lose_no_write_and_no_frame() {
+    let actions: [fn(&Fixture); 6] = [
+        |fixture| _ = fixture.write_value(7, 2),
+        |fixture| _ = (fixture.log.commit_discard(0, 8), fixture.replay()),
+        |fixture| fixture.writer.lock().skip_to(fixture.log.commit_writes(&[(7, 0, &[2])])),
+        |fixture| fixture.cache.clear(),
+        |fixture| fixture.cache.resize(0).unwrap(),
+        |fixture| [0, 64 << 13].into_iter().for_each(|size| fixture.cache.resize(size).unwrap()),
+    ];
+    for (index, action) in actions.into_iter().enumerate() {
+        let (log, redo) = (MemoryLog::default(), Arc::new(HookedRedo::default()));
+        let pages = MemoryPages::new(&log, Some(1));
+        let services =
+            CacheServices { pages: Arc::new(pages.clone()), log: None, redo: redo.clone() };
+        let config = CacheConfig { readahead: false, ..create_config(64) };
+        let (cache, writer) = Cache::new(config, Lsn(0), services).unwrap();
+        let fixture = Arc::new(Fixture { log, pages, cache, writer: writer.into() });
+        let assert_exact = async |page| {
+            let snapshot = fixture.cache.snapshot();
+            let (expected, mut bytes) =
+                (fixture.pages.compute_image(PageId(page), snapshot.lsn()), [0; 8192]);
+            let page_lsn = snapshot.read(PageId(page), 0, &mut bytes, create_options()).await;
+            assert!(
+                page_lsn == Ok(expected.page_lsn) && bytes == *expected.bytes,
+                "action {index}"
+            );
+        };
+        fixture.pages.set_applied_limit(Lsn(0));
+        fixture.write_value(7, 1);
+        let target = fixture.clone();
+        *redo.0.lock() = Some(Box::new(move || action(&target)));
+        assert_exact(7).await;
+        assert!(redo.0.lock().is_none());
+
+        fixture.pages.clear_applied_limit();
+        fixture.cache.resize(64 << 13).unwrap();
+        let frame_count = fixture.get_metric("cache_capacity_pages");
+        for page in (7..7 + frame_count).chain(7..7 + frame_count) {
+            assert_exact(page).await;
+        }
+        assert_eq!(fixture.get_metric("cache_resident_pages"), frame_count, "action {index}");
+        assert_eq!(fixture.get_metric("cache_evictions_total"), 0, "action {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn panic_in_a_future_of_the_service_fails_only_its_read() {
+    let (fixture, _) = &create_fixture(false);
+    fixture.pages.gates().requests.hold_if(|request| {
+        assert_ne!(request.page, PageId(4), "deliberate panic");
+        false
+    });
+    assert!(matches!(read_bytes(fixture, [4], 0, Priority::Demand).await, Err(Error::Invalid(_))));
+    assert_eq!(read_bytes(fixture, [8], 0, Priority::Demand).await, Ok(vec![8]));
 }

@@ -1,0 +1,31 @@
+//! A frame that one thread fills without the cache's lock.
+#![allow(unsafe_code)]
+
+use super::checksum::hash_image;
+use super::table::{FrameId, FrameTable};
+
+/// An unlinked frame with no guard, whose sequence number stays odd until it is returned to the pool.
+/// So no reader accepts or pins it, no later process adopts it, and the writer leaves it alone.
+#[must_use = "a reserved frame is lost unless it is returned to the pool"]
+pub(crate) struct ReservedFrame {
+    pub(super) frame: FrameId,
+    /// The [`hash_image`] of its contents, if the frames carry checksums.
+    pub(super) block_sum: Option<u64>,
+    pub(super) is_filled: bool,
+    pub(super) table_address: usize,
+}
+
+impl ReservedFrame {
+    /// Replaces the contents with `image`. `table` is the table that the frame was reserved in.
+    pub(crate) fn fill(&mut self, table: &FrameTable, image: &[u8]) {
+        assert_eq!(std::ptr::from_ref(table).addr(), self.table_address);
+        assert_eq!(image.len(), table.page_size);
+        if let Some(block_sum) = &mut self.block_sum {
+            *block_sum = hash_image(image);
+        }
+        // SAFETY: the frame has no guard, and only the owner of `self` writes it. The sequence number
+        // was stored with sequentially consistent ordering.
+        unsafe { table.images.store_bypassing_cache(table.get_image_offset(self.frame), image) };
+        self.is_filled = true;
+    }
+}
