@@ -67,14 +67,14 @@ del LONG_STALL_PATTERNS["log"]
 CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
-    "primary-link": Cell([limit_link("primary", 3)]),
-    "primary-cpu": Cell([limit_cpu("primary", 0.1)]),
+    "primary-link": Cell([limit_link("primary", 4)]),
+    "primary-cpu": Cell([limit_cpu("primary", 0.12)]),
     "log-link": Cell([limit_link("log-*", 2)]),
-    "log-cpu": Cell([limit_cpu("log-*", 0.02)]),
+    "log-cpu": Cell([limit_cpu("log-*", 0.05)]),
     "page-link": Cell([limit_link("page-*", 9)]),
     "page-cpu": Cell([limit_cpu("page-*", 0.05)]),
     "replica-link": Cell([limit_link("replica-*", 6)], min_commit_share=0.99),
-    "replica-cpu": Cell([limit_cpu("replica-*", 0.05)], min_commit_share=0.99),
+    "replica-cpu": Cell([limit_cpu("replica-*", 0.06)], min_commit_share=0.99),
     # The replicas' links are slower than the log.
     "replica-starved": Cell([limit_link("replica-*", 0.8)], min_commit_share=0.99),
     "shards-page-link": Cell([limit_link("page-*", 3)], Topology(shard_count=3)),
@@ -86,13 +86,13 @@ CELLS = {
         min_commit_share=0.99,
     ),
     "lag-log-cpu": Cell(
-        [limit_cpu("log-*", 0.03)],
+        [limit_cpu("log-*", 0.06)],
         Topology(init_options=SMALL_MEMORY),
         Rates(1000, 900, 2400),
         lag_size="192MiB",
     ),
     "lag-log-link": Cell(
-        [limit_link("log-*", 2)],
+        [limit_link("log-*", 1.3)],
         Topology(init_options=SMALL_MEMORY),
         Rates(1000, 900, 2400),
         lag_size="192MiB",
@@ -137,7 +137,8 @@ CELLS = {
     ),
     "mass-restart": Cell(
         [Fault("replica-*", is_wiped=True)],
-        Topology(shard_count=2, replica_count=12, init_options="--fetch-rate-limit 20000"),
+        Topology(shard_count=2, replica_count=12, init_options="--fetch-rate-limit 10000"),
+        Rates(2000, 450, 450),
         lag_size="192MiB",
         min_commit_share=0.99,
         grace_seconds=5,

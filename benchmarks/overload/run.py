@@ -72,7 +72,8 @@ def format_scenario(cell: Cell, schedule: Schedule) -> str:
 
     text = f"""[workload]
         generator = "payments"
-        connections = 256
+        connections = {768 // cell.topology.replica_count}
+        primary_connections = 256
         load_threads = 2
         warmup = "{DEMAND_START}s"
         duration = "{schedule.fault_end + schedule.recovery_seconds - DEMAND_START}s"
