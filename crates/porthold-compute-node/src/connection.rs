@@ -2,17 +2,21 @@
 
 use std::io;
 use std::task::{Context, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
 use crate::limits::Limits;
+use crate::queue_delay::{Arrival, Backlog};
 use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
 use crate::socket::Socket;
 
-/// The most input that one turn receives, which bounds how long it delays other connections.
+/// The most input that one turn executes, which bounds how long it delays other connections.
 pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
+/// The most tagged input that is buffered ahead of its execution. Left in the socket, most of it
+/// would queue at the sender, where its wait cannot be measured.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
 /// A turn executes no further request once it has produced this much.
 const TURN_OUTPUT_BYTES: usize = 256 << 10;
 /// A client that transfers less than this within the stall timeout has stalled.
@@ -78,6 +82,9 @@ pub(crate) struct Connection<'a> {
     /// False once the parser has asked for more input, until that arrives.
     may_have_request: bool,
     has_input_ended: bool,
+    /// Whether the last turn left no command, so that the next input has waited behind none.
+    was_idle: bool,
+    backlog: Option<Backlog>,
     progress_bytes: usize,
     stalled_duration: Duration,
 }
@@ -103,6 +110,8 @@ impl<'a> Connection<'a> {
             phase: Phase::Open,
             may_have_request: false,
             has_input_ended: false,
+            was_idle: true,
+            backlog: None,
             progress_bytes: 0,
             stalled_duration: Duration::ZERO,
         }
@@ -163,8 +172,12 @@ impl<'a> Connection<'a> {
     }
 
     /// Does a bounded amount of work, and returns whether the connection stays open.
+    ///
+    /// `arrival.time` is the start of the turn. `is_late` says that new input may be much older.
     pub(crate) fn run_turn(
         &mut self,
+        arrival: Arrival,
+        is_late: bool,
         receive_buffer: &mut [u8],
         scratch: &mut Scratch,
     ) -> io::Result<bool> {
@@ -177,6 +190,11 @@ impl<'a> Connection<'a> {
             self.update_reservation();
         }
         let has_room = !self.needs_input() || self.receive_input(receive_buffer, scratch)?;
+        // It leaves room for the replies.
+        while self.can_read_ahead() && self.session.memory.try_reserve(2 * TURN_OUTPUT_BYTES) {
+            self.receive_input(receive_buffer, scratch)?;
+        }
+        self.record_arrival(arrival, is_late);
 
         // Commands are polled even if the client does not read: others may be waiting for them.
         self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
@@ -216,7 +234,21 @@ impl<'a> Connection<'a> {
         if can_receive || can_resume && self.may_have_request {
             self.waker.wake_by_ref();
         }
+        self.was_idle = is_drained && !self.may_have_request && !can_receive;
         Ok(true)
+    }
+
+    /// Only tagged requests are charged for their wait behind the connection's earlier ones.
+    #[inline]
+    fn record_arrival(&mut self, mut arrival: Arrival, is_late: bool) {
+        let now = arrival.time;
+        if is_late && self.was_idle {
+            let age = self.socket.measure_input_age();
+            arrival.time = now.min(Instant::now().checked_sub(age).unwrap_or(now));
+        }
+        let tagged_arrival =
+            self.backlog.as_ref().map_or(arrival, |backlog| backlog.adjust_arrival(arrival));
+        self.session.set_arrivals(arrival, tagged_arrival);
     }
 
     fn get_max_request_bytes(&self) -> usize {
@@ -236,6 +268,13 @@ impl<'a> Connection<'a> {
         self.phase != Phase::Open
             || !self.may_have_request
             || !self.unsent.is_empty() && self.input.as_slice().len() < self.get_max_request_bytes()
+    }
+
+    fn can_read_ahead(&self) -> bool {
+        self.session.is_tagged()
+            && self.socket.is_readable()
+            && (self.phase == Phase::Open && self.is_established && !self.has_input_ended)
+            && self.input.as_slice().len() < MAX_BACKLOG_BYTES
     }
 
     /// Returns false if the buffer budget has no room for more input.
@@ -307,6 +346,12 @@ impl<'a> Connection<'a> {
             }
         }
         self.input.consume(offset);
+        let buffered_bytes = self.input.as_slice().len();
+        match &mut self.backlog {
+            _ if !(self.may_have_request && self.session.is_tagged()) => self.backlog = None,
+            Some(backlog) => backlog.record_turn(offset, buffered_bytes, Instant::now()),
+            None => self.backlog = Some(Backlog::new(buffered_bytes, Instant::now())),
+        }
         offset > 0
     }
 

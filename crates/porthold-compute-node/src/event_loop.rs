@@ -21,11 +21,14 @@ use crate::balance::{BALANCE_INTERVAL, LoadMeter, Transfer, plan_transfer};
 use crate::connection::{Connection, RECEIVE_BYTES};
 use crate::metrics::Counter;
 use crate::port::{LoopState, PortState};
+use crate::queue_delay::{Arrival, RoundTimer};
 use crate::session::{Scratch, Session, SessionState};
 use crate::socket::Socket;
 
 /// How long the loop runs before it yields to the runtime's other tasks, such as replay.
 const TIME_SLICE: Duration = Duration::from_micros(200);
+/// Input that may be older than this is worth a system call to learn its age.
+const MAX_IGNORED_INPUT_AGE: Duration = Duration::from_millis(50);
 const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
@@ -87,6 +90,9 @@ struct EventLoop<'a> {
     woken_keys: Vec<usize>,
     /// The connections that have not had their turn in this round, each once, oldest first.
     round: VecDeque<usize>,
+    round_timer: RoundTimer,
+    /// When input that arrived after the previous round's start reaches `MAX_IGNORED_INPUT_AGE`.
+    late_input_at: Instant,
     events: Events,
     receive_buffer: Vec<u8>,
     scratch: Scratch,
@@ -108,6 +114,8 @@ pub(crate) async fn run_event_loop(
         ready: Arc::default(),
         woken_keys: Vec::new(),
         round: VecDeque::new(),
+        round_timer: RoundTimer::new(Instant::now()),
+        late_input_at: Instant::now(),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
@@ -149,14 +157,20 @@ pub(crate) async fn run_event_loop(
 impl EventLoop<'_> {
     /// Serves connections until the round or the time slice ends, and arranges the next wake-up.
     fn run_time_slice(&mut self, context: &mut Context<'_>) {
-        let end = Instant::now() + TIME_SLICE;
+        let mut now = Instant::now();
+        let end = now + TIME_SLICE;
         self.ready.lock().sleeper = None;
         if self.round.is_empty() {
+            self.late_input_at =
+                std::mem::replace(&mut self.round_timer.started_at, now) + MAX_IGNORED_INPUT_AGE;
             self.start_round(context);
         }
         while let Some(key) = self.round.pop_front() {
-            self.run_turn(key);
-            if Instant::now() >= end {
+            self.run_turn(key, now);
+            now = Instant::now();
+            if self.round.is_empty() {
+                self.round_timer.finish_round(now);
+            } else if now >= end {
                 break;
             }
         }
@@ -197,9 +211,13 @@ impl EventLoop<'_> {
         }
     }
 
-    fn run_turn(&mut self, key: usize) {
+    fn run_turn(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let result = connection.run_turn(&mut self.receive_buffer, &mut self.scratch);
+        let min_timeout_seconds = self.round_timer.compute_min_timeout_seconds(now);
+        let (arrival, is_late) =
+            (Arrival { time: now, min_timeout_seconds }, now > self.late_input_at);
+        let result =
+            connection.run_turn(arrival, is_late, &mut self.receive_buffer, &mut self.scratch);
         if !result
             .inspect_err(|error| tracing::debug!(%error, "a client connection failed"))
             .unwrap_or(false)

@@ -33,6 +33,7 @@ mod node;
 mod parser_tests;
 mod port;
 mod prewarm;
+mod queue_delay;
 mod read;
 mod relay_network;
 mod session;

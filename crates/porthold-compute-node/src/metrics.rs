@@ -12,6 +12,7 @@ porthold_core::define_counters! {
     RepeatedReads => "port_repeated_reads_total",
     Commits => "port_commits_total",
     AcknowledgedCommits => "port_acknowledged_commits_total",
+    ShedCommands => "port_shed_commands_total",
     StalledConnections => "port_stalled_connections_total",
     TransferredConnections => "port_transferred_connections_total",
     TimeoutErrors => "port_timeout_errors_total",

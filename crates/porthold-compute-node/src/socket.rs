@@ -1,6 +1,7 @@
 //! A non-blocking socket under edge-triggered readiness, with optional TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -15,6 +16,7 @@ struct TrackedStream {
     is_readable: bool,
     is_writable: bool,
     has_peer_closed: bool,
+    read_bytes: u64,
 }
 
 impl Read for TrackedStream {
@@ -27,7 +29,7 @@ impl Read for TrackedStream {
         // EAGAIN. An end of file that is already signalled has no further event.
         self.is_readable =
             result.as_ref().is_ok_and(|&length| length == buffer.len() || self.has_peer_closed);
-        result
+        result.inspect(|&length| self.read_bytes += length as u64)
     }
 }
 
@@ -49,7 +51,7 @@ impl Write for TrackedStream {
 /// The transport of one connection.
 #[derive(Debug)]
 pub(crate) struct Socket {
-    _traffic: TrafficGuard,
+    traffic: TrafficGuard,
     tcp: TrackedStream,
     tls: Option<Box<ServerConnection>>,
     /// Last, so that it is released after the descriptor.
@@ -64,9 +66,14 @@ impl Socket {
         tls: Option<Box<ServerConnection>>,
     ) -> Self {
         let stream = TcpStream::from_std(stream);
-        let tcp =
-            TrackedStream { stream, is_readable: false, is_writable: true, has_peer_closed: false };
-        Self { _traffic: TrafficGuard::new(&tcp.stream), tcp, tls, permit }
+        let tcp = TrackedStream {
+            stream,
+            is_readable: false,
+            is_writable: true,
+            has_peer_closed: false,
+            read_bytes: 0,
+        };
+        Self { traffic: TrafficGuard::new(&tcp.stream), tcp, tls, permit }
     }
 
     /// Input that has already arrived causes an event too.
@@ -99,9 +106,27 @@ impl Socket {
         self.tls.as_ref().is_none_or(|tls| !tls.wants_write())
     }
 
-    /// Reads the socket at most once. Returns `Some(0)` at the end of the stream, and `None` if no
-    /// plaintext has arrived.
+    /// Returns how long ago the newest input arrived, or zero on a Unix socket. It is a system call.
+    pub(crate) fn measure_input_age(&self) -> Duration {
+        self.traffic.measure_input_age()
+    }
+
+    /// Fills `buffer` with what has arrived. Returns `Some(0)` at the end of the stream, and `None`
+    /// if there is no plaintext.
     pub(crate) fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
+        // rustls reads 4 KiB at a time.
+        let (mut length, max_read_bytes) = (0, self.tcp.read_bytes + buffer.len() as u64);
+        while length < buffer.len() && self.tcp.read_bytes < max_read_bytes && self.is_readable() {
+            match self.receive_once(&mut buffer[length..])? {
+                Some(0) => return Ok(Some(length)),
+                received_length => length += received_length.unwrap_or(0),
+            }
+        }
+        Ok((length > 0).then_some(length))
+    }
+
+    /// As [`Self::receive`], with at most one system call.
+    fn receive_once(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
         let Some(tls) = &mut self.tls else {
             return ignore_would_block(self.tcp.read(buffer));
         };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -64,6 +65,13 @@ impl TrafficGuard {
         Self(socket.as_raw_fd())
     }
 
+    /// Returns the time since the kernel last received data, or zero if the socket is not TCP.
+    pub fn measure_input_age(&self) -> Duration {
+        let age_ms = read_tcp_info(self.0).map_or(0, |info| info.tcpi_last_data_recv);
+        // The kernel counts in ticks of up to 10 ms.
+        Duration::from_millis(age_ms.saturating_sub(10).into())
+    }
+
     /// Continues with `duplicate`, another descriptor of the same socket.
     pub(crate) fn replace_descriptor(&mut self, duplicate: &impl AsRawFd) {
         let open_sockets = &mut REGISTRY.lock().open_sockets;
@@ -83,7 +91,7 @@ impl Drop for TrafficGuard {
 }
 
 #[allow(unsafe_code)]
-fn read_socket_counters(descriptor: RawFd) -> Option<Traffic> {
+fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
     // SAFETY: `tcp_info` consists of integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -92,7 +100,11 @@ fn read_socket_counters(descriptor: RawFd) -> Option<Traffic> {
         let output = (&raw mut info).cast();
         libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, output, &raw mut length)
     };
-    (status == 0).then_some(Traffic {
+    (status == 0).then_some(info)
+}
+
+fn read_socket_counters(descriptor: RawFd) -> Option<Traffic> {
+    read_tcp_info(descriptor).map(|info| Traffic {
         received_bytes: info.tcpi_bytes_received,
         sent_bytes: info.tcpi_bytes_sent,
         received_packets: info.tcpi_segs_in.into(),

@@ -35,6 +35,10 @@ impl<'a> Session<'a> {
         self.state.handshake.require_access(Access::ReadOnly)?;
         let Scratch { output, read_request: request, read_data } = scratch;
         request.parse(arguments, self.port.compute.config().page_count)?;
+        // An `AT` read usually continues a query, whose earlier steps a refusal would waste.
+        if !matches!(request.position, Position::At(_)) {
+            self.admit_new_work(request.timeout)?;
+        }
         let reply_bytes = request.estimate_reply_bytes();
         if !self.reserve_for_command(reply_bytes, output)? {
             return Ok(Admission::Deferred);
@@ -58,7 +62,7 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         } else {
             self.counters.increment(Counter::DeferredReads);
-            let started_at = started_at.unwrap_or_else(Deadline::now);
+            let started_at = started_at.unwrap_or_else(|| self.get_arrival_time());
             self.push_command(reply_bytes, execute_read(request.clone(), self.port, started_at));
         }
         Ok(Admission::Accepted)
@@ -66,7 +70,7 @@ impl<'a> Session<'a> {
 
     /// Rule 4. No other command starts until the confirmation has ended.
     fn start_confirmation(&mut self, timeout: Duration) {
-        let (compute, started_at) = (&self.port.compute, Deadline::now());
+        let (compute, started_at) = (&self.port.compute, self.get_arrival_time());
         self.confirmation = Some(Confirmation::new(started_at));
         self.running_class = Class::Other;
         self.push_command(0, async move {
@@ -90,7 +94,8 @@ impl<'a> Session<'a> {
         }
         let compute = &self.port.compute;
         let (transaction, timeout) = parse_commit(arguments, compute.config().page_count)?;
-        let deadline = Deadline::now() + timeout;
+        self.admit_new_work(timeout)?;
+        let deadline = self.get_arrival_time() + timeout;
         self.counters.increment(Counter::Commits);
         if self.tag.is_some() {
             let commit = compute.commit(transaction, deadline);

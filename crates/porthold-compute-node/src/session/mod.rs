@@ -17,6 +17,7 @@ mod commands;
 mod memory;
 
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -34,10 +35,14 @@ use crate::handshake::Handshake;
 use crate::limits::{MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS};
 use crate::metrics::{Counter, Counters};
 use crate::port::PortState;
+use crate::queue_delay::Arrival;
 use crate::read::{ReadData, ReadRequest};
 
 /// The refusal of a command that a budget has no room for.
 pub(crate) const BUFFERS_EXHAUSTED: Error = Error::Overloaded { retry_after_ms: 100 };
+const WORKER_OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
+/// A shorter timeout, as of a read that only probes the cache, counts as this when work is shed.
+const MIN_SHED_TIMEOUT: Duration = Duration::from_millis(250);
 const PORT_FULL: Error = Error::Overloaded { retry_after_ms: 1000 };
 /// Buffers that the connections of one event loop use in turn, so that they stay in the CPU cache.
 #[derive(Debug, Default)]
@@ -115,6 +120,8 @@ pub(crate) struct Session<'a> {
     running_class: Class,
     /// The tag of the request that is being offered.
     tag: Option<u64>,
+    /// Of this turn's untagged requests, and of its tagged ones.
+    arrivals: [Arrival; 2],
     confirmation: Option<Confirmation>,
     pub(crate) memory: SessionMemory<'a>,
 }
@@ -129,6 +136,7 @@ impl<'a> Session<'a> {
             tagged: FuturesUnordered::new(),
             running_class: Class::Other,
             tag: None,
+            arrivals: [Arrival { time: Instant::now(), min_timeout_seconds: 0.0 }; 2],
             confirmation: None,
             memory: SessionMemory::new(port),
         }
@@ -147,6 +155,11 @@ impl<'a> Session<'a> {
         self.ordered.is_empty() && self.tagged.is_empty()
     }
 
+    /// Returns whether the last command that started had a tag.
+    pub(crate) fn is_tagged(&self) -> bool {
+        self.running_class == Class::Tagged
+    }
+
     /// Returns whether no running command must be answered before a new one.
     fn can_reply(&self) -> bool {
         self.ordered.is_empty()
@@ -155,6 +168,27 @@ impl<'a> Session<'a> {
     /// Records that more input has arrived, which no earlier confirmation covers (invariant 9).
     pub(crate) fn handle_new_input(&mut self) {
         self.confirmation = None;
+    }
+
+    #[inline]
+    pub(crate) fn set_arrivals(&mut self, untagged: Arrival, tagged: Arrival) {
+        self.arrivals = [untagged, tagged];
+    }
+
+    /// Returns when the timeout of the request that is being offered began.
+    fn get_arrival_time(&self) -> Deadline {
+        self.arrivals[usize::from(self.tag.is_some())].time.into()
+    }
+
+    /// Refuses a commit or a query's first step that this worker cannot finish within `timeout`.
+    #[inline]
+    fn admit_new_work(&self, timeout: Duration) -> Result<()> {
+        let arrival = &self.arrivals[usize::from(self.tag.is_some())];
+        if timeout.max(MIN_SHED_TIMEOUT).as_secs_f32() < arrival.min_timeout_seconds {
+            self.counters.increment(Counter::ShedCommands);
+            return Err(WORKER_OVERLOADED);
+        }
+        Ok(())
     }
 
     /// Answers the request, starts it or defers it. `request_bytes` is its encoded length, and

@@ -5,6 +5,7 @@ mod commands;
 mod fixture;
 mod limits;
 mod model;
+mod overload;
 mod pipelining;
 mod security;
 mod tags;

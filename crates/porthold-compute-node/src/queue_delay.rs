@@ -1,0 +1,144 @@
+//! Measures how long requests wait for the processor, so that a worker refuses the new work that
+//! it cannot finish in time (invariant 14). See `journal/admission.md`.
+
+use std::time::Instant;
+
+/// A request needs a timeout of this many times its delay. A query of four steps waits for about
+/// six rounds, and should end within half of its timeout.
+const TIMEOUT_FACTOR: f32 = 16.0;
+/// How much the standing length may grow in one round, besides doubling.
+const MIN_GROWTH_SECONDS: f32 = 0.001;
+
+/// Times the rounds of a queue. A round serves everything that was queued at its start.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RoundTimer {
+    pub(crate) started_at: Instant,
+    /// The length of the last round, if it grew no faster than by doubling. Overload lengthens
+    /// every round, while after a stall each is shorter than the one before.
+    standing_seconds: f32,
+}
+
+impl RoundTimer {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { started_at: now, standing_seconds: 0.0 }
+    }
+
+    pub(crate) fn finish_round(&mut self, now: Instant) {
+        self.standing_seconds = (now - self.started_at)
+            .as_secs_f32()
+            .min(2.0 * self.standing_seconds + MIN_GROWTH_SECONDS);
+    }
+
+    /// Returns the shortest timeout with which new work that is reached at `now` is admitted.
+    ///
+    /// The delay is the geometric mean of the wait in this round and of the standing length. So
+    /// longer rounds admit a smaller share of their requests, but always their first ones.
+    #[inline]
+    pub(crate) fn compute_min_timeout_seconds(&self, now: Instant) -> f32 {
+        TIMEOUT_FACTOR * ((now - self.started_at).as_secs_f32() * self.standing_seconds).sqrt()
+    }
+}
+
+/// What the requests of one turn have waited for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    /// The start of their timeouts.
+    pub(crate) time: Instant,
+    /// See [`RoundTimer::compute_min_timeout_seconds`].
+    pub(crate) min_timeout_seconds: f32,
+}
+
+/// The tagged requests that one connection's turns have left in its input buffer.
+#[derive(Debug)]
+pub(crate) struct Backlog {
+    timer: RoundTimer,
+    /// What is left of the input that was buffered at the round's start.
+    round_bytes: usize,
+}
+
+impl Backlog {
+    pub(crate) fn new(buffered_bytes: usize, now: Instant) -> Self {
+        Self { timer: RoundTimer::new(now), round_bytes: buffered_bytes }
+    }
+
+    /// Records a turn that executed `executed_bytes` and left `buffered_bytes`.
+    pub(crate) fn record_turn(
+        &mut self,
+        executed_bytes: usize,
+        buffered_bytes: usize,
+        now: Instant,
+    ) {
+        self.round_bytes = self.round_bytes.saturating_sub(executed_bytes);
+        if self.round_bytes == 0 {
+            self.timer.finish_round(now);
+            (self.timer.started_at, self.round_bytes) = (now, buffered_bytes);
+        }
+    }
+
+    /// Returns `arrival` with the wait in this backlog.
+    pub(crate) fn adjust_arrival(&self, arrival: Arrival) -> Arrival {
+        let min_timeout_seconds = self.timer.compute_min_timeout_seconds(arrival.time);
+        Arrival {
+            time: arrival.time.min(self.timer.started_at),
+            min_timeout_seconds: arrival.min_timeout_seconds.max(min_timeout_seconds),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const REQUEST_COST: Duration = Duration::from_micros(100);
+
+    /// Offers `load` times the capacity for 20 s, with a timeout of 1 s and one `stall` after 1 s. A
+    /// request costs 5% in its first round, and the rest in the next. Returns the share of the
+    /// requests that were admitted, and the longest round after 5 s.
+    fn serve_requests(load: f32, mut stall: Duration) -> (f32, Duration) {
+        let start = Instant::now();
+        let (mut now, mut timer) = (start + REQUEST_COST, RoundTimer::new(start));
+        let (mut request_count, mut admitted_count, mut running_count) = (0, 0, 0);
+        let mut longest_round = Duration::ZERO;
+        while now - start < Duration::from_secs(20) {
+            timer.started_at = now;
+            let arrived_count = (load * (now - start).div_duration_f32(REQUEST_COST)) as u32;
+            let new_count = arrived_count - std::mem::replace(&mut request_count, arrived_count);
+            if now - start > Duration::from_secs(1) {
+                now += std::mem::take(&mut stall);
+            }
+            let running_cost = REQUEST_COST.mul_f32(0.95) * std::mem::take(&mut running_count);
+            for _ in 0..new_count {
+                running_count += u32::from(timer.compute_min_timeout_seconds(now) <= 1.0);
+                now += REQUEST_COST / 20 + running_cost / new_count;
+            }
+            now = now.max(timer.started_at + running_cost.max(REQUEST_COST));
+            admitted_count += running_count;
+            timer.finish_round(now);
+            if now - start > Duration::from_secs(5) {
+                longest_round = longest_round.max(now - timer.started_at);
+            }
+        }
+        (admitted_count as f32 / request_count as f32, longest_round)
+    }
+
+    #[test]
+    fn keeps_rounds_short_and_the_processor_busy_under_overload() {
+        for load in [1.2, 3.0, 6.0] {
+            let (admitted_share, longest_round) = serve_requests(load, Duration::ZERO);
+            let utilization = load * (0.05 + 0.95 * admitted_share);
+            assert!(
+                utilization > 0.97 && longest_round < Duration::from_millis(300),
+                "load={load}: utilization={utilization} longest_round={longest_round:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn refuses_nothing_after_a_stall() {
+        for load in [0.1, 0.4, 0.6] {
+            assert_eq!(serve_requests(load, Duration::from_millis(300)).0, 1.0, "load={load}");
+        }
+    }
+}
