@@ -162,6 +162,11 @@ impl<Header: Message + Default> PacketReader<Header> {
         Ok(None)
     }
 
+    /// Returns the payload bytes so far of a packet that is not complete.
+    pub fn count_partial_bytes(&self) -> usize {
+        self.partial.as_ref().map_or(0, |(_, payload, _)| payload.len())
+    }
+
     /// Reads one packet, and fails if any fragment takes over `fragment_timeout`. Cancel safe.
     pub async fn read_packet(&mut self, fragment_timeout: Duration) -> Result<Packet<Header>> {
         loop {

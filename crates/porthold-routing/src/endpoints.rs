@@ -21,7 +21,7 @@ const LATENCY_LIFETIME: Duration = Duration::from_secs(5);
 /// A stall of 300 ms, plus the interval between two heartbeats.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// After this, a connection is replaced: TCP's own retransmission can take minutes.
-const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer interval between two checks for silence is a pause of this process.
 const MAX_SILENCE_STEP: Duration = Duration::from_millis(100);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -123,6 +123,11 @@ impl EndpointSet {
         self.endpoints[index].preference = preference;
     }
 
+    /// Returns the value of [`Self::set_preference`].
+    pub fn get_preference(&self, index: usize) -> u32 {
+        self.endpoints[index].preference
+    }
+
     /// Records that bytes arrived from endpoint `index`, even a part of a message. It is then live.
     #[inline]
     pub fn record_progress(&mut self, index: usize, now: Instant) {
@@ -159,6 +164,32 @@ impl EndpointSet {
         let average = endpoint.get_latency_seconds(now).unwrap_or(seconds);
         endpoint.latency =
             Some((average + (seconds - average) * LATENCY_GAIN, now + LATENCY_LIFETIME));
+    }
+
+    /// Replaces the average of endpoint `index`, which was abandoned after a wait of `latency`.
+    pub(crate) fn set_latency(&mut self, index: usize, latency: Duration, now: Instant) {
+        self.endpoints[index].latency = Some((latency.as_secs_f64(), now + LATENCY_LIFETIME));
+    }
+
+    /// Returns the wait on another endpoint beyond which endpoint `index` is probably much faster.
+    /// It is zero if the latency of endpoint `index` is unknown.
+    pub fn get_switch_delay(&self, index: usize, now: Instant) -> Duration {
+        let seconds = self.endpoints[index].get_latency_seconds(now);
+        Duration::from_secs_f64(seconds.map_or(0.0, |it| it * SLOW_FACTOR + SLOW_MARGIN_SECONDS))
+    }
+
+    /// Makes each endpoint untried whose last failure is old, for a user that does not keep retrying.
+    pub fn forget_old_failures(&mut self, now: Instant) {
+        for endpoint in &mut self.endpoints {
+            if endpoint.failure.take_if(|(_, end)| now - *end > LATENCY_LIFETIME).is_some() {
+                endpoint.failure_count = 0;
+            }
+        }
+    }
+
+    /// Returns the number of failures of endpoint `index` since its last success.
+    pub fn count_failures(&self, index: usize) -> u32 {
+        self.endpoints[index].failure_count
     }
 
     /// Records that a connection to endpoint `index` failed, and starts its backoff. It is then not live.

@@ -1,25 +1,30 @@
 //! The policy of every remote call, with no I/O: time and a seed are inputs.
 //!
 //! [`EndpointSet`] chooses among equivalent destinations. [`Dispatcher`] adds a table of requests,
-//! with windows, queues, hedging and retries. [`Driver`] shares a dispatcher between Tokio tasks, and
-//! is the only part that reads a clock. See `docs/request-layer.md`.
+//! with windows, queues, hedging and retries. [`Driver`] shares a dispatcher between Tokio tasks.
+//! [`Failover`] and [`Subscription`] run calls and streams that have their own connections. Only
+//! these three read a clock, which is Tokio's. See `docs/request-layer.md`.
 
 mod budget;
 mod dispatcher;
 mod driver;
 mod endpoints;
 mod error_class;
+mod failover;
 mod page_requests;
 mod queue;
 mod request;
 mod router;
 mod schedule;
+mod subscription;
 mod window;
 
 pub use dispatcher::{Counters, Dispatcher};
 pub use driver::{Deliver, Driver};
 pub use endpoints::{EndpointSet, Liveness};
 pub use error_class::ErrorClass;
+pub use failover::{ATTEMPT_TIMEOUT, AttemptPlan, Failover};
 pub use page_requests::{ChangeRead, Completion, Fetch};
 pub use request::{Request, RequestOptions};
 pub use router::MAX_ENDPOINTS;
+pub use subscription::{Progress, ProgressStream, Sources, Subscription};

@@ -5,17 +5,15 @@ use std::time::Duration;
 
 use futures::stream::{self, Stream};
 use porthold_core::{CommitIdBatch, Deadline, Error, IdAge, Lsn, Result};
-use tokio::time::sleep;
+use porthold_routing::ATTEMPT_TIMEOUT;
 
 use super::LogClient;
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, count_bytes, is_permanent};
+use super::nodes::{BULK_HEDGE_DELAY, Nodes, count_bytes};
 use porthold_protocol::log_codec::{Packet, PacketReader, decode_commit_id_entries};
 use porthold_protocol::wire::LogInterval;
 
-/// A node answers with a heartbeat before it does the work, so only a lost node is hedged.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// A node sends one heartbeat, and no more while it reads its files.
 const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Scope {
@@ -103,21 +101,16 @@ impl CommitIdReader {
             };
             let mut packets = nodes.create_reader::<LogInterval>(response)?;
             packets.read_packet(ATTEMPT_TIMEOUT).await?;
-            Ok((index, packets))
+            Ok(packets)
         };
-        let mut first_index = nodes.get_preferred_index();
         loop {
             if let Some((index, packets)) = &mut self.packets {
                 match packets.read_packet(FRAGMENT_TIMEOUT).await {
-                    Err(error) if !is_permanent(&error) => {
-                        nodes.record_refusal(*index, error);
-                        first_index = *index + 1;
-                    }
-                    outcome => return outcome,
+                    Ok(packet) => return Ok(packet),
+                    Err(error) => nodes.check_stream_error(*index, error)?,
                 }
-                sleep(RETRY_DELAY).await;
             }
-            self.packets = Some(nodes.race(first_index, HEDGE_DELAY, attempt).await?);
+            self.packets = Some(nodes.call_any_node(None, BULK_HEDGE_DELAY, attempt).await?);
         }
     }
 }

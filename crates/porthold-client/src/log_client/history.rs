@@ -10,9 +10,10 @@ use futures::stream;
 use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Result};
 use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
 use porthold_protocol::wire::{LogLineage, LogStatusReply};
+use porthold_routing::ATTEMPT_TIMEOUT;
 use tokio::time::{sleep, timeout};
 
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, count_bytes};
+use super::nodes::{BULK_HEDGE_DELAY, Nodes, count_bytes};
 use super::observation::LineagePart;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,7 +48,7 @@ impl Nodes {
             && first.after_lsn > part.forgotten_lsn
         {
             let attempt = |index| self.read_epochs(index, lsn, first);
-            let earlier = self.race(self.get_preferred_index(), SILENCE_TIMEOUT, attempt).await?;
+            let (_, earlier) = self.call_any_node(None, BULK_HEDGE_DELAY, attempt).await?;
             later_parts.push(std::mem::replace(&mut part, earlier).epochs);
         }
         let epochs =

@@ -3,36 +3,49 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
+use futures::future::select_ok;
 use porthold_core::{Error, Result};
 use porthold_protocol::log_codec::FORWARD_HEADER;
-use tokio::time::{sleep, timeout};
+use porthold_routing::ErrorClass;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Request;
 
-use super::nodes::{Nodes, SILENCE_TIMEOUT};
+use super::nodes::Nodes;
 
-/// The time that the leader has to answer before followers are asked. With [`SILENCE_TIMEOUT`], it
+/// The time that the leader has to answer before followers are asked. With the silence timeout, it
 /// is well below the second after which the log reports a writer as inactive.
 const FORWARD_DELAY: Duration = Duration::from_millis(100);
-/// How often a forwarded stream checks whether the leader is reachable again.
+/// The pause between two checks of whether the leader is reachable again, and the limit of each.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How one attempt addresses its node.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Route {
-    /// Only the leader answers.
-    Direct,
-    /// Only a follower answers, with the leader's replies.
-    Forwarded,
+/// One of [`Nodes::leader_routes`].
+#[derive(Clone, Copy)]
+pub(super) struct Route {
+    pub index: usize,
+    pub node_index: usize,
 }
 
 impl Route {
+    /// Only a follower answers a forwarded call, with the leader's replies, and only the leader others.
+    fn is_forwarded(self) -> bool {
+        self.index != self.node_index
+    }
+
     pub fn create_request<T>(self, messages: T) -> Request<T> {
         let mut request = Request::new(messages);
-        if self == Self::Forwarded {
+        if self.is_forwarded() {
             request.metadata_mut().insert(FORWARD_HEADER, 1.into());
         }
         request
+    }
+
+    pub fn start_monitor(self, nodes: &Arc<Nodes>) -> RouteMonitor {
+        RouteMonitor(self.is_forwarded().then(|| {
+            tracing::warn!("reaching the log's leader through a follower");
+            AbortOnDropHandle::new(tokio::spawn(wait_for_direct_route(nodes.clone())))
+        }))
     }
 }
 
@@ -46,39 +59,37 @@ impl RouteMonitor {
     }
 }
 
-/// Runs `attempt` on every node until one succeeds, as [`Nodes::race`] does.
+/// Runs `attempt` on route `connected_index` and, once that is silent, on every other route too.
+/// A node that is not the leader holds a direct call, and answers it as soon as it is elected.
 pub(super) async fn reach_leader<T, Attempt: Future<Output = Result<T>>>(
-    nodes: &Arc<Nodes>,
-    attempt: impl Fn(usize, Route) -> Attempt,
-) -> Result<(T, RouteMonitor)> {
-    let forward = async {
-        sleep(FORWARD_DELAY).await;
-        match nodes.race(0, Duration::ZERO, |index| attempt(index, Route::Forwarded)).await {
-            outcome @ (Ok(_) | Err(Error::Fenced { .. } | Error::Diverged(_))) => outcome,
-            // It may be the leader's refusal of a follower, and so not permanent for this client.
-            Err(_) => std::future::pending().await,
-        }
-    };
-    tokio::select! {
-        biased;
-        outcome = nodes.race(0, Duration::ZERO, |index| attempt(index, Route::Direct)) => {
-            Ok((outcome?, RouteMonitor(None)))
-        }
-        outcome = Box::pin(forward) => {
-            let connection = outcome?;
-            tracing::warn!("reaching the log's leader through a follower");
-            let probe = tokio::spawn(wait_for_direct_route(nodes.clone()));
-            Ok((connection, RouteMonitor(Some(AbortOnDropHandle::new(probe)))))
-        }
+    nodes: &Nodes,
+    connected_index: Option<usize>,
+    attempt: impl Fn(Route) -> Attempt,
+) -> Result<(usize, T)> {
+    let (routes, node_count) = (&nodes.leader_routes, nodes.get_count());
+    routes.lock_endpoints().forget_old_failures(Instant::now());
+    let delay = connected_index
+        .map_or(Duration::ZERO, |index| routes.lock_endpoints().get_silence_timeout(index));
+    let mut plan = Vec::from_iter(connected_index.map(|index| (index, Duration::ZERO)));
+    for index in (0..2 * node_count).filter(|index| Some(*index) != connected_index) {
+        plan.push((index, delay + FORWARD_DELAY * u32::from(index >= node_count)));
     }
+    let attempt = |index| {
+        let route = Route { index, node_index: index % node_count };
+        attempt(route).map_err(move |error| match ErrorClass::from(&error) {
+            // It may be the leader's rejection of the follower, and not of this client.
+            ErrorClass::Rejected if route.is_forwarded() => Error::Unavailable(error.to_string()),
+            _ => error,
+        })
+    };
+    routes.race_plan(&plan, attempt).await.map_err(|error| nodes.interpret_error(error))
 }
 
 async fn wait_for_direct_route(nodes: Arc<Nodes>) {
-    let read_status = |index| nodes.probe_leader(index);
     loop {
         sleep(PROBE_INTERVAL).await;
-        let probe = timeout(SILENCE_TIMEOUT, nodes.race(0, Duration::ZERO, read_status));
-        if let Ok(Ok(_)) = probe.await {
+        let probes = (0..nodes.get_count()).map(|index| Box::pin(nodes.probe_leader(index)));
+        if let Ok(Ok(_)) = timeout(PROBE_INTERVAL, select_ok(probes)).await {
             return;
         }
     }

@@ -7,7 +7,8 @@ mod leader_route;
 mod nodes;
 mod observation;
 mod page_sets;
-mod shard_stream;
+mod reports;
+mod shared_calls;
 mod status;
 mod subscription;
 mod writer;
@@ -18,9 +19,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
-use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     ChangeSink, ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages,
@@ -29,40 +29,34 @@ use porthold_core::{
     ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::nodes::{ATTEMPT_TIMEOUT, Nodes};
+use self::nodes::Nodes;
 pub(crate) use self::observation::Observation;
-use self::page_sets::PageSetReader;
+use self::reports::Reports;
+use self::shared_calls::SharedCalls;
 use crate::PageClient;
 use crate::page_reads::{Placement, ReadClient};
 use porthold_net::Delay;
 use porthold_net::Transport;
-use porthold_protocol::wire::LogDurableReport;
 use porthold_routing::{ChangeRead, Completion, Driver};
 
-/// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
-const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The most batches that the injected stream delay holds.
 const MAX_DELAYED_BATCHES: usize = 256;
-
-type Reports = Arc<Mutex<BTreeMap<String, Lsn>>>;
 
 /// A [`LogService`] on the log nodes of a cluster. It follows the leader and retries by itself.
 pub struct LogClient {
     nodes: Arc<Nodes>,
     runtime: Handle,
-    status_waiters: mpsc::Sender<status::Waiter>,
-    id_waiters: mpsc::Sender<id_search::Waiter>,
+    statuses: SharedCalls<(), LogStatus>,
+    id_searches: SharedCalls<(CommitId, Lsn), id_search::Matches>,
     /// Created on first use, because page nodes never need it.
     page_reads: OnceLock<Result<ReadClient<ChangeRead>>>,
     transport: Transport,
-    page_sets: PageSetReader,
+    page_set_stub: page_sets::IdleStub,
     reports: Reports,
     report_task: OnceLock<AbortOnDropHandle<()>>,
-    _request_tasks: [AbortOnDropHandle<()>; 3],
+    _history_task: AbortOnDropHandle<()>,
     _save_task: Option<AbortOnDropHandle<()>>,
 }
 
@@ -74,22 +68,18 @@ impl LogClient {
         client_name: &str,
     ) -> Result<Self> {
         let nodes = Arc::new(Nodes::new(cluster, transport.clone(), client_name)?);
-        let (status_waiters, queue) = mpsc::channel(status::MAX_WAITERS);
-        let status_task = tokio::spawn(status::serve_waiters(nodes.clone(), queue));
-        let (id_waiters, queue) = mpsc::channel(id_search::MAX_WAITERS);
-        let id_task = tokio::spawn(id_search::serve_waiters(nodes.clone(), queue));
         let history_task = tokio::spawn(history::maintain_history(nodes.clone()));
         Ok(Self {
-            id_waiters,
-            page_sets: PageSetReader::new(&nodes),
+            statuses: status::start_calls(nodes.clone()),
+            id_searches: id_search::start_calls(nodes.clone()),
+            page_set_stub: page_sets::IdleStub::new(),
             nodes,
             runtime: Handle::current(),
-            status_waiters,
             page_reads: OnceLock::new(),
             transport,
             reports: Reports::default(),
             report_task: OnceLock::new(),
-            _request_tasks: [status_task, id_task, history_task].map(AbortOnDropHandle::new),
+            _history_task: AbortOnDropHandle::new(history_task),
             _save_task: None,
         })
     }
@@ -242,18 +232,15 @@ impl LogIndex for LogClient {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CompactChangedPages>> {
-        let set = self.page_sets.read_page_set(&self.nodes, after_lsn, through_lsn);
+        let set =
+            page_sets::read_page_set(&self.nodes, &self.page_set_stub, after_lsn, through_lsn);
         Box::pin(self.nodes.run_until(deadline, through_lsn, set))
     }
 }
 
 impl LogService for LogClient {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        Box::pin(self.nodes.run_until(deadline, Lsn(0), async {
-            let (waiter, status) = oneshot::channel();
-            self.status_waiters.send(waiter).await.ok();
-            status.await.map_err(|_| describe_stopped())?
-        }))
+        Box::pin(self.nodes.run_until(deadline, Lsn(0), self.statuses.send_request(())))
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
@@ -265,7 +252,7 @@ impl LogService for LogClient {
         start_lsn: Lsn,
         shard: Shard,
     ) -> BoxStream<'static, Result<ShardBatch>> {
-        self.delay_batches(shard_stream::subscribe_shard(self.nodes.clone(), start_lsn, shard))
+        self.delay_batches(subscription::subscribe_shard(self.nodes.clone(), start_lsn, shard))
     }
 
     fn open_writer(
@@ -293,9 +280,8 @@ impl LogService for LogClient {
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
         Box::pin(self.nodes.run_until(deadline, through_lsn, async move {
-            let (reply, search) = oneshot::channel();
-            self.id_waiters.send(id_search::Waiter { id, through_lsn, reply }).await.ok();
-            search.await.map_err(|_| describe_stopped())?
+            let matches = self.id_searches.send_request((id, through_lsn)).await?;
+            Ok(CommitIdSearch { entry: matches.1.get(&id).copied(), through_lsn: matches.0 })
         }))
     }
 
@@ -320,35 +306,8 @@ impl LogService for LogClient {
         self.nodes.observation.observe_durable_position(position);
         self.reports.lock().insert(node.into(), position.lsn);
         self.report_task.get_or_init(|| {
-            let (nodes, reports) = (self.nodes.clone(), self.reports.clone());
-            AbortOnDropHandle::new(self.runtime.spawn(async move {
-                let indexes = 0..nodes.get_count();
-                join_all(indexes.map(|index| send_reports(&nodes, index, &reports))).await;
-            }))
+            let task = reports::send_reports(self.nodes.clone(), self.reports.clone());
+            AbortOnDropHandle::new(self.runtime.spawn(task))
         });
-    }
-}
-
-fn describe_stopped() -> Error {
-    Error::Unavailable("the log client has stopped".into())
-}
-
-/// Sends the latest reports to node `index` periodically, on a new connection after a failure.
-async fn send_reports(nodes: &Nodes, index: usize, reports: &Reports) {
-    while let Ok(mut stub) = nodes.connect(index) {
-        let mut is_healthy = true;
-        while is_healthy {
-            let latest = reports.lock().clone();
-            for (node, Lsn(durable_lsn)) in latest {
-                let (database, observation) =
-                    (nodes.database.clone(), Some(nodes.observation.encode()));
-                let is_serving = nodes.is_serving.load(Ordering::Relaxed);
-                let report =
-                    LogDurableReport { database, node, durable_lsn, is_serving, observation };
-                let outcome = timeout(ATTEMPT_TIMEOUT, stub.report_durable_lsn(report)).await;
-                is_healthy &= matches!(outcome, Ok(Ok(_)));
-            }
-            sleep(REPORT_INTERVAL).await;
-        }
     }
 }

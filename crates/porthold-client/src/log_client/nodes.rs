@@ -1,19 +1,17 @@
 //! Connections to the log nodes, and the choice among them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error, Lsn, Result, compute_checksum};
+use porthold_routing::{EndpointSet, ErrorClass, Failover};
 use prost::Message;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use tonic::{Response, Status, Streaming};
 
 use super::observation::Observation;
@@ -22,11 +20,8 @@ use porthold_protocol::log_codec::{PacketReader, encode_database, is_database_mi
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogFragment, LogRequest, decode_status};
 
-/// A node that sends nothing for this long is presumed lost. Nodes send heartbeats every 100 ms.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
-/// The limit of one attempt on one node, after which it is repeated on a new connection.
-pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The hedge delay of a call that is costly for its node, and that a whole fleet may make at once.
+pub(super) const BULK_HEDGE_DELAY: Duration = Duration::from_millis(200);
 
 /// What every part of a client shares.
 #[derive(Debug)]
@@ -49,8 +44,10 @@ pub(super) struct Nodes {
     pub lineage_bytes: AtomicU64,
     /// Notified when a node refuses this client's history.
     pub divergence_found: Notify,
-    /// Why each node's last attempt failed, by index, since the last [`Self::race`] that succeeded.
-    refusals: Mutex<BTreeMap<usize, Error>>,
+    /// For the calls that any node answers.
+    pub readers: Failover,
+    /// The routes to the leader: each node directly, and then through each node.
+    pub leader_routes: Failover,
     addresses: Vec<String>,
     transport: Transport,
 }
@@ -66,12 +63,18 @@ impl Nodes {
         let prefix = client.trim_end_matches(|character: char| character.is_ascii_digit());
         let number = client[prefix.len()..].parse::<u32>().unwrap_or(0);
         let spread = compute_checksum(prefix.as_bytes()).wrapping_add(number) as usize;
+        let names = || cluster.list_nodes(Role::Log).map(|node| node.name.clone());
+        let route_names = names().chain(names().map(|name| format!("through {name}")));
         Ok(Self {
+            readers: create_failover(&cluster),
+            leader_routes: Failover::new(
+                EndpointSet::new(route_names, rand::random()),
+                addresses.len() / 2 + 1,
+            ),
             database: encode_database(cluster.database),
             spread,
             observation: Arc::new(Observation::new(client)),
             cluster,
-            refusals: Mutex::default(),
             addresses,
             transport,
             expired_commit: Mutex::default(),
@@ -90,12 +93,16 @@ impl Nodes {
         self.addresses.len()
     }
 
-    /// Returns the node that this client reads from while every node is healthy: a follower, so
-    /// that the leader's link and CPUs are left to appends.
-    pub fn get_preferred_index(&self) -> usize {
+    /// Prefers one follower, and puts the leader last, so that its link and CPUs are left to appends.
+    pub fn set_preferences(&self, endpoints: &mut EndpointSet) {
         let followers = (0..self.get_count()).filter(|index| !self.observation.is_leader(*index));
         let followers: Vec<_> = followers.collect();
-        self.spread.checked_rem(followers.len()).map_or(0, |index| followers[index])
+        for index in 0..self.get_count() {
+            endpoints.set_preference(index, if followers.contains(&index) { 1 } else { 2 });
+        }
+        if let Some(offset) = self.spread.checked_rem(followers.len()) {
+            endpoints.set_preference(followers[offset], 0);
+        }
     }
 
     /// Opens a new connection. A stream that has its own never queues behind bulk data, and never
@@ -125,74 +132,42 @@ impl Nodes {
         Ok(PacketReader::new(self.cluster.database, response.map_err(decode_status)?.into_inner()))
     }
 
-    /// Runs `attempt` on node `first_index`, and on one more node after each failure or
-    /// `hedge_delay`, with the leader last. Retries until one succeeds or a majority refuses
-    /// permanently.
-    pub async fn race<T, Attempt: Future<Output = Result<T>>>(
+    /// Runs `attempt` as [`Failover::race_endpoints`] does, first on node `connected_index`.
+    pub async fn call_any_node<T, Attempt: Future<Output = Result<T>>>(
         &self,
-        first_index: usize,
+        connected_index: Option<usize>,
         hedge_delay: Duration,
         attempt: impl Fn(usize) -> Attempt,
-    ) -> Result<T> {
-        let attempt = &attempt;
-        let run_attempt = |index: usize, is_retry: bool| async move {
-            if is_retry {
-                sleep(RETRY_DELAY).await;
-            }
-            (index, timeout(ATTEMPT_TIMEOUT, attempt(index)).await)
+    ) -> Result<(usize, T)> {
+        let mut indexes = {
+            let (endpoints, now) = (&mut *self.readers.lock_endpoints(), Instant::now());
+            endpoints.forget_old_failures(now);
+            self.set_preferences(endpoints);
+            endpoints.rank_endpoints(now)
         };
-        let node_count = self.get_count();
-        let mut order: Vec<_> =
-            (0..node_count).map(|step| (first_index + step) % node_count).collect();
-        order.sort_by_key(|index| self.observation.is_leader(*index));
-        let mut attempts = FuturesUnordered::new();
-        let (mut started_count, mut refusal_count) = (0, 0);
-        loop {
-            if started_count < node_count {
-                attempts.push(run_attempt(order[started_count], false));
-                started_count += 1;
-            }
-            tokio::select! {
-                Some((index, outcome)) = attempts.next() => match outcome {
-                    Ok(Ok(value)) => {
-                        self.refusals.lock().clear();
-                        return Ok(value);
-                    }
-                    Ok(Err(error @ Error::Fenced { .. })) => return Err(error),
-                    Ok(Err(error @ Error::Diverged(_))) => {
-                        self.divergence_found.notify_one();
-                        return Err(error);
-                    }
-                    Ok(Err(error)) if is_permanent(&error) => {
-                        refusal_count += 1;
-                        if refusal_count > node_count / 2 {
-                            return Err(self.interpret_refusal(error));
-                        }
-                    }
-                    Ok(Err(error)) => {
-                        self.record_refusal(index, error);
-                        attempts.push(run_attempt(index, true));
-                    }
-                    Err(_) => {
-                        self.refusals.lock().remove(&index);
-                        attempts.push(run_attempt(index, true));
-                    }
-                },
-                () = sleep(hedge_delay), if started_count < node_count => {}
-            }
-        }
+        indexes.sort_by_key(|index| Some(*index) != connected_index);
+        let result = self.readers.race_endpoints(indexes, hedge_delay, attempt).await;
+        result.map_err(|error| self.interpret_error(error))
     }
 
-    /// Returns the error for a majority's refusal. Nodes that served this client, and now have
-    /// another database, have been replaced, as by an import.
-    fn interpret_refusal(&self, error: Error) -> Error {
-        if is_database_mismatch(&error) && !self.observation.get_lineage().is_empty() {
-            return Error::Diverged(format!(
-                "its nodes no longer have database {}",
-                self.cluster.database
-            ));
+    /// Takes the error that ended a call. Nodes that served this client, and now have another
+    /// database, have been replaced, as by an import.
+    pub fn interpret_error(&self, error: Error) -> Error {
+        if matches!(error, Error::Diverged(_)) {
+            self.divergence_found.notify_one();
+        } else if is_database_mismatch(&error) && !self.observation.get_lineage().is_empty() {
+            let database = self.cluster.database;
+            return Error::Diverged(format!("its nodes no longer have database {database}"));
         }
         error
+    }
+
+    /// Records that a stream from node `index` failed. Returns `error` unless a retry may succeed.
+    pub fn check_stream_error(&self, index: usize, error: Error) -> Result<()> {
+        match self.readers.lock_endpoints().record_failure(index, &error, Instant::now()) {
+            ErrorClass::Transient | ErrorClass::Overloaded => Ok(()),
+            ErrorClass::Rejected | ErrorClass::Final => Err(error),
+        }
     }
 
     /// Fails with [`Error::Timeout`] unless `operation` finishes by `deadline`. Callers learn
@@ -207,27 +182,23 @@ impl Nodes {
         outcome.map_err(|_| Error::from_no_reply("log", need_lsn, self.describe_refusals()))?
     }
 
-    /// Records why an attempt on node `index` failed, for the text of a later timeout.
-    pub fn record_refusal(&self, index: usize, error: Error) {
-        self.refusals.lock().insert(index, error);
-    }
-
     /// Lists every node's refusal, since a follower's would otherwise hide the leader's.
     fn describe_refusals(&self) -> Option<String> {
-        let refusals = self.refusals.lock();
-        let texts = (self.cluster.list_nodes(Role::Log).enumerate())
-            .filter_map(|(index, node)| Some(format!("{}: {}", node.name, refusals.get(&index)?)));
-        (!refusals.is_empty()).then(|| Vec::from_iter(texts).join("; "))
+        let texts = [&self.leader_routes, &self.readers].into_iter().filter_map(|failover| {
+            let mut endpoints = failover.lock_endpoints();
+            endpoints.forget_old_failures(Instant::now());
+            endpoints.describe_failures()
+        });
+        texts.reduce(|first, second| format!("{first}; {second}"))
     }
 }
 
-/// Returns whether the same request to the same node would fail again.
-pub(super) fn is_permanent(error: &Error) -> bool {
-    use Error::{Diverged, Fenced, Invalid, TooOld, Unauthorized, Unsupported};
-    matches!(
-        error,
-        Diverged(_) | Fenced { .. } | Invalid(_) | TooOld { .. } | Unauthorized(_) | Unsupported(_)
-    )
+/// Returns untried endpoints for the log nodes, of which a majority can reject a call.
+pub(super) fn create_failover(cluster: &ClusterConfig) -> Failover {
+    let endpoints =
+        EndpointSet::new(cluster.list_nodes(Role::Log).map(|node| &node.name), rand::random());
+    let majority = endpoints.get_count() / 2 + 1;
+    Failover::new(endpoints, majority)
 }
 
 pub(super) fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {

@@ -3,101 +3,74 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use porthold_core::{Epoch, Error, LogStatus, Lsn, Record, Result, Retention, WriterIdentity};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use porthold_routing::ATTEMPT_TIMEOUT;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::leader_route::{Route, RouteMonitor, reach_leader};
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT};
+use super::nodes::Nodes;
+use super::shared_calls::{IdleConnection, SharedCalls, describe_lost_stream};
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogRequest, LogStatusReply};
-
-pub(super) const MAX_WAITERS: usize = 4096;
-
-/// On a congested link, a reply may take this many times as long as the last before its connection
-/// is replaced. The handshakes of new ones would add to the congestion (invariant 14).
-const LATENCY_FACTOR: u32 = 3;
-
-pub(super) type Waiter = oneshot::Sender<Result<LogStatus>>;
 
 struct Connection {
     requests: mpsc::Sender<LogRequest>,
     replies: PacketReader<LogStatusReply>,
-    route: RouteMonitor,
-    /// The time that the last reply took.
-    latency: Duration,
+    monitor: RouteMonitor,
 }
 
-/// Answers the waiters in `queue` until it closes.
-pub(super) async fn serve_waiters(nodes: Arc<Nodes>, mut queue: mpsc::Receiver<Waiter>) {
-    let mut leader = None;
-    let mut waiters = Vec::new();
-    // Invariant 9: a waiter gets only the reply to a request that was sent after it arrived.
-    while queue.recv_many(&mut waiters, MAX_WAITERS).await > 0 {
-        // A query outlives its waiters, since a connection can take longer than their timeouts.
-        let abandoned = async {
-            join_all(waiters.iter_mut().map(Waiter::closed)).await;
-            sleep(ATTEMPT_TIMEOUT).await;
-        };
-        let reply = tokio::select! {
-            biased;
-            reply = query_leader(&nodes, &mut leader) => reply,
-            () = abandoned => {
-                waiters.clear();
-                continue;
-            }
-        };
-        let status = async {
-            let mut reply = reply?;
-            nodes.observe_lineage(reply.lineage.take()).await.inspect_err(|_| leader = None)?;
-            nodes.observation.observe_lsn(Lsn(reply.end_lsn));
-            nodes.observation.observe_leader(reply.leader_id);
-            nodes.down_shards.lock().clone_from(&reply.down_shards);
-            *nodes.expired_commit.lock() =
-                (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
-            decode_status_reply(reply)
-        }
-        .await;
-        for waiter in waiters.drain(..) {
-            waiter.send(status.clone()).ok();
-        }
+pub(super) fn start_calls(nodes: Arc<Nodes>) -> SharedCalls<(), LogStatus> {
+    let idle = Arc::new(IdleConnection::new());
+    SharedCalls::start(move |_| read_status(nodes.clone(), idle.clone()))
+}
+
+async fn read_status(
+    nodes: Arc<Nodes>,
+    idle: Arc<IdleConnection<Connection>>,
+) -> Result<LogStatus> {
+    let attempt = |route: Route| query_route(&nodes, route, idle.take_connection(route.index));
+    let (index, (connection, mut reply)) = reach_leader(&nodes, idle.get_index(), attempt).await?;
+    nodes.observe_lineage(reply.lineage.take()).await?;
+    if !connection.monitor.has_shorter_route() {
+        idle.store_connection(index, connection);
     }
+    nodes.observation.observe_lsn(Lsn(reply.end_lsn));
+    nodes.observation.observe_leader(reply.leader_id);
+    nodes.down_shards.lock().clone_from(&reply.down_shards);
+    *nodes.expired_commit.lock() =
+        (Duration::from_millis(reply.retention_ms), Lsn(reply.expired_lsn));
+    decode_status_reply(reply)
 }
 
-/// Cancel safe: `leader` is empty while a request is outstanding, so no late reply is ever read.
-async fn query_leader(
+async fn query_route(
     nodes: &Arc<Nodes>,
-    leader: &mut Option<Connection>,
-) -> Result<LogStatusReply> {
+    route: Route,
+    idle: Option<Connection>,
+) -> Result<(Connection, LogStatusReply)> {
     let sent_at = Instant::now();
-    if let Some(mut connection) = leader.take()
-        && !connection.route.has_shorter_route()
-        && connection.requests.try_send(LogRequest::default()).is_ok()
-        && let timeout =
-            (LATENCY_FACTOR * connection.latency).clamp(SILENCE_TIMEOUT, ATTEMPT_TIMEOUT)
-        && let Ok((reply, _)) = connection.replies.read_packet(timeout).await
-    {
-        *leader = Some(Connection { latency: sent_at.elapsed(), ..connection });
-        return Ok(reply);
-    }
-    let attempt = |index, route: Route| async move {
-        let (started_at, (requests, receiver)) = (Instant::now(), mpsc::channel(1));
-        requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).expect("the channel is new");
-        let response = nodes
-            .connect(index)?
-            .read_status(route.create_request(ReceiverStream::new(receiver)))
-            .await;
-        // It excludes the wait for an election, which says nothing about the link.
-        let latency = started_at.elapsed();
-        let mut replies = nodes.create_reader(response)?;
-        let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;
-        Ok((requests, replies, reply, latency))
+    let record_latency = |latency| {
+        nodes.leader_routes.lock_endpoints().record_latency(route.index, latency, Instant::now());
     };
-    let ((requests, replies, reply, latency), route) = reach_leader(nodes, attempt).await?;
-    *leader = Some(Connection { requests, replies, route, latency });
-    Ok(reply)
+    if let Some(mut connection) = idle {
+        // If the stream has closed, the read reports why.
+        connection.requests.try_send(LogRequest::default()).ok();
+        let (reply, _) =
+            connection.replies.read_packet(ATTEMPT_TIMEOUT).await.map_err(describe_lost_stream)?;
+        record_latency(sent_at.elapsed());
+        return Ok((connection, reply));
+    }
+    let (requests, receiver) = mpsc::channel(1);
+    requests.try_send(nodes.create_request(Lsn(0), Lsn(0))).expect("the channel is new");
+    let request = route.create_request(ReceiverStream::new(receiver));
+    let response = Box::pin(nodes.connect(route.node_index)?.read_status(request)).await;
+    // It excludes the wait for an election, which says nothing about the link.
+    let latency = sent_at.elapsed();
+    let mut replies = nodes.create_reader(response)?;
+    let (reply, _) = replies.read_packet(ATTEMPT_TIMEOUT).await?;
+    record_latency(latency);
+    Ok((Connection { requests, replies, monitor: route.start_monitor(nodes) }, reply))
 }
 
 fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {

@@ -1,55 +1,28 @@
 //! A subscription that moves between nodes without a gap or a repeat.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, Stream, StreamExt};
-use porthold_core::{Error, LogBatch, Lsn, Result, Shard, count_skipped_lsns};
-use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipped_lsns};
+use porthold_routing::{
+    ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Progress, ProgressStream, Sources, Subscription,
+};
 
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, count_bytes};
-use porthold_protocol::log_codec::PacketReader;
+use super::nodes::{Nodes, count_bytes, create_failover};
+use super::shared_calls::describe_lost_stream;
+use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::{LogInterval, LogLineage, LogShardRequest};
 
-/// A node follows its last records with a heartbeat within 10 ms, so this much silence after
-/// records starts a connection to another node. The first of the two to send anything is kept.
-const BUSY_SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
-/// Silence is more often an overloaded machine than a lost node, and new connections add to its
-/// load. So each timeout multiplies the next, and `HEDGE_DELAY`, by 4, up to this factor, until none
-/// occurs for a while.
-const MAX_BACKOFF_FACTOR: u32 = 16;
-const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
-const HEDGE_DELAY: Duration = Duration::from_millis(20);
-/// How often a subscription on another node tries to return to its preferred node.
-const REBALANCE_INTERVAL: Duration = Duration::from_secs(3);
-
-struct Source {
-    index: usize,
-    packets: PacketReader<LogInterval>,
-    /// The lineage in the first packet, until it is recorded.
-    lineage: Option<LogLineage>,
-    silence_timeout: Duration,
-}
-
-struct Subscription {
-    nodes: Arc<Nodes>,
-    shard: Option<Shard>,
-    position: Lsn,
-    source: Option<Source>,
-    rebalance: Option<AbortOnDropHandle<Option<Source>>>,
-    rebalance_at: Instant,
-    backoff_factor: u32,
-    timed_out_at: Instant,
-}
+/// A node sends its records, and then a heartbeat, within 10 ms.
+const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
     stream_intervals(nodes, None, start_lsn).map(|packet| {
-        let (start_lsn, LogInterval { after_lsn, through_lsn, .. }, bytes) = packet?;
+        let (start_lsn, (LogInterval { after_lsn, through_lsn, .. }, bytes)) = packet?;
         if through_lsn - after_lsn != count_skipped_lsns(&bytes) + bytes.len() as u64 {
             let length = bytes.len();
             return Err(Error::Corrupt(format!("({after_lsn}, {through_lsn}] has {length} bytes")));
@@ -58,142 +31,141 @@ pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item =
     })
 }
 
-/// Streams the packets of every record, or of `shard`, each with the position that it continues.
-/// Its interval contains that position: a source that was opened in the background repeats what
-/// arrived meanwhile.
-pub(super) fn stream_intervals(
+/// Streams the part of the log after `start_lsn` that `shard` needs, in adjacent batches.
+pub(super) fn subscribe_shard(
     nodes: Arc<Nodes>,
-    shard: Option<Shard>,
     start_lsn: Lsn,
-) -> impl Stream<Item = Result<(Lsn, LogInterval, Bytes)>> {
-    let subscription = Subscription {
-        nodes,
-        shard,
-        position: start_lsn,
-        source: None,
-        rebalance: None,
-        rebalance_at: Instant::now(),
-        backoff_factor: 1,
-        timed_out_at: Instant::now(),
-    };
-    stream::try_unfold(subscription, |mut subscription| async move {
-        Ok(Some((subscription.read_batch().await?, subscription)))
+    shard: Shard,
+) -> impl Stream<Item = Result<ShardBatch>> {
+    stream_intervals(nodes, Some(shard), start_lsn).map(|packet| {
+        let (position, (interval, bytes)) = packet?;
+        let mut batch =
+            ShardBatch::decode(Lsn(interval.after_lsn), Lsn(interval.through_lsn), bytes)?;
+        batch.skip_through(position);
+        Ok(batch)
     })
 }
 
-/// Subscribes on one node, which confirms with a heartbeat that it can serve `position`.
-async fn open_source(
-    nodes: &Nodes,
-    index: usize,
+/// Streams the packets of every record, or of `shard`, each with the position that it continues,
+/// which is inside its interval.
+fn stream_intervals(
+    nodes: Arc<Nodes>,
     shard: Option<Shard>,
-    position: Lsn,
-) -> Result<Source> {
-    let (mut stub, request) = (nodes.connect(index)?, nodes.create_request(position, position));
-    let response = match shard {
-        None => stub.subscribe(request).await,
-        Some(Shard { index: shard, count: shard_count }) => {
-            stub.subscribe_shard(LogShardRequest { request: Some(request), shard, shard_count })
-                .await
-        }
-    };
-    let mut packets = nodes.create_reader(response)?;
-    let (heartbeat, _): (LogInterval, _) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
-    nodes.observation.observe_leader(heartbeat.leader_id);
-    nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
-    Ok(Source { index, packets, lineage: heartbeat.lineage, silence_timeout: SILENCE_TIMEOUT })
+    start_lsn: Lsn,
+) -> impl Stream<Item = Result<(Lsn, Packet<LogInterval>)>> {
+    let sources = LogNodes { nodes: nodes.clone(), shard, busy_lsn: Arc::default() };
+    let subscription = Subscription::new(sources, create_failover(&nodes.cluster), start_lsn);
+    stream::try_unfold(Box::new(subscription), |mut subscription| async move {
+        Ok(Some((subscription.read_batch().await?, subscription)))
+    })
+    .map_err(move |error| nodes.interpret_error(error))
 }
 
-async fn find_source(
-    nodes: &Nodes,
-    first_index: usize,
+#[derive(Clone)]
+struct LogNodes {
+    nodes: Arc<Nodes>,
     shard: Option<Shard>,
-    position: Lsn,
-    hedge_delay: Duration,
-) -> Result<Source> {
-    nodes.race(first_index, hedge_delay, |index| open_source(nodes, index, shard, position)).await
+    /// The end of the last records, or 0 if a heartbeat has followed them.
+    busy_lsn: Arc<AtomicU64>,
 }
 
-impl Subscription {
-    async fn read_batch(&mut self) -> Result<(Lsn, LogInterval, Bytes)> {
-        loop {
-            self.return_to_preferred_node().await;
-            let (nodes, shard, position) = (&*self.nodes, self.shard, self.position);
-            if self.timed_out_at.elapsed() > BACKOFF_RESET_INTERVAL {
-                self.backoff_factor = 1;
+impl Sources for LogNodes {
+    type Batch = Packet<LogInterval>;
+    type Handle = ();
+    const HAS_HEARTBEATS: bool = true;
+
+    /// The node confirms with a heartbeat that it can serve `position`.
+    async fn open_source(
+        &self,
+        index: usize,
+        position: Lsn,
+    ) -> Result<((), ProgressStream<Self::Batch>)> {
+        let nodes = &self.nodes;
+        let (mut stub, request) = (nodes.connect(index)?, nodes.create_request(position, position));
+        let response = match self.shard {
+            None => stub.subscribe(request).await,
+            Some(Shard { index: shard, count: shard_count }) => {
+                stub.subscribe_shard(LogShardRequest { request: Some(request), shard, shard_count })
+                    .await
             }
-            let hedge_delay = HEDGE_DELAY * self.backoff_factor;
-            let Some(source) = &mut self.source else {
-                self.source = Some(
-                    find_source(nodes, nodes.get_preferred_index(), shard, position, hedge_delay)
-                        .await?,
-                );
-                continue;
-            };
-            nodes.observe_lineage(source.lineage.take()).await?;
-            let next_index = source.index + 1;
-            let silence_timeout =
-                MAX_SILENCE_TIMEOUT.min(source.silence_timeout * self.backoff_factor);
-            let replacement = async {
-                sleep(silence_timeout).await;
-                self.backoff_factor = MAX_BACKOFF_FACTOR.min(self.backoff_factor * 4);
-                self.timed_out_at = Instant::now();
-                Box::pin(find_source(nodes, next_index, shard, position, hedge_delay)).await
-            };
-            let fragment = tokio::select! {
-                biased;
-                fragment = source.packets.read_fragment() => fragment,
-                replacement = replacement => {
-                    self.source = Some(replacement?);
-                    continue;
-                }
-            };
-            source.silence_timeout = SILENCE_TIMEOUT;
-            match fragment {
-                Ok(None) => {}
-                Ok(Some((mut interval, bytes))) if interval.after_lsn <= position.0 => {
-                    count_bytes(&nodes.subscription_bytes, &bytes);
-                    nodes.observation.observe_leader(interval.leader_id);
-                    // A heartbeat does not show that its position is committed.
-                    let is_heartbeat = interval.after_lsn == interval.through_lsn;
-                    let end_lsn = Lsn(if is_heartbeat { 0 } else { interval.through_lsn });
-                    nodes.observe_lineage(interval.lineage.take()).await?;
-                    nodes.observation.observe_lsn(end_lsn);
-                    if end_lsn > position {
-                        // The lineage must describe these records and the position that they continue.
-                        nodes.fetch_epoch_id(position.max(Lsn(1))).await?;
-                        // The stream of a shard has no early heartbeat.
-                        if shard.is_none() {
-                            source.silence_timeout = BUSY_SILENCE_TIMEOUT;
-                        }
-                        self.position = end_lsn;
-                        return Ok((position, interval, bytes));
-                    }
-                }
-                Err(error @ Error::Invalid(_)) => return Err(error),
-                Ok(Some(_)) | Err(_) => {
-                    self.source =
-                        Some(find_source(nodes, next_index, shard, position, hedge_delay).await?);
-                }
-            }
-        }
+        };
+        let mut packets = nodes.create_reader(response)?;
+        let (heartbeat, _): (LogInterval, Bytes) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
+        nodes.observation.observe_leader(heartbeat.leader_id);
+        nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
+        let reader =
+            NodeReader { sources: self.clone(), packets, lineage: heartbeat.lineage, position };
+        let stream = stream::try_unfold(Box::new(reader), |mut reader| async move {
+            Ok(Some((reader.read_progress().await?, reader)))
+        });
+        Ok(((), stream.boxed()))
     }
 
-    /// Keeps subscribers spread after failures. It never waits for the preferred node.
-    async fn return_to_preferred_node(&mut self) {
-        let preferred_index = self.nodes.get_preferred_index();
-        if let Some(task) = self.rebalance.take_if(|task| task.is_finished()) {
-            if let Ok(Some(source)) = task.await {
-                self.source = Some(source);
+    /// What a status has shown is due. So is anything at all, after records with no heartbeat.
+    async fn wait_for_due_lsn(&self) -> Lsn {
+        let (seen_lsn, busy_lsn) =
+            (self.nodes.observation.get_seen_lsn(), self.busy_lsn.load(Ordering::Relaxed));
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        // The stream of a shard has no early heartbeat.
+        let is_silent = self.shard.is_none()
+            && busy_lsn > 0
+            && busy_lsn == self.busy_lsn.load(Ordering::Relaxed);
+        if is_silent { seen_lsn.max(Lsn(busy_lsn + 1)) } else { seen_lsn }
+    }
+
+    fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize> {
+        self.nodes.set_preferences(endpoints);
+        let is_candidate = |index: &usize| {
+            !self.nodes.observation.is_leader(*index)
+                || lag >= endpoints.get_silence_timeout(*index)
+        };
+        (0..self.nodes.get_count()).filter(is_candidate).collect()
+    }
+
+    fn is_final(&self, _index: usize, error: &Error) -> bool {
+        ErrorClass::from(error) != ErrorClass::Transient
+    }
+}
+
+struct NodeReader {
+    sources: LogNodes,
+    packets: PacketReader<LogInterval>,
+    /// The lineage in the first packet, until it is recorded.
+    lineage: Option<LogLineage>,
+    position: Lsn,
+}
+
+impl NodeReader {
+    async fn read_progress(&mut self) -> Result<Progress<Packet<LogInterval>>> {
+        let (nodes, position) = (&*self.sources.nodes, self.position);
+        nodes.observe_lineage(self.lineage.take()).await?;
+        let (mut interval, bytes) = match self.packets.read_fragment().await {
+            Ok(Some(packet)) => packet,
+            Ok(None) => {
+                return Ok((Lsn(position.0 + self.packets.count_partial_bytes() as u64), None));
             }
-        } else if self.source.as_ref().is_some_and(|source| source.index != preferred_index)
-            && Instant::now() >= self.rebalance_at
-        {
-            self.rebalance_at = Instant::now() + REBALANCE_INTERVAL;
-            let (nodes, shard, position) = (self.nodes.clone(), self.shard, self.position);
-            self.rebalance = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-                let source = open_source(&nodes, preferred_index, shard, position);
-                timeout(SILENCE_TIMEOUT, source).await.ok()?.ok()
-            })));
+            Err(error @ Error::Invalid(_)) => return Err(error),
+            Err(error) => return Err(describe_lost_stream(error)),
+        };
+        let LogInterval { after_lsn, through_lsn, .. } = interval;
+        if after_lsn > position.0 {
+            return Err(Error::Corrupt(format!(
+                "after_lsn={after_lsn} does not continue lsn={position}"
+            )));
         }
+        count_bytes(&nodes.subscription_bytes, &bytes);
+        nodes.observation.observe_leader(interval.leader_id);
+        // A heartbeat does not show that its position is committed.
+        let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
+        self.sources.busy_lsn.store(end_lsn.0, Ordering::Relaxed);
+        nodes.observe_lineage(interval.lineage.take()).await?;
+        nodes.observation.observe_lsn(end_lsn);
+        if end_lsn <= position {
+            return Ok((position, None));
+        }
+        // The lineage must describe these records and the position that they continue.
+        nodes.fetch_epoch_id(position.max(Lsn(1))).await?;
+        self.position = end_lsn;
+        Ok((end_lsn, Some((interval, bytes))))
     }
 }

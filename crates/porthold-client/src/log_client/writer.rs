@@ -10,6 +10,7 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
+use porthold_routing::{ATTEMPT_TIMEOUT, ErrorClass};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -17,7 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::LogClient;
 use super::leader_route::{Route, RouteMonitor, reach_leader};
-use super::nodes::{ATTEMPT_TIMEOUT, Nodes, SILENCE_TIMEOUT, is_permanent};
+use super::nodes::Nodes;
 use super::observation::Observation;
 use porthold_net::{Delay, TrafficClass};
 use porthold_protocol::log_codec::{Packet, PacketReader, split_packets};
@@ -32,6 +33,8 @@ const FULL_GROUP_BYTES: u64 = 256 << 10;
 const MAX_GROUP_DELAY: Duration = Duration::from_millis(1);
 /// Long enough to find a new leader. A close that the log misses leaves the writer silent.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Leaves time to reach the leader by another route, before it reports the writer as inactive.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A batch, split at record boundaries into parts that each fit one packet.
@@ -242,6 +245,7 @@ struct Connection {
     packets: mpsc::Sender<Packet<LogWrite>>,
     acknowledgements: PacketReader<LogAcknowledgement>,
     route: RouteMonitor,
+    silence_timeout: Duration,
 }
 
 /// Presents `claim` to every node. Only the leader answers, once the epoch record is durable.
@@ -249,21 +253,32 @@ async fn connect_to_leader(
     nodes: &Arc<Nodes>,
     claim: &LogWriterClaim,
 ) -> Result<(Connection, LogAcknowledgement)> {
-    let attempt = |index, route: Route| async move {
+    let attempt = |route: Route| async move {
         let (packets, receiver) = mpsc::channel(4);
         let observation = Some(nodes.observation.encode());
         let header = LogWrite { claim: Some(claim.clone()), observation, ..LogWrite::default() };
         packets.try_send((header, Bytes::new())).expect("the channel is new");
         let fragments = route.create_request(split_packets(nodes.database.clone(), receiver));
-        let mut acknowledgements = nodes
-            .create_reader(nodes.connect_as(TrafficClass::Urgent, index)?.write(fragments).await)?;
+        let mut acknowledgements = nodes.create_reader(
+            nodes.connect_as(TrafficClass::Urgent, route.node_index)?.write(fragments).await,
+        )?;
         let (first, _) = acknowledgements.read_packet(ATTEMPT_TIMEOUT).await?;
-        Ok((packets, acknowledgements, first))
+        Ok((packets, acknowledgements, first, route.start_monitor(nodes)))
     };
-    let ((packets, acknowledgements, first), route) = reach_leader(nodes, attempt).await?;
+    let (index, (packets, acknowledgements, first, route)) =
+        reach_leader(nodes, None, attempt).await?;
+    let silence_timeout = nodes.leader_routes.lock_endpoints().get_silence_timeout(index);
     let LogAcknowledgement { lineage, .. } = &first;
     nodes.observe_lineage(lineage.clone()).await?;
-    Ok((Connection { packets, acknowledgements, route }, first))
+    Ok((
+        Connection {
+            packets,
+            acknowledgements,
+            route,
+            silence_timeout: silence_timeout.min(MAX_SILENCE_TIMEOUT),
+        },
+        first,
+    ))
 }
 
 /// Tells the log that the writer has closed, which the end of a stream does not prove.
@@ -275,9 +290,11 @@ async fn report_close(
 ) {
     loop {
         let packet = (LogWrite { is_closing: true, ..LogWrite::default() }, Bytes::new());
-        if let Ok(Ok(())) = timeout(SILENCE_TIMEOUT, connection.packets.send(packet)).await {
+        if let Ok(Ok(())) =
+            timeout(connection.silence_timeout, connection.packets.send(packet)).await
+        {
             while let Ok((reply, _)) =
-                connection.acknowledgements.read_packet(SILENCE_TIMEOUT).await
+                connection.acknowledgements.read_packet(connection.silence_timeout).await
             {
                 if reply.is_closed {
                     return;
@@ -312,7 +329,7 @@ impl Pipeline {
     ) {
         let error = loop {
             let Err(error) = self.exchange_packets(connection).await else { return };
-            if is_permanent(&error) {
+            if matches!(ErrorClass::from(&error), ErrorClass::Rejected | ErrorClass::Final) {
                 break error;
             }
             tracing::info!(%error, "the log writer is reconnecting");
@@ -356,7 +373,7 @@ impl Pipeline {
                 Some(_) => sent_at + MAX_GROUP_DELAY,
             };
             let is_due = send_at <= Instant::now();
-            let silent_at = received_at + SILENCE_TIMEOUT;
+            let silent_at = received_at + connection.silence_timeout;
             timer.as_mut().reset(if is_due { silent_at } else { send_at.min(silent_at) });
             tokio::select! {
                 biased;

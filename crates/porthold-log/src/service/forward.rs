@@ -1,15 +1,19 @@
-//! Carries the status and write streams of a client that reaches this follower but not the leader.
+//! Carries the status and write streams of a client that reaches this follower but not the leader,
+//! and the reports of a page node that does not reach every node.
 //!
 //! The follower only copies messages, so each answer is the leader's own, to a request that was
 //! sent after the client's (invariant 9).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use porthold_core::{Error, Result};
 use porthold_net::{Channel, TrafficClass, require_write_access};
 use porthold_protocol::log_codec::FORWARD_HEADER;
 use porthold_protocol::wire::log_client::LogClient as Stub;
-use porthold_protocol::wire::{LogFragment, decode_status};
+use porthold_protocol::wire::{LogDurableReport, LogFragment, decode_status};
 use tokio_stream::StreamExt;
 use tokio_stream::adapters::MapWhile;
 use tonic::{Request, Response, Status, Streaming};
@@ -22,6 +26,9 @@ const READ_ONLY_HEADER: &str = "porthold-read-only";
 
 /// Marks every forwarded call.
 const FORWARDED_HEADER: &str = "porthold-forwarded";
+
+/// The next report follows within 250 ms.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A client's messages, up to its first error.
 type Messages<T> = MapWhile<Streaming<T>, fn(Result<T, Status>) -> Option<T>>;
@@ -77,4 +84,24 @@ where
             _ = views.wait_for(|view| view.leader_id != leader_id) => Err(describe_change()),
         }
     })
+}
+
+/// The connections on which reports are repeated, by Raft id.
+#[derive(Default)]
+pub(super) struct ReportForwarder(Mutex<BTreeMap<u64, Result<Channel>>>);
+
+impl ReportForwarder {
+    /// Repeats `report` in the background, for one hop, to the nodes that its sender cannot reach.
+    pub fn forward_report(&self, shared: &Shared, mut report: LogDurableReport) {
+        let ids = std::mem::take(&mut report.unreachable_ids);
+        for (id, peer) in shared.peers.iter().filter(|(id, _)| ids.contains(id)) {
+            let connect = || shared.transport.connect(&peer.address);
+            let Ok(channel) = self.0.lock().entry(*id).or_insert_with(connect).clone() else {
+                continue;
+            };
+            let report = report.clone();
+            let call = async move { Stub::new(channel).report_durable_lsn(report).await };
+            tokio::spawn(tokio::time::timeout(REPORT_TIMEOUT, call));
+        }
+    }
 }

@@ -46,11 +46,16 @@ struct LogService {
     shared: Arc<Shared>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
+    report_forwarder: forward::ReportForwarder,
 }
 
 pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
-    let service =
-        LogService { shared: shared.clone(), presence: Arc::default(), shards: Arc::default() };
+    let service = LogService {
+        shared: shared.clone(),
+        presence: Arc::default(),
+        shards: Arc::default(),
+        report_forwarder: Default::default(),
+    };
     Routes::new(LogServer::new(service))
         .add_service(LogPeerServer::new(peer::PeerService(shared.clone())))
 }
@@ -206,13 +211,15 @@ impl Log for LogService {
         request: Request<LogDurableReport>,
     ) -> Result<Response<LogEmpty>, Status> {
         require_write_access(&request)?;
-        let LogDurableReport { database, node, durable_lsn, is_serving, observation } =
-            request.into_inner();
+        let report = request.into_inner();
+        let LogDurableReport { database, node, durable_lsn, is_serving, observation, .. } =
+            report.clone();
         check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
         let page_node = self.shared.cluster.list_nodes(Role::Page).find(|other| other.name == node);
         let Some(shard) = page_node.and_then(|page_node| page_node.shard) else {
             return Err(encode_status(Error::Invalid(format!("{node:?} is not a page node"))));
         };
+        self.report_forwarder.forward_report(&self.shared, report);
         if is_serving {
             self.shards.record_serving_copy(shard);
         }

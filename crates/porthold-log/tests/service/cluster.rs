@@ -37,7 +37,13 @@ type Cuts = BTreeSet<(usize, usize)>;
 pub struct ClientLink {
     /// Added to each read, in both directions.
     pub delay_ms: AtomicU64,
+    /// The one-way latency to each node. Unlike `delay_ms`, it does not limit the rate.
+    pub node_delay_ms: [AtomicU64; NODE_COUNT],
+    /// Limits the rate of each connection to one node.
+    pub nanoseconds_per_byte: [AtomicU64; NODE_COUNT],
     pub connection_count: AtomicU64,
+    /// The bytes carried to and from each node.
+    pub byte_counts: [AtomicU64; NODE_COUNT],
 }
 
 pub fn create_deadline() -> Deadline {
@@ -98,14 +104,37 @@ async fn forward_bytes(
     pair: (usize, usize),
     link: &ClientLink,
 ) -> Option<()> {
-    let mut buffer = vec![0; 64 << 10];
-    loop {
-        let length = input.read(&mut buffer).await.unwrap_or(0);
-        if let delay_ms @ 1.. = link.delay_ms.load(Ordering::Relaxed) {
-            sleep(Duration::from_millis(delay_ms)).await;
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(64);
+    let read_chunks = async {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let length = input.read(&mut buffer).await.unwrap_or(0);
+            let [delay_ms, node_delay_ms, nanoseconds_per_byte] =
+                [&link.delay_ms, &link.node_delay_ms[pair.1], &link.nanoseconds_per_byte[pair.1]]
+                    .map(|value| value.load(Ordering::Relaxed));
+            let delay = Duration::from_millis(delay_ms)
+                + Duration::from_nanos(nanoseconds_per_byte * length as u64);
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let due_at = Instant::now() + Duration::from_millis(node_delay_ms);
+            sender.send((due_at, buffer[..length].to_vec())).await.ok()?;
         }
-        cuts.wait_for(|cuts| !cuts.contains(&pair)).await.ok()?;
-        output.write_all(buffer.get(..length).filter(|bytes| !bytes.is_empty())?).await.ok()?;
+    };
+    let write_chunks = async {
+        loop {
+            let (due_at, chunk): (Instant, Vec<u8>) = receiver.recv().await?;
+            if due_at > Instant::now() {
+                tokio::time::sleep_until(due_at).await;
+            }
+            cuts.wait_for(|cuts| !cuts.contains(&pair)).await.ok()?;
+            link.byte_counts[pair.1].fetch_add(chunk.len() as u64, Ordering::Relaxed);
+            output.write_all(Some(&chunk).filter(|chunk| !chunk.is_empty())?).await.ok()?;
+        }
+    };
+    tokio::select! {
+        outcome = read_chunks => outcome,
+        outcome = write_chunks => outcome,
     }
 }
 

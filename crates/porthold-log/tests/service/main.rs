@@ -17,5 +17,6 @@ mod refusals;
 mod restores;
 mod result_cache;
 mod shard_streams;
+mod slow_links;
 mod truncation;
 mod writing;

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_client::LogClient;
-use porthold_core::{Error, LogIndex, LogService, Lsn, PageId, Retention};
+use porthold_core::{Error, LogIndex, LogService, Lsn, PageId, Retention, Shard};
 use porthold_protocol::AdminCommand;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::cluster::{NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline, wait_until};
+use crate::cluster::{
+    CLIENT, NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline, wait_until,
+};
 use crate::history::{History, read_commit_ids};
 use crate::page_index::create_request;
 
@@ -68,6 +70,34 @@ async fn truncates_only_below_what_every_page_node_has_reported() {
     write_segments(&mut history).await;
     report_both(&log, history.get_end_lsn());
     wait_until("the files are removed", || cluster.list_files(0, "segment").len() <= 2).await;
+}
+
+#[tokio::test]
+async fn node_truncates_although_a_page_node_is_cut_off_from_it() {
+    let (cluster, _log, mut history) = start_with_retention(Duration::ZERO).await;
+    write_segments(&mut history).await;
+    let [leader, follower, _] = cluster.list_roles().await;
+    [leader, follower].into_iter().for_each(|index| cluster.cut_link(CLIENT, index));
+    let log = cluster.connect("page-0");
+    report_both(&log, history.get_end_lsn());
+    for index in [leader, follower] {
+        wait_for_truncation(&cluster, index, Lsn(0)).await;
+    }
+}
+
+/// `TooOld` is what makes a page node copy its shard from a peer.
+#[tokio::test]
+async fn wiped_page_node_learns_of_truncation_from_a_single_follower() {
+    let (cluster, log, mut history) = start_with_retention(Duration::ZERO).await;
+    write_segments(&mut history).await;
+    report_both(&log, history.get_end_lsn());
+    let [unreachable @ .., follower] = cluster.list_roles().await;
+    wait_for_truncation(&cluster, follower, Lsn(0)).await;
+    unreachable.into_iter().for_each(|index| cluster.cut_link(CLIENT, index));
+    let log = cluster.connect("page-0");
+    let mut batches = log.subscribe_shard(Lsn(0), Shard { index: 0, count: 1 });
+    let batch = timeout_at(create_deadline(), batches.next()).await.unwrap().unwrap();
+    assert!(matches!(batch, Err(Error::TooOld { .. })));
 }
 
 #[tokio::test]

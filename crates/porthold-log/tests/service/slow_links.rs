@@ -1,0 +1,151 @@
+//! Clients leave one slow node, and open few connections if every node is slow.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use porthold_client::LogClient;
+use porthold_core::{CommitId, Deadline, LogBatch, LogService, Lsn, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline};
+use crate::history::History;
+
+/// A cluster, its writer, and one other client.
+struct Fixture {
+    cluster: TestCluster,
+    history: History,
+    log: LogClient,
+    batches: BoxStream<'static, Result<LogBatch>>,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let cluster = TestCluster::start_with_stable_leader().await;
+        let history = History::open(&cluster.connect("primary")).await;
+        let log = cluster.connect("replica-0");
+        let batches = log.subscribe(log.read_status(create_deadline()).await.unwrap().end_lsn);
+        Self { cluster, history, log, batches }
+    }
+
+    /// Writes `commit_count` commits, and waits for them as a `LATEST` read does.
+    async fn read_latest(&mut self, commit_count: usize) {
+        let position = self.history.get_end_lsn();
+        self.history.write_commits(commit_count).await;
+        self.log.read_status(create_deadline()).await.unwrap();
+        self.history.check_stream(&mut self.batches, position).await;
+    }
+
+    /// Reads until exactly one node has a subscriber, and that node is not `excluded_index`.
+    async fn wait_for_source(&mut self, excluded_index: usize, commit_count: usize) -> usize {
+        let deadline = create_deadline();
+        loop {
+            self.read_latest(commit_count).await;
+            let is_source = |index: &usize| self.cluster.get_metric(*index, "log_subscribers") > 0;
+            match Vec::from_iter((0..NODE_COUNT).filter(is_source))[..] {
+                [index] if index != excluded_index => return index,
+                _ => assert!(Instant::now() < deadline, "still on index={excluded_index}"),
+            }
+        }
+    }
+
+    async fn search_id(&self, deadline: Deadline) -> Result<()> {
+        let search = self.log.find_commit_id(CommitId([7; 16]), Lsn(17), deadline).await?;
+        assert_eq!(search.entry, None);
+        Ok(())
+    }
+
+    /// Returns the indexes of the nodes that exchange bytes with a client during five searches.
+    async fn list_searched_followers(&self) -> Vec<usize> {
+        let [_, followers @ ..] = self.cluster.list_roles().await;
+        let byte_counts = &self.cluster.client_link.byte_counts;
+        byte_counts.iter().for_each(|count| count.store(0, Relaxed));
+        for _ in 0..5 {
+            self.search_id(create_deadline()).await.unwrap();
+        }
+        followers.into_iter().filter(|index| byte_counts[*index].load(Relaxed) > 0).collect()
+    }
+
+    fn count_connections(&self) -> u64 {
+        self.cluster.client_link.connection_count.load(Relaxed)
+    }
+}
+
+#[tokio::test]
+async fn subscription_leaves_a_follower_that_sends_2_megabytes_a_second() {
+    let mut fixture = Fixture::start().await;
+    let source = fixture.wait_for_source(fixture.cluster.find_leader().await, 1).await;
+    fixture.cluster.client_link.nanoseconds_per_byte[source].store(500, Relaxed);
+    // A backlog, so that the follower is never silent.
+    let position = fixture.history.get_end_lsn();
+    fixture.history.write_commits(40_000).await;
+    fixture.log.read_status(create_deadline()).await.unwrap();
+    let link = fixture.cluster.client_link.clone();
+    fixture.history.check_stream(&mut fixture.batches, position).await;
+    let (slow_bytes, log_bytes) =
+        (link.byte_counts[source].load(Relaxed), fixture.history.get_end_lsn().0);
+    assert!(slow_bytes < log_bytes * 3 / 4, "slow_bytes={slow_bytes} of log_bytes={log_bytes}");
+}
+
+#[tokio::test]
+async fn subscription_leaves_a_follower_that_is_100_ms_away() {
+    let mut fixture = Fixture::start().await;
+    let source = fixture.wait_for_source(fixture.cluster.find_leader().await, 1).await;
+    fixture.cluster.client_link.node_delay_ms[source].store(100, Relaxed);
+    fixture.wait_for_source(source, 1).await;
+}
+
+#[tokio::test]
+async fn id_searches_leave_a_follower_that_is_100_ms_away() {
+    let (fixture, deadline) = (Fixture::start().await, create_deadline());
+    let source = loop {
+        match fixture.list_searched_followers().await[..] {
+            [index] => break index,
+            _ => assert!(Instant::now() < deadline, "no single follower serves the searches"),
+        }
+    };
+    fixture.cluster.client_link.node_delay_ms[source].store(100, Relaxed);
+    while fixture.list_searched_followers().await.contains(&source) {
+        assert!(Instant::now() < deadline, "still on index={source}");
+    }
+}
+
+/// Invariant 14: each new connection would send its handshakes through the same queue.
+#[tokio::test]
+async fn id_searches_keep_their_connection_on_a_slow_link() {
+    const SEARCH_COUNT: u64 = 10;
+    let fixture = Fixture::start().await;
+    fixture.history.writer.close().await;
+    fixture.cluster.client_link.delay_ms.store(200, Relaxed);
+    // The caller gives up before the connection is established.
+    fixture.search_id(Instant::now() + Duration::from_millis(250)).await.unwrap_err();
+    fixture.search_id(create_deadline()).await.unwrap();
+    let earlier_count = fixture.count_connections();
+    for _ in 0..SEARCH_COUNT {
+        fixture.search_id(create_deadline()).await.unwrap();
+    }
+    let connection_count = fixture.count_connections() - earlier_count;
+    assert!(connection_count < SEARCH_COUNT, "connection_count={connection_count}");
+}
+
+#[tokio::test]
+async fn stalls_of_every_link_fail_no_call() {
+    let mut fixture = Fixture::start().await;
+    for stall_ms in [100, 300, 700] {
+        fixture.read_latest(10).await;
+        let position = fixture.history.get_end_lsn();
+        (0..NODE_COUNT).for_each(|index| fixture.cluster.cut_link(CLIENT, index));
+        let append = fixture.history.send_commits(10);
+        let (append, status, search, ()) = tokio::join!(
+            append,
+            fixture.log.read_status(create_deadline()),
+            fixture.search_id(create_deadline()),
+            async {
+                sleep(Duration::from_millis(stall_ms)).await;
+                fixture.cluster.heal_links();
+            }
+        );
+        assert_eq!((append, status.map(drop), search), (Ok(()), Ok(()), Ok(())));
+        fixture.history.check_stream(&mut fixture.batches, position).await;
+    }
+}

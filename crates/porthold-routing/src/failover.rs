@@ -1,0 +1,153 @@
+//! Runs a call that has its own connection, such as a gRPC call, on the endpoints of a set.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::{Mutex, MutexGuard};
+use porthold_core::{Error, Result};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::endpoints::MAX_SILENCE_TIMEOUT;
+use crate::{EndpointSet, ErrorClass};
+
+/// The limit of one attempt, after which it is repeated on a new connection.
+pub const ATTEMPT_TIMEOUT: Duration = MAX_SILENCE_TIMEOUT;
+
+/// Endpoints, each with the time from the start of a call at which it is asked. Ascending by time.
+pub type AttemptPlan = Vec<(usize, Duration)>;
+
+/// An [`EndpointSet`] that the tasks of one client share.
+#[derive(Debug)]
+pub struct Failover {
+    endpoints: Mutex<EndpointSet>,
+    rejection_quorum: usize,
+}
+
+impl Failover {
+    /// Wraps `endpoints`. A call fails once `rejection_quorum` of them have rejected it.
+    pub fn new(endpoints: EndpointSet, rejection_quorum: usize) -> Self {
+        Self { endpoints: Mutex::new(endpoints), rejection_quorum }
+    }
+
+    /// Locks the endpoints. Do not hold the guard across an `await`.
+    pub fn lock_endpoints(&self) -> MutexGuard<'_, EndpointSet> {
+        self.endpoints.lock()
+    }
+
+    /// Runs `attempt` after the backoff of endpoint `index`, and records its outcome.
+    ///
+    /// # Errors
+    ///
+    /// That of `attempt`, or [`Error::Unavailable`] after [`ATTEMPT_TIMEOUT`].
+    pub async fn run_attempt<T>(
+        &self,
+        index: usize,
+        attempt: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let backoff = self.lock_endpoints().get_reconnect_delay(index, Instant::now());
+        if !backoff.is_zero() {
+            sleep(backoff).await;
+        }
+        let result = timeout(ATTEMPT_TIMEOUT, attempt).await;
+        let result = result.unwrap_or_else(|_| Err(describe_silence()));
+        match &result {
+            Ok(_) => self.lock_endpoints().record_success(index),
+            Err(error) => _ = self.lock_endpoints().record_failure(index, error, Instant::now()),
+        }
+        result
+    }
+
+    /// Runs `attempt` on the endpoints of `plan`, and returns the first success with its index.
+    /// The plan advances early while every endpoint so far has failed. Those are retried.
+    ///
+    /// # Errors
+    ///
+    /// A [final](ErrorClass::Final) error, or a quorum's rejection. [`Error::TooOld`] needs no quorum
+    /// once every other endpoint has failed too, since it never comes from a wrong configuration.
+    pub async fn race_plan<T, Attempt: Future<Output = Result<T>>>(
+        &self,
+        plan: &[(usize, Duration)],
+        attempt: impl Fn(usize) -> Attempt,
+    ) -> Result<(usize, T)> {
+        let attempt = &attempt;
+        let start_attempt = |index, is_first: bool| async move {
+            (index, is_first, self.run_attempt(index, attempt(index)).await)
+        };
+        let (mut attempts, mut rejections) = (FuturesUnordered::new(), Vec::new());
+        let (mut started_count, mut failed_count, mut next_at) = (0, 0, Instant::now());
+        loop {
+            while let Some(&(index, offset)) = plan.get(started_count)
+                && (failed_count == started_count || next_at <= Instant::now())
+            {
+                attempts.push(start_attempt(index, true));
+                started_count += 1;
+                let next_offset = plan.get(started_count).map_or(offset, |next| next.1);
+                next_at = Instant::now() + next_offset.saturating_sub(offset);
+            }
+            let (index, is_first, result) = tokio::select! {
+                biased;
+                outcome = attempts.next() => outcome.expect("the plan is not empty"),
+                () = sleep_until(next_at), if started_count < plan.len() => continue,
+            };
+            let error = match result {
+                Ok(value) => return Ok((index, value)),
+                Err(error) => error,
+            };
+            failed_count += usize::from(is_first);
+            match ErrorClass::from(&error) {
+                ErrorClass::Transient | ErrorClass::Overloaded => {
+                    attempts.push(start_attempt(index, false));
+                }
+                ErrorClass::Rejected
+                    if rejections.len() + 1 < self.rejection_quorum.min(plan.len()) =>
+                {
+                    rejections.push(error);
+                }
+                ErrorClass::Rejected | ErrorClass::Final => return Err(error),
+            }
+            if failed_count == plan.len()
+                && let Some(error) = rejections.iter().find(|it| matches!(it, Error::TooOld { .. }))
+            {
+                return Err(error.clone());
+            }
+        }
+    }
+
+    /// As [`Self::race_plan`], on `indexes` in order. The nth alternative is asked after n² times
+    /// `hedge_delay`, or its [switch delay](EndpointSet::get_switch_delay) if that is longer. So
+    /// alternatives that were no faster are left alone for a while (invariant 14).
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::race_plan`].
+    pub async fn race_endpoints<T, Attempt: Future<Output = Result<T>>>(
+        &self,
+        indexes: Vec<usize>,
+        hedge_delay: Duration,
+        attempt: impl Fn(usize) -> Attempt,
+    ) -> Result<(usize, T)> {
+        let (started_at, mut offset) = (Instant::now(), Duration::ZERO);
+        let plan = AttemptPlan::from_iter(indexes.into_iter().zip(0..).map(|(index, rank)| {
+            if rank > 0 {
+                let switch_delay = self.lock_endpoints().get_switch_delay(index, started_at);
+                offset =
+                    offset.max(hedge_delay * rank * rank).max(switch_delay).min(ATTEMPT_TIMEOUT);
+            }
+            (index, offset)
+        }));
+        let (winner, value) = self.race_plan(&plan, attempt).await?;
+        let (now, elapsed) = (Instant::now(), started_at.elapsed());
+        for (index, _) in plan.into_iter().filter(|it| it.0 != winner && it.1 < elapsed) {
+            let mut endpoints = self.lock_endpoints();
+            if endpoints.get_failure(index).is_none() {
+                endpoints.set_latency(index, elapsed, now);
+            }
+        }
+        Ok((winner, value))
+    }
+}
+
+pub(crate) fn describe_silence() -> Error {
+    Error::Unavailable(format!("no reply in {ATTEMPT_TIMEOUT:?}"))
+}

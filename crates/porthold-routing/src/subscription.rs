@@ -1,0 +1,316 @@
+//! A subscription to the log that moves between equivalent sources without a gap or a repeat.
+//!
+//! A source is overdue if it lacks what the log had one check ago. That never ends it, since the
+//! cause may be the log, or the subscriber's own link. It starts a trial: an alternative is read
+//! beside it for a few checks, and replaces it only by being faster. A preferred source returns by
+//! the same trial, unless it is slower. See `journal/stream-failover.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use porthold_core::{Error, Lsn, Result};
+use tokio::time::{Instant, timeout};
+
+use crate::failover::describe_silence;
+use crate::{ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Failover, Liveness};
+
+/// With no source, the time that the first candidate has before the second is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// The checks in a trial.
+const TRIAL_CHECK_COUNT: u32 = 3;
+/// Stretches the backoff of a failed endpoint, to about a second, while there is another source.
+const TRIAL_BACKOFF_FACTOR: u32 = 5;
+
+/// How far a source's bytes reach, even inside a record, and the whole batch that ends there, if
+/// one does. A source's batches have no gaps.
+pub type Progress<Batch> = (Lsn, Option<Batch>);
+/// Everything that arrives from one source, heartbeats included.
+pub type ProgressStream<Batch> = BoxStream<'static, Result<Progress<Batch>>>;
+
+/// The endpoints that a [`Subscription`] chooses among.
+pub trait Sources: Send + Sync + 'static {
+    /// What the subscription returns.
+    type Batch: Send;
+    /// What [`Self::select_source`] receives of an open source.
+    type Handle: Send;
+    /// Whether a source sends something every 100 ms, so that its silence is a failure.
+    const HAS_HEARTBEATS: bool;
+
+    /// Subscribes on endpoint `index`. The first batch starts at or below `position`.
+    fn open_source(
+        &self,
+        index: usize,
+        position: Lsn,
+    ) -> impl Future<Output = Result<(Self::Handle, ProgressStream<Self::Batch>)>> + Send;
+
+    /// Waits until the next check, and returns an LSN that should have arrived by then.
+    fn wait_for_due_lsn(&self) -> impl Future<Output = Lsn> + Send;
+
+    /// Sets the preferences, and returns the endpoints that may replace a source that has been
+    /// overdue for `lag`. With no source, `lag` is [`Duration::MAX`], and there must be one.
+    fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize>;
+
+    /// Returns whether `error`, from the stream of endpoint `index`, ends the subscription.
+    fn is_final(&self, index: usize, error: &Error) -> bool;
+
+    /// Reports each change of the source.
+    fn select_source(&self, _source: Option<&Self::Handle>) {}
+}
+
+struct Source<S: Sources> {
+    index: usize,
+    handle: S::Handle,
+    stream: ProgressStream<S::Batch>,
+    start_lsn: Lsn,
+    received_lsn: Lsn,
+    check_count: u32,
+}
+
+impl<S: Sources> Source<S> {
+    async fn open(sources: &S, index: usize, start_lsn: Lsn) -> Result<Self> {
+        let (handle, stream) = sources.open_source(index, start_lsn).await?;
+        Ok(Self { index, handle, stream, start_lsn, received_lsn: start_lsn, check_count: 0 })
+    }
+
+    /// Cancel safe.
+    async fn read_progress(&mut self) -> (usize, Result<Progress<S::Batch>>) {
+        let describe_end = || Err(Error::Unavailable("the subscription ended".into()));
+        let progress = self.stream.next().await.unwrap_or_else(describe_end);
+        (self.index, progress.inspect(|(lsn, _)| self.received_lsn = *lsn))
+    }
+}
+
+/// Reads the log from the best of its [`Sources`]. It advances only while it is polled.
+pub struct Subscription<S: Sources> {
+    sources: Arc<S>,
+    failover: Arc<Failover>,
+    position: Lsn,
+    current: Option<Source<S>>,
+    /// The source on trial.
+    alternative: Option<Source<S>>,
+    openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
+    /// For each endpoint, the earliest start of its next trial. `None` while it is being opened.
+    trial_times: Vec<Option<Instant>>,
+    due_lsns: BoxStream<'static, Lsn>,
+    due_lsn: Lsn,
+    /// The last check at which the source was not overdue, and the number of checks since.
+    timely_at: Instant,
+    overdue_count: u32,
+    /// The greatest lag since the last trial started.
+    trial_lag: Duration,
+}
+
+impl<S: Sources> Subscription<S> {
+    /// Subscribes from `position` on `sources`, whose indexes are those of `failover`.
+    pub fn new(sources: S, failover: Failover, position: Lsn) -> Self {
+        let (sources, now) = (Arc::new(sources), Instant::now());
+        let due_lsns = stream::unfold(sources.clone(), |sources| async move {
+            Some((sources.wait_for_due_lsn().await, sources))
+        });
+        let trial_times = vec![Some(now); failover.lock_endpoints().get_count()];
+        Self {
+            sources,
+            failover: Arc::new(failover),
+            position,
+            current: None,
+            alternative: None,
+            openings: FuturesUnordered::new(),
+            trial_times,
+            due_lsns: due_lsns.boxed(),
+            due_lsn: Lsn(0),
+            timely_at: now,
+            overdue_count: 0,
+            trial_lag: Duration::ZERO,
+        }
+    }
+
+    /// Returns the end of the previous batch, and a batch that continues it. The caller skips what
+    /// the batch has below that LSN.
+    ///
+    /// # Errors
+    ///
+    /// As [`Failover::race_plan`], or an error that [`Sources::is_final`] accepts.
+    pub async fn read_batch(&mut self) -> Result<(Lsn, S::Batch)> {
+        loop {
+            let Some(current) = &mut self.current else {
+                Box::pin(self.find_source()).await?;
+                continue;
+            };
+            let alternative =
+                OptionFuture::from(self.alternative.as_mut().map(Source::read_progress));
+            // Records go first, so a check counts only against a source that has nothing to read.
+            let (index, progress) = tokio::select! {
+                biased;
+                progress = current.read_progress() => progress,
+                Some(progress) = alternative => progress,
+                Some((index, source)) = self.openings.next() => {
+                    self.finish_opening(index, source)?;
+                    continue;
+                }
+                Some(due_lsn) = self.due_lsns.next() => {
+                    self.check_sources(due_lsn);
+                    continue;
+                }
+            };
+            match progress {
+                Ok((lsn, batch)) => {
+                    self.failover.lock_endpoints().record_progress(index, Instant::now());
+                    if lsn >= self.due_lsn && self.is_overdue() {
+                        self.finish_trial(true);
+                    }
+                    if let Some(batch) = batch.filter(|_| lsn > self.position) {
+                        return Ok((std::mem::replace(&mut self.position, lsn), batch));
+                    }
+                }
+                Err(error) if self.sources.is_final(index, &error) => return Err(error),
+                Err(error) => self.close_source(index, &error),
+            }
+        }
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| current.received_lsn < self.due_lsn)
+    }
+
+    fn rank_candidates(&self, lag: Duration) -> Vec<usize> {
+        let (endpoints, now) = (&mut *self.failover.lock_endpoints(), Instant::now());
+        endpoints.forget_old_failures(now);
+        let candidates = self.sources.list_candidates(endpoints, lag);
+        endpoints.rank_endpoints(now).into_iter().filter(|it| candidates.contains(it)).collect()
+    }
+
+    async fn find_source(&mut self) -> Result<()> {
+        let (sources, position) = (&*self.sources, self.position);
+        let (indexes, attempt) =
+            (self.rank_candidates(Duration::MAX), |index| Source::open(sources, index, position));
+        let (_, source) = self.failover.race_endpoints(indexes, HEDGE_DELAY, attempt).await?;
+        self.set_source(Some(source));
+        Ok(())
+    }
+
+    fn set_source(&mut self, source: Option<Source<S>>) {
+        self.sources.select_source(source.as_ref().map(|source| &source.handle));
+        (self.timely_at, self.overdue_count) = (Instant::now(), 0);
+        if let Some(source) = &source {
+            self.failover.lock_endpoints().record_progress(source.index, self.timely_at);
+        }
+        (self.current, self.alternative) = (source, None);
+    }
+
+    fn close_source(&mut self, index: usize, error: &Error) {
+        let (mut endpoints, now) = (self.failover.lock_endpoints(), Instant::now());
+        endpoints.record_failure(index, error, now);
+        self.trial_times[index] =
+            Some(now + TRIAL_BACKOFF_FACTOR * endpoints.get_reconnect_delay(index, now));
+        drop(endpoints);
+        self.alternative.take_if(|source| source.index == index);
+        if self.current.as_ref().is_some_and(|source| source.index == index) {
+            self.set_source(None);
+        }
+    }
+
+    fn check_sources(&mut self, due_lsn: Lsn) {
+        let (Some(Source { index, .. }), now) = (&self.current, Instant::now()) else { return };
+        let index = *index;
+        self.due_lsn = due_lsn;
+        let liveness = self.failover.lock_endpoints().check_silence(index, S::HAS_HEARTBEATS, now);
+        self.overdue_count += 1;
+        match liveness {
+            Liveness::Lost => return self.close_source(index, &describe_silence()),
+            Liveness::Silent if self.alternative.is_some() => return self.finish_trial(true),
+            Liveness::Live if !self.is_overdue() => (self.timely_at, self.overdue_count) = (now, 0),
+            _ => {}
+        }
+        self.trial_lag = self.trial_lag.max(now - self.timely_at);
+        match self.judge_trial() {
+            Some(true) => return self.finish_trial(true),
+            Some(false) => self.finish_trial(false),
+            None => {}
+        }
+        if self.alternative.is_none() {
+            self.start_trial(index, now);
+        }
+    }
+
+    /// Opens an alternative that is preferred, or that may be much faster than `current_index`.
+    fn start_trial(&mut self, current_index: usize, now: Instant) {
+        let lag = now - self.timely_at;
+        let candidates = self.rank_candidates(lag);
+        let endpoints = self.failover.lock_endpoints();
+        let is_eligible = |&index: &usize| {
+            let is_preferred =
+                endpoints.get_preference(index) < endpoints.get_preference(current_index);
+            index != current_index
+                && self.trial_times[index].is_some_and(|time| time <= now)
+                && (is_preferred || self.overdue_count > 0)
+                && endpoints.get_switch_delay(index, now) <= lag
+        };
+        let Some(index) = candidates.into_iter().find(is_eligible) else { return };
+        (self.trial_times[index], self.trial_lag) = (None, lag);
+        let (sources, position) = (self.sources.clone(), self.position);
+        let open_source = async move {
+            let source = timeout(ATTEMPT_TIMEOUT, Source::open(&*sources, index, position)).await;
+            (index, source.unwrap_or_else(|_| Err(describe_silence())))
+        };
+        self.openings.push(open_source.boxed());
+    }
+
+    fn finish_opening(&mut self, index: usize, source: Result<Source<S>>) -> Result<()> {
+        let now = Instant::now();
+        self.trial_times[index] = Some(now);
+        match source {
+            Err(error) if ErrorClass::from(&error) == ErrorClass::Final => return Err(error),
+            // `find_source` has opened the same endpoint meanwhile.
+            _ if self.current.as_ref().is_some_and(|current| current.index == index) => {}
+            Err(error) => self.close_source(index, &error),
+            Ok(_) if self.alternative.is_some() => self.record_loss(index),
+            Ok(source) => self.alternative = Some(source),
+        }
+        Ok(())
+    }
+
+    /// At a check, returns whether the alternative has won, or `None` if no trial has ended.
+    fn judge_trial(&mut self) -> Option<bool> {
+        let (current, alternative) = (self.current.as_ref()?, self.alternative.as_mut()?);
+        alternative.check_count += 1;
+        let count_bytes =
+            |it: &Source<S>| it.received_lsn.0.saturating_sub(alternative.start_lsn.0);
+        let is_faster = |source: &Source<S>, other: &Source<S>| {
+            other.received_lsn < self.due_lsn
+                && (source.received_lsn >= self.due_lsn
+                    || count_bytes(source) / 2 > count_bytes(other))
+        };
+        if is_faster(alternative, current) {
+            return Some(true);
+        }
+        // An alternative may show no progress within a large record, so a stall extends the trial.
+        let extension = if count_bytes(current) == 0 { self.overdue_count / 4 } else { 0 };
+        let endpoints = self.failover.lock_endpoints();
+        (alternative.check_count >= TRIAL_CHECK_COUNT.max(extension)).then(|| {
+            endpoints.get_preference(alternative.index) < endpoints.get_preference(current.index)
+                && !is_faster(current, alternative)
+        })
+    }
+
+    fn finish_trial(&mut self, has_alternative_won: bool) {
+        let (Some(current), Some(alternative)) = (&self.current, self.alternative.take()) else {
+            return;
+        };
+        if !has_alternative_won {
+            return self.record_loss(alternative.index);
+        }
+        if self.overdue_count > 0 {
+            self.record_loss(current.index);
+        }
+        self.failover.lock_endpoints().record_success(alternative.index);
+        self.set_source(Some(alternative));
+    }
+
+    /// The loser is tried again once the lag has doubled, or its latency is forgotten.
+    fn record_loss(&self, index: usize) {
+        self.failover.lock_endpoints().set_latency(index, self.trial_lag, Instant::now());
+    }
+}
