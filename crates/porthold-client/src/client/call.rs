@@ -8,12 +8,13 @@ use std::time::Duration;
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::RespBuffer;
 use porthold_routing::ErrorClass;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::link::TARGET_BATCH_REQUESTS;
 use super::state::{Caller, Request, Response, Shared, State, WINDOW_PERMITS};
 
 const BYTES_PER_PERMIT: usize = 16 << 10;
+const WINDOW_FULL: Error = Error::Overloaded { retry_after_ms: 100 };
 /// The highest `TIMEOUT` that a port accepts.
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -80,12 +81,13 @@ impl Shared {
         deadline: Instant,
     ) -> Result<Reservation<'_>> {
         let role = if matches!(route, Route::Primary) { "primary" } else { "compute" };
+        let mut window_deadline = None;
         loop {
-            let change = self.route_changes.notified();
+            let (change, now) = (self.route_changes.notified(), Instant::now());
             let choice = {
                 let mut state = self.state.lock();
                 let choice = state.choose_node(route);
-                if Instant::now() >= deadline {
+                if now >= deadline {
                     return Err(match choice {
                         Some(index) => describe_no_reply(state.endpoints.get_name(index)),
                         None => state.describe_unreachable(role),
@@ -98,14 +100,18 @@ impl Shared {
             };
             let reserve = async {
                 let (node_index, window) = choice?;
-                window.acquire_many(permit_count).await.ok()?.forget();
-                Some(Reservation { shared: self, node_index, permit_count })
+                // Otherwise an overload gives every permit to a request that is about to time out.
+                let wait_end = *window_deadline.get_or_insert(now + (deadline - now) / 2);
+                let permits = timeout_at(wait_end, window.acquire_many(permit_count)).await;
+                let Ok(Ok(permits)) = permits else { return Some(Err(WINDOW_FULL)) };
+                permits.forget();
+                Some(Ok(Reservation { shared: self, node_index, permit_count }))
             };
             tokio::select! {
                 biased;
                 () = sleep_until(deadline) => {}
                 () = change => {}
-                Some(reservation) = reserve => return Ok(reservation),
+                Some(result) = reserve => return result,
             }
         }
     }

@@ -9,7 +9,7 @@ use porthold_client::{
     Client, ClientOptions, Deadline, Error, NodeAddress, PageId, Pages, Session, Slice,
 };
 use smallvec::SmallVec;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::timeout_at;
 
@@ -28,6 +28,8 @@ pub(super) struct Library {
     worker: Weak<RefCell<Worker>>,
     /// The compute index of each of the client's nodes, in ascending order.
     compute_indexes: Vec<usize>,
+    /// For each compute, this thread's part of the sessions that may have a query in flight.
+    session_permits: Vec<Semaphore>,
 }
 
 impl Library {
@@ -48,7 +50,10 @@ impl Library {
             discovers_nodes: false,
             ..ClientOptions::default()
         };
-        Self { client: Client::with_nodes(nodes, options), state, worker, compute_indexes }
+        let session_permits =
+            connection_counts[compute_count..].iter().map(|&count| Semaphore::new(count)).collect();
+        let client = Client::with_nodes(nodes, options);
+        Self { client, state, worker, compute_indexes, session_permits }
     }
 
     pub fn is_fully_connected(&self) -> bool {
@@ -77,7 +82,7 @@ impl Library {
             Target::Compute(index) => self.compute_indexes.binary_search(&index.into()).ok(),
         };
         let mut compute_index = self.compute_indexes[node_index.unwrap_or(0)];
-        let session_permits = &self.state.session_permits[compute_index];
+        let session_permits = &self.session_permits[compute_index];
         let mut query = self.client.start_query(session).prefer_node(node_index.unwrap_or(0));
         if self.state.workload.position == ReadPosition::Latest {
             query = query.at_latest();
@@ -94,7 +99,9 @@ impl Library {
             }
             permit = permit.or_else(|| session_permits.try_acquire().ok());
             if permit.is_none() {
-                let acquire = Box::pin(timeout_at(deadline, session_permits.acquire()));
+                // Otherwise an overload gives every session to a query that is about to time out.
+                let wait_deadline = deadline - self.state.workload.timeout / 2;
+                let acquire = Box::pin(timeout_at(wait_deadline, session_permits.acquire()));
                 permit = acquire.await.map_err(|_| Failure::ClientTimeout)?.ok();
             }
             query.set_deadline(deadline);

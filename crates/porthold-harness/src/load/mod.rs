@@ -26,7 +26,6 @@ use parking_lot::Mutex;
 use porthold_client::ClientStatistics;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::Credentials;
-use tokio::sync::Semaphore;
 
 pub use plan::{LoadPlan, Share};
 pub use takeover::Takeover;
@@ -62,8 +61,6 @@ pub struct LoadState {
     own_replicas: Vec<usize>,
     /// For each compute, the highest LSN at which it has answered a first step.
     compute_lsns: Vec<AtomicU64>,
-    /// For `interface = "client"`, one permit for each query that may be in flight on a compute.
-    session_permits: Vec<Semaphore>,
     /// Those of each load thread that has ended.
     client_statistics: Mutex<Vec<ClientStatistics>>,
     /// The highest LSN of an acknowledged commit.
@@ -180,7 +177,6 @@ impl Load {
             progress: Progress::default(),
             error_examples: ErrorExamples::default(),
             compute_lsns: computes.iter().map(|_| AtomicU64::new(0)).collect(),
-            session_permits: plan.session_counts.into_iter().map(Semaphore::new).collect(),
             client_statistics: Mutex::default(),
             computes,
             credentials: context.credentials.clone(),

@@ -83,8 +83,6 @@ pub struct LoadPlan {
     pub threads: Vec<ThreadPlan>,
     /// The indexes of the replicas to which this share sends queries.
     pub own_replicas: Vec<usize>,
-    /// For each compute, how many sessions of this share may have a query in flight.
-    pub session_counts: Vec<usize>,
     /// Whether the connections exceed the open-file limit of one descriptor table.
     pub needs_file_tables: bool,
 }
@@ -225,13 +223,7 @@ impl LoadPlan {
             let (seed, cpu) = (scenario.seed ^ index as u64, cpus.get(index).copied());
             ThreadPlan { source, commit_sequence, takeover: None, connection_counts, seed, cpu }
         });
-        let session_counts = query_counts.clone();
-        Ok(Self {
-            threads: threads.collect(),
-            own_replicas,
-            session_counts,
-            needs_file_tables: table_count > 1,
-        })
+        Ok(Self { threads: threads.collect(), own_replicas, needs_file_tables: table_count > 1 })
     }
 
     /// Reduces the plan of a failed share to its commits.
