@@ -57,14 +57,10 @@ impl Node {
             log: world.log.clone(),
             writer_slot: writer_slot.clone(),
         };
-        let pages = RemotePages {
-            link: page_link.clone(),
-            copies: world.page_copies.clone(),
-            batcher: Default::default(),
-        };
         let process = Process::new(context.now());
         let runtime = process.handle().clone();
         let _guard = runtime.enter();
+        let pages = RemotePages::connect(page_link.clone(), world.page_copies.clone());
         let shared_memory =
             world.shared_memory.as_ref().map(|files| files.prepare_file(context, &node_name));
         let is_compute = node_index < world.parameters.compute_count;

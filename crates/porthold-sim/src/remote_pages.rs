@@ -1,11 +1,16 @@
-//! A compute's client of the simulated page service.
+//! A compute's client of the simulated page service. It runs the policy of the real client.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
-use porthold_core::{FetchSink, Lsn, PageId, PageImage, PageRequest, PageService, Result};
-use porthold_memory::{FetchBatcher, MemoryPages};
+use porthold_core::{
+    FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Priority, Result,
+};
+use porthold_memory::MemoryPages;
+use porthold_protocol::page_reads::HEARTBEAT_INTERVAL;
+use porthold_routing::{Completion, Driver, EndpointSet, Fetch};
 
 use crate::context::trace;
 use crate::network::Link;
@@ -13,15 +18,97 @@ use crate::network::Link;
 pub(crate) const SHARD_COUNT: usize = 2;
 pub(crate) const COPY_COUNT: usize = 2;
 
-#[derive(Clone)]
 pub(crate) struct RemotePages {
-    pub link: Arc<Link>,
+    link: Arc<Link>,
     /// [`COPY_COUNT`] adjacent copies for each shard. Each lags independently.
-    pub copies: Vec<MemoryPages>,
-    pub batcher: FetchBatcher,
+    copies: Vec<MemoryPages>,
+    /// By shard.
+    drivers: Vec<Arc<Driver<Fetch>>>,
+}
+
+/// Starts the tasks that connect a new driver to `copies`. They end with the process.
+fn start_driver(link: &Arc<Link>, copies: &[MemoryPages]) -> Arc<Driver<Fetch>> {
+    let names = (0..COPY_COUNT).map(|index| format!("copy-{index}"));
+    let driver = Arc::new(Driver::new(EndpointSet::new(names, link.context.draw(0..=u64::MAX))));
+    for (index, copy) in copies.iter().cloned().enumerate() {
+        let (driver, link) = (driver.clone(), link.clone());
+        tokio::spawn(receive_heartbeats(driver.clone(), link.clone(), index, copy.clone()));
+        let execute = move |fetch: &Fetch| {
+            execute_fetch(link.clone(), copy.clone(), fetch.request, fetch.range.clone())
+        };
+        tokio::spawn(async move { driver.serve_endpoint(index, execute).await });
+    }
+    let timers = driver.clone();
+    tokio::spawn(async move { timers.run_timers().await });
+    driver
+}
+
+async fn receive_heartbeats(
+    driver: Arc<Driver<Fetch>>,
+    link: Arc<Link>,
+    index: usize,
+    copy: MemoryPages,
+) {
+    loop {
+        let is_partitioned = link.get_conditions().drops_replies;
+        let counters = driver.update(|dispatcher, now| {
+            if !is_partitioned {
+                dispatcher.handle_progress(index, Some(copy.applied_lsn()), now);
+            }
+            dispatcher.check_silence(index, true, now);
+            dispatcher.get_counters()
+        });
+        for (event, count) in
+            [("routing.hedge", counters.hedges), ("routing.retry", counters.retries)]
+        {
+            if count > 0 {
+                link.context.count(event);
+            }
+        }
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+async fn execute_fetch(
+    link: Arc<Link>,
+    copy: MemoryPages,
+    request: PageRequest,
+    range: Range<usize>,
+) -> Result<PageImage> {
+    let Link { context, node_name, .. } = &*link;
+    let PageRequest { page, request_lsn, not_modified_since, priority, .. } = request;
+    trace!(
+        context,
+        "{node_name} get_page page={page} request_lsn={request_lsn} \
+         not_modified_since={not_modified_since} {priority:?}"
+    );
+    let mismatch_probability = link.get_conditions().mismatch_probability;
+    let reply = if context.draw_fault("network.mismatched_image", mismatch_probability) {
+        let other_page = PageId(page.0 ^ context.draw(0..=1));
+        Ok(copy.compute_image(other_page, Lsn(context.draw(0..=copy.applied_lsn().0))))
+    } else {
+        let execute = move |deadline| {
+            let copy = copy.clone();
+            async move { copy.get_page(PageRequest { deadline, ..request }).await }
+        };
+        link.call(request.deadline, execute).await
+    };
+    let summary = reply.as_ref().map(|image| (image.page, image.page_lsn, image.through_lsn));
+    trace!(context, "{node_name} get_page page={page} -> {summary:?}");
+    reply.map(|image| PageImage { bytes: image.bytes.slice(range), ..image })
 }
 
 impl RemotePages {
+    /// Must be called inside the runtime of the compute's process.
+    pub fn connect(link: Arc<Link>, copies: Vec<MemoryPages>) -> Self {
+        let drivers = copies.chunks(COPY_COUNT).map(|shard| start_driver(&link, shard)).collect();
+        Self { link, copies, drivers }
+    }
+
+    fn find_driver(&self, page: PageId) -> &Driver<Fetch> {
+        &self.drivers[self.locate_shard(page) as usize]
+    }
+
     fn get_shard(&self, page: PageId) -> &[MemoryPages] {
         &self.copies[self.locate_shard(page) as usize * COPY_COUNT..][..COPY_COUNT]
     }
@@ -38,37 +125,12 @@ impl RemotePages {
 
 impl PageService for RemotePages {
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
-        Box::pin(async move {
-            let Link { context, node_name, .. } = &*self.link;
-            let PageRequest { page, request_lsn, not_modified_since, priority, .. } = request;
-            trace!(
-                context,
-                "{node_name} get_page page={page} request_lsn={request_lsn} \
-                 not_modified_since={not_modified_since} {priority:?}"
-            );
-            let mismatch_probability = self.link.get_conditions().mismatch_probability;
-            if context.draw_fault("network.mismatched_image", mismatch_probability) {
-                let other_page = PageId(page.0 ^ context.draw(0..=1));
-                let other_lsn = Lsn(context.draw(0..=self.copies[0].applied_lsn().0));
-                trace!(context, "{node_name} is sent page={other_page} at lsn={other_lsn}");
-                return Ok(self.copies[0].compute_image(other_page, other_lsn));
-            }
-            let shard = self.get_shard(page);
-            let first_copy = context.draw_index(COPY_COUNT);
-            let copy = (shard.iter().cycle().skip(first_copy).take(COPY_COUNT))
-                .find(|copy| copy.applied_lsn() >= not_modified_since)
-                .unwrap_or(&shard[first_copy])
-                .clone();
-            let execute = move |deadline| {
-                let copy = copy.clone();
-                async move { copy.get_page(PageRequest { deadline, ..request }).await }
-            };
-            let reply = self.link.call(request.deadline, execute).await;
-            let summary =
-                reply.as_ref().map(|image| (image.page, image.page_lsn, image.through_lsn));
-            trace!(context, "{node_name} get_page page={page} -> {summary:?}");
-            reply
-        })
+        let create_fetch = move |sender| Fetch {
+            request,
+            range: 0..PAGE_SIZE,
+            completion: Completion::Channel(sender),
+        };
+        Box::pin(self.find_driver(request.page).call(create_fetch))
     }
 
     fn start_fetch(
@@ -78,8 +140,14 @@ impl PageService for RemotePages {
         sink: &Arc<dyn FetchSink>,
         tag: u64,
     ) -> bool {
-        self.batcher.start_fetch(self.clone(), request, range, sink, tag);
+        let (range, completion) =
+            (range.unwrap_or(0..PAGE_SIZE), Completion::Sink(sink.clone(), tag));
+        self.find_driver(request.page).submit(Fetch { request, range, completion });
         true
+    }
+
+    fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
+        self.find_driver(page).estimate_wait(priority)
     }
 
     fn supports_fragments(&self) -> bool {

@@ -27,7 +27,7 @@ const EXPECTED_EVENTS: &str = "
     forgotten.dated.expired forgotten.undated.conflict forgotten.undated.ok
     late_attempt.conflict late_attempt.expired late_attempt.ok
     late_attempt.after_failover.conflict late_attempt.after_failover.ok
-    replay.abandoned replay.suspended run.audited fault.clock_step
+    replay.abandoned replay.suspended routing.hedge routing.retry run.audited fault.clock_step
     snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
 ";
 
