@@ -30,14 +30,26 @@ fn measure_fetches(batch_size: usize) {
     let (sink, lsn) = (Arc::new(CountingSink(0.into())), Lsn(0));
     let (start, earlier_stats) = (Instant::now(), ALLOCATOR.stats());
     let (priority, deadline) = (Priority::Demand, start + Duration::from_secs(600));
-    let request = PageRequest { page: PageId(1), request_lsn: lsn, not_modified_since: lsn, priority, deadline };
+    let request = PageRequest {
+        page: PageId(1),
+        request_lsn: lsn,
+        not_modified_since: lsn,
+        priority,
+        deadline,
+    };
     let bytes = [0; PAGE_SIZE].as_slice().into();
     let image = PageImage { page: request.page, page_lsn: lsn, through_lsn: lsn, bytes };
     let mut in_flight = VecDeque::new();
-    driver.update(|dispatcher, now| (0..2).for_each(|it| dispatcher.handle_progress(it, Some(lsn), now)));
+    driver.update(|dispatcher, now| {
+        (0..2).for_each(|it| dispatcher.handle_progress(it, Some(lsn), now))
+    });
     while sink.0.load(Ordering::Relaxed) < FETCH_COUNT {
         for tag in 0..batch_size as u64 {
-            driver.submit(Fetch { request, range: 0..PAGE_SIZE, completion: Completion::Sink(sink.clone(), tag) });
+            driver.submit(Fetch {
+                request,
+                range: 0..PAGE_SIZE,
+                completion: Completion::Sink(sink.clone(), tag),
+            });
         }
         driver.update(|dispatcher, now| {
             for endpoint in 0..2 {

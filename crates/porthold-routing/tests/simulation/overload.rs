@@ -146,3 +146,25 @@ fn retries_are_bounded_when_every_server_fails() {
         assert_within!(history.attempts.len() as f64 / history.outcomes.len() as f64, ..max_ratio);
     }
 }
+
+/// A CPU quota runs a process briefly in each period, so its replies come in late bursts.
+#[test]
+fn throttled_processor_serves_commits_first() {
+    for (period_seconds, commit_rate) in
+        [(0.1, 3000.0), (0.1, 8000.0), (0.2, 3000.0), (0.2, 8000.0)]
+    {
+        let history =
+            simulate(&create_fleet(commit_rate, 4, 8000.0), 2, 8.0, |server, time| Conditions {
+                reads_per_second: 20_000.0,
+                is_paused: time > 1.0
+                    && (time / period_seconds + 0.3 * server as f64).fract() >= 0.1,
+                ..HEALTHY
+            });
+        let commit_goodput = history.measure_goodput(Commit, 3.0..8.0);
+        assert_within!(commit_goodput / commit_rate.min(4000.0), 0.8..);
+        assert_within!(
+            (commit_goodput + history.measure_goodput(Demand, 3.0..8.0)) / 4000.0,
+            0.75..
+        );
+    }
+}
