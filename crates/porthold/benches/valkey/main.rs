@@ -1,11 +1,13 @@
-//! Compares a replica's client port with Valkey's `GETRANGE` on the same cores.
+//! Compares a replica's client port with Valkey and memcached on the same cores.
 //!
-//! `cargo bench --bench valkey -- --valkey PATH`. Both servers hold the same pages in memory and
-//! take turns under the same closed-loop, Zipf-distributed load. Every reply is checked.
+//! `cargo bench --bench valkey -- --valkey PATH --memcached PATH`. The servers hold the same pages in
+//! memory and take turns under the same closed-loop, Zipf-distributed load. Every reply is checked.
 
-use std::net::TcpListener;
+mod connection;
+
+use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -13,23 +15,23 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use futures::future::try_join_all;
-use porthold_client::resp::Connection;
 use porthold_cluster::{Cluster, StartOptions};
 use porthold_config::ClusterSpec;
 use porthold_core::{PAGE_SIZE, PageId, fill_initial_page, set_thread_cpus};
-use porthold_net::Credentials;
-use porthold_protocol::resp::{Reply, RespBuffer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::connection::{Command, Connection};
+
 const PAGE_COUNT: u64 = 50_000;
 const FILL_SEED: u64 = 1;
-const CONNECTION_COUNT: usize = 512;
+const SESSION_COUNT: usize = 512;
+/// In the multiplexed runs.
+const SESSIONS_PER_CONNECTION: usize = 32;
 const SERVER_CORES: Range<usize> = 0..4;
 const CLIENT_CORES: Range<usize> = 4..16;
-const LOAD_BATCH_PAGES: usize = 100;
 /// Untimed load before each run, in which Valkey activates its I/O threads.
 const WARM_UP: Duration = Duration::from_millis(500);
 
@@ -38,6 +40,9 @@ struct Arguments {
     /// The Valkey executable
     #[arg(long, default_value = "valkey-server")]
     valkey: PathBuf,
+    /// The memcached executable, of version 1.6 or later
+    #[arg(long, default_value = "memcached")]
+    memcached: PathBuf,
     /// Bytes in each read
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=8192))]
     slice_bytes: u16,
@@ -52,60 +57,10 @@ struct Arguments {
     bench: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Command {
-    ValkeyGetRange,
-    PortholdMin,
-    PortholdLatest,
-}
-
-impl Command {
-    fn encode_request(self, output: &mut Vec<u8>, page: usize, bytes: Range<usize>) {
-        let (words, last_argument): (&[&str], _) = match self {
-            Self::ValkeyGetRange => (&["GETRANGE"], bytes.end - 1),
-            Self::PortholdMin => (&["PAGE.READ", "MIN", "0"], bytes.len()),
-            Self::PortholdLatest => (&["PAGE.READ", "LATEST"], bytes.len()),
-        };
-        output.put_array_header(words.len() + 3);
-        words.iter().for_each(|word| output.put_bulk(word.as_bytes()));
-        [page, bytes.start, last_argument]
-            .into_iter()
-            .for_each(|value| output.put_bulk_number(value));
-    }
-}
-
-/// Returns the bytes of a `GETRANGE` reply, or of a `PAGE.READ` reply's first slice.
-fn extract_bytes(reply: Reply<'_>) -> Option<&[u8]> {
-    match reply {
-        Reply::Bulk(bytes) => Some(bytes),
-        Reply::Array(mut elements) => extract_bytes(elements.nth(1)?),
-        _ => None,
-    }
-}
-
-/// Sends `reads` at once and compares each reply with `pages`.
-async fn verify_reads(
-    connection: &mut Connection,
-    command: Command,
-    reads: &[(usize, Range<usize>)],
-    pages: &[Vec<u8>],
-) -> Result<()> {
-    let mut request = Vec::with_capacity(64 * reads.len());
-    reads
-        .iter()
-        .for_each(|(page, bytes)| command.encode_request(&mut request, *page, bytes.clone()));
-    connection.send(&request).await?;
-    for (page, bytes) in reads {
-        let reply = connection.receive().await?;
-        let is_correct = extract_bytes(reply) == Some(&pages[*page][bytes.clone()]);
-        ensure!(is_correct, "{command:?} page={page} bytes={bytes:?} returned {reply:?}");
-    }
-    Ok(())
-}
-
 struct Load<'a> {
     address: &'a str,
     command: Command,
+    connection_count: usize,
     depth: usize,
     arguments: &'a Arguments,
     pages: &'a [Vec<u8>],
@@ -115,7 +70,7 @@ struct Load<'a> {
 impl Load<'_> {
     /// Returns the number of verified replies within the run's duration.
     async fn run_connection(&self, seed: usize) -> Result<usize> {
-        let mut connection = Connection::open(self.address, &Credentials::default()).await?;
+        let mut connection = Connection::open(self.address, self.command).await?;
         let (mut random, zipf) =
             (SmallRng::seed_from_u64(seed as u64), Zipf::new(PAGE_COUNT as f64, 0.99)?);
         let length = usize::from(self.arguments.slice_bytes);
@@ -126,7 +81,7 @@ impl Load<'_> {
                 let offset = random.random_range(0..PAGE_SIZE / length) * length;
                 (random.sample(zipf) as usize - 1, offset..offset + length)
             });
-            verify_reads(&mut connection, self.command, &reads, self.pages).await?;
+            connection.verify_reads(&reads, self.pages).await?;
             match Instant::now().checked_duration_since(self.start) {
                 None => {}
                 Some(elapsed) if elapsed < self.arguments.duration => reply_count += self.depth,
@@ -138,7 +93,7 @@ impl Load<'_> {
     fn measure_rate(&self) -> Result<f64> {
         let run_thread = |index: usize| {
             set_thread_cpus(&[CLIENT_CORES.start + index])?;
-            let seeds = (index..CONNECTION_COUNT).step_by(CLIENT_CORES.len());
+            let seeds = (index..self.connection_count).step_by(CLIENT_CORES.len());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let counts =
                 runtime.block_on(try_join_all(seeds.map(|seed| self.run_connection(seed))));
@@ -162,44 +117,35 @@ fn read_cpu_time(pid: u32) -> Result<Duration> {
     Ok(Duration::from_secs_f64(ticks / rustix::param::clock_ticks_per_second() as f64))
 }
 
-/// Returns the process, which is killed when dropped, and its address.
-async fn start_valkey(
-    arguments: &Arguments,
-    pages: &[Vec<u8>],
-) -> Result<(tokio::process::Child, String)> {
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    set_thread_cpus(&Vec::from_iter(SERVER_CORES))?;
-    let mut process = tokio::process::Command::new(&arguments.valkey)
-        .args(["--bind", "127.0.0.1", "--port", &address.port().to_string(), "--save", ""])
-        .args(["--io-threads", &SERVER_CORES.len().to_string(), "--tcp-backlog", "1024"])
-        .stdout(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .with_context(|| format!("cannot start --valkey={}", arguments.valkey.display()))?;
-    set_thread_cpus(&Vec::from_iter(CLIENT_CORES))?;
-    let mut connection = loop {
-        if let Some(status) = process.try_wait()? {
-            bail!("Valkey ended with {status}");
-        } else if let Ok(connection) =
-            Connection::open(&address.to_string(), &Credentials::default()).await
-        {
-            break connection;
-        }
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    };
-    for (page, image) in pages.iter().enumerate() {
-        connection.call(&[b"SET", page.to_string().as_bytes(), image]).await?;
-    }
-    Ok((process, address.to_string()))
+/// Another cache server. Dropping it kills the process.
+struct Peer {
+    address: String,
+    pid: u32,
+    _process: tokio::process::Child,
 }
 
-async fn warm_server(address: &str, command: Command, pages: &[Vec<u8>]) -> Result<()> {
-    let mut connection = Connection::open(address, &Credentials::default()).await?;
-    let reads: Vec<_> = (0..pages.len()).map(|page| (page, 0..PAGE_SIZE)).collect();
-    for batch in reads.chunks(LOAD_BATCH_PAGES) {
-        verify_reads(&mut connection, command, batch, pages).await?;
+impl Peer {
+    /// The last of `options` takes the port number.
+    async fn start(executable: &Path, options: &[&str]) -> Result<Self> {
+        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        set_thread_cpus(&Vec::from_iter(SERVER_CORES))?;
+        let mut process = tokio::process::Command::new(executable)
+            .args(options)
+            .arg(address.port().to_string())
+            .stdout(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .with_context(|| format!("cannot start {}", executable.display()))?;
+        set_thread_cpus(&Vec::from_iter(CLIENT_CORES))?;
+        while TcpStream::connect(address).is_err() {
+            if let Some(status) = process.try_wait()? {
+                bail!("{} ended with {status}", executable.display());
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let pid = process.id().expect("the process has not been reaped");
+        Ok(Self { address: address.to_string(), pid, _process: process })
     }
-    Ok(())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -230,37 +176,57 @@ async fn main() -> Result<()> {
     let mut nodes = cluster.get_status().await.into_iter();
     let replica = nodes.find(|node| node.name == "replica-0").context("no replica")?;
     let replica_pid = replica.pid.context("the replica has ended")?;
-    let (process, valkey_address) = start_valkey(&arguments, &pages).await?;
-    let targets = [
-        (&valkey_address, process.id().context("Valkey has ended")?, Command::ValkeyGetRange),
-        (&replica.address, replica_pid, Command::PortholdMin),
-        (&replica.address, replica_pid, Command::PortholdLatest),
+    let slice_bytes = usize::from(arguments.slice_bytes);
+    let thread_count = SERVER_CORES.len().to_string();
+    let valkey_options = [
+        "--bind",
+        "127.0.0.1",
+        "--save",
+        "",
+        "--tcp-backlog",
+        "1024",
+        "--io-threads",
+        &thread_count,
+        "--port",
     ];
-    let valkey_pid = Pid::from_raw(targets[0].1 as i32).context("Valkey has pid=0")?;
+    let memcached_options =
+        ["-l", "127.0.0.1", "-u", "nobody", "-m", "8192", "-t", &thread_count, "-p"];
+    let valkey = Peer::start(&arguments.valkey, &valkey_options).await?;
+    let memcached = Peer::start(&arguments.memcached, &memcached_options).await?;
+    let targets = [
+        (&valkey.address, valkey.pid, Command::Valkey),
+        (&memcached.address, memcached.pid, Command::Memcached),
+        (&replica.address, replica_pid, Command::Min),
+        (&replica.address, replica_pid, Command::TaggedMin),
+        (&replica.address, replica_pid, Command::Latest),
+    ];
     for (address, _, command) in targets {
-        warm_server(address, command, &pages).await?;
+        Connection::open(address, command).await?.load_pages(&pages, slice_bytes).await?;
     }
 
-    println!("Verified reads/s of {} bytes, and the server's busy cores", arguments.slice_bytes);
-    println!("depth         Valkey            MIN         LATEST  MIN/Valkey  LATEST/MIN");
-    for &depth in &arguments.depths {
+    println!("Thousands of verified reads/s of {slice_bytes} bytes, and the server's busy cores");
+    let headings = targets.map(|(_, _, command)| format!("{:>12}", format!("{command:?}")));
+    println!("connections depth{}", headings.concat());
+    let multiplexed_shape = (SESSION_COUNT / SESSIONS_PER_CONNECTION, SESSIONS_PER_CONNECTION);
+    let shapes = arguments.depths.iter().map(|&depth| (SESSION_COUNT, depth));
+    let valkey_pid = Pid::from_raw(valkey.pid as i32).context("Valkey has pid=0")?;
+    for (connection_count, depth) in shapes.chain([multiplexed_shape]) {
         for _ in 0..3 {
-            print!("{depth:5}");
-            let mut rates = [0.0; 3];
-            for ((address, pid, command), rate) in targets.into_iter().zip(&mut rates) {
+            print!("{connection_count:11} {depth:5}");
+            for (address, pid, command) in targets {
                 // Valkey's I/O threads keep spinning after their load has ended.
-                let signal =
-                    if command == Command::ValkeyGetRange { Signal::CONT } else { Signal::STOP };
+                let signal = if command == Command::Valkey { Signal::CONT } else { Signal::STOP };
                 kill_process(valkey_pid, signal)?;
                 let (start, start_cpu_time) = (Instant::now() + WARM_UP, read_cpu_time(pid)?);
+                let (arguments, pages) = (&arguments, &pages[..]);
                 let load =
-                    Load { address, command, depth, arguments: &arguments, pages: &pages, start };
-                *rate = load.measure_rate()?;
+                    Load { address, command, connection_count, depth, arguments, pages, start };
+                let rate = load.measure_rate()?;
                 let cores = (read_cpu_time(pid)? - start_cpu_time)
                     .div_duration_f64(WARM_UP + start.elapsed());
-                print!(" {rate:8.0} ({cores:.1})");
+                print!(" {:5.0} ({cores:.1})", rate / 1000.0);
             }
-            println!(" {:11.2} {:11.2}", rates[1] / rates[0], rates[2] / rates[1]);
+            println!();
         }
     }
     Ok(running.stop().await?)
