@@ -66,6 +66,23 @@ pub(crate) fn set_option<T>(option: &mut Option<T>, parameter: &str, value: T) -
     }
 }
 
+/// Accepts leading zeros, which `redis-benchmark` puts in its random numbers. Unlike `atoi`,
+/// it rejects a sign and trailing bytes, and unlike `str::parse` it needs no UTF-8 check.
+#[inline]
+fn parse_u64(argument: &[u8]) -> Option<u64> {
+    let parse_digit = |byte: &u8| byte.is_ascii_digit().then(|| u64::from(byte - b'0'));
+    // Up to 19 digits cannot overflow.
+    let (head, tail) = argument.split_at_checked(argument.len().clamp(1, 19))?;
+    let value = head.iter().try_fold(0, |value, byte| Some(value * 10 + parse_digit(byte)?))?;
+    tail.iter()
+        .try_fold(value, |value, byte| value.checked_mul(10)?.checked_add(parse_digit(byte)?))
+}
+
+#[cold]
+fn reject_missing_argument(parameter: &str) -> Error {
+    Error::Invalid(format!("wrong number of arguments: {parameter} is missing"))
+}
+
 /// Takes typed values from [`Arguments`].
 pub(crate) trait TypedArguments<'a>: Iterator<Item = &'a [u8]> + Clone {
     /// Takes the request's tag, if it has one, and its command's name. An empty request has neither.
@@ -87,21 +104,13 @@ pub(crate) trait TypedArguments<'a>: Iterator<Item = &'a [u8]> + Clone {
 
     #[inline]
     fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8]> {
-        self.next().ok_or_else(|| {
-            Error::Invalid(format!("wrong number of arguments: {parameter} is missing"))
-        })
+        self.next().ok_or_else(|| reject_missing_argument(parameter))
     }
 
-    /// Accepts leading zeros, which `redis-benchmark` puts in its random numbers. Unlike `atoi`,
-    /// it rejects a sign and trailing bytes, and unlike `str::parse` it needs no UTF-8 check.
-    #[inline]
+    #[inline(always)]
     fn take_u64(&mut self, parameter: &str) -> Result<u64> {
         let argument = self.take_bytes(parameter)?;
-        let append_digit = |value: u64, byte: &u8| {
-            let digit = byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?;
-            value.checked_mul(10)?.checked_add(digit)
-        };
-        (argument.iter().try_fold(0, append_digit).filter(|_| !argument.is_empty()))
+        parse_u64(argument)
             .ok_or_else(|| reject_argument(parameter, argument, "an unsigned 64-bit integer"))
     }
 

@@ -163,8 +163,21 @@ impl RequestParser {
 }
 
 /// Parses `marker`, digits and CRLF at `start`. Returns the number and the offset after them.
-#[inline]
+#[inline(always)]
 fn parse_length(input: &[u8], start: usize, marker: u8) -> Result<Option<(usize, usize)>> {
+    let (length, line_bytes) = match input[start..] {
+        [first, ones @ b'0'..=b'9', b'\r', b'\n', ..] if first == marker => (ones - b'0', 4),
+        [first, tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] if first == marker => {
+            ((tens - b'0') * 10 + (ones - b'0'), 5)
+        }
+        _ => return parse_any_length(input, start, marker),
+    };
+    Ok(Some((length.into(), start + line_bytes)))
+}
+
+/// As [`parse_length`], for a line that is long, incomplete or malformed.
+#[cold]
+fn parse_any_length(input: &[u8], start: usize, marker: u8) -> Result<Option<(usize, usize)>> {
     let mut length = 0;
     for (index, &byte) in input[start..].iter().enumerate() {
         match byte {
