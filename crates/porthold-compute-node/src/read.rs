@@ -1,8 +1,9 @@
 //! `PAGE.READ`: its arguments, its execution and its reply.
 
+use std::future::poll_fn;
 use std::time::Duration;
 
-use porthold_compute::{Compute, Position, ReadOptions, Slice};
+use porthold_compute::{Compute, PendingRead, Position, ReadOptions, Slice};
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, Result};
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
@@ -39,6 +40,14 @@ pub(crate) struct ReadData {
     pub(crate) lsn: Lsn,
     bytes: Vec<u8>,
     page_lsns: Vec<Lsn>,
+}
+
+/// How far a read got without waiting.
+pub(crate) enum ReadProgress {
+    Finished,
+    Loading(PendingRead),
+    /// It needs [`ReadRequest::execute`].
+    NotStarted,
 }
 
 impl Default for ReadRequest {
@@ -111,15 +120,34 @@ impl ReadRequest {
         self.total_length * expansion + (self.slices.len() + 1) * SLICE_OVERHEAD_BYTES
     }
 
-    /// Fills `data` and returns true if the read needs no wait. It allocates only to grow `data`.
+    /// Copies the resident slices into `data`. With `started_at`, the start of its timeout, it also
+    /// begins to load the others. A read that needs no wait allocates only to grow `data`.
     #[inline]
-    pub(crate) fn try_execute(&self, compute: &Compute, data: &mut ReadData) -> Result<bool> {
+    pub(crate) fn start(
+        &self,
+        compute: &Compute,
+        data: &mut ReadData,
+        started_at: Option<Deadline>,
+    ) -> Result<ReadProgress> {
         let Some(snapshot) = compute.try_snapshot(self.position)? else {
-            return Ok(false);
+            return Ok(ReadProgress::NotStarted);
         };
         data.lsn = snapshot.lsn();
         let (bytes, page_lsns) = self.prepare_buffers(data);
-        Ok(snapshot.try_read_batch(&self.slices, bytes, page_lsns))
+        Ok(match started_at.map(|started_at| ReadOptions::new(started_at + self.timeout)) {
+            Some(options) => (snapshot.start_read(&self.slices, bytes, page_lsns, options)?)
+                .map_or(ReadProgress::Finished, ReadProgress::Loading),
+            None if snapshot.try_read_batch(&self.slices, bytes, page_lsns) => {
+                ReadProgress::Finished
+            }
+            None => ReadProgress::NotStarted,
+        })
+    }
+
+    /// Returns the part of `data` that this request uses.
+    pub(crate) fn copy_data(&self, data: &ReadData) -> ReadData {
+        let bytes = data.bytes[..self.total_length].to_vec();
+        ReadData { lsn: data.lsn, bytes, page_lsns: data.page_lsns.clone() }
     }
 
     /// Executes the read within its timeout from `started_at`. Cancel safe.
@@ -171,6 +199,12 @@ impl ReadRequest {
 }
 
 impl ReadData {
+    /// Adds the slices that `read` loads. Cancel safe.
+    pub(crate) async fn finish_read(mut self, mut read: PendingRead) -> Result<Self> {
+        poll_fn(|context| read.poll_result(context, &mut self.bytes, &mut self.page_lsns)).await?;
+        Ok(self)
+    }
+
     /// Frees the memory beyond `capacity_bytes` that a large read left behind.
     pub(crate) fn shrink_to(&mut self, capacity_bytes: usize) {
         self.bytes.truncate(capacity_bytes);

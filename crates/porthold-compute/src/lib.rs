@@ -61,8 +61,8 @@ pub use config::{ComputeConfig, StartRole};
 pub use confirmation::LogConfirmation;
 pub use pins::MAX_PIN_COUNT;
 pub use porthold_cache::{
-    Cache, CacheConfig, CacheStatus, Explanation, HotSet, LastWrittenKind, PageGuard, ReadOptions,
-    ReadSource, SharedMemoryConfig, Slice, Snapshot,
+    Cache, CacheConfig, CacheStatus, Explanation, HotSet, LastWrittenKind, PageGuard, PendingRead,
+    ReadOptions, ReadSource, SharedMemoryConfig, Slice, Snapshot,
 };
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};

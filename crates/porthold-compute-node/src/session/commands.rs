@@ -17,7 +17,7 @@ use crate::control::ControlCommand;
 use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
 use crate::metrics::Counter;
 use crate::port::PortState;
-use crate::read::ReadRequest;
+use crate::read::{ReadProgress, ReadRequest};
 
 /// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
 /// operation has four, and needs its parsed form, its slice and its entry in the overlay.
@@ -55,16 +55,33 @@ impl<'a> Session<'a> {
         if let (Position::Min(lsn), None) = (&mut request.position, tag) {
             *lsn = self.state.session_lsn.max(*lsn);
         }
-        if self.can_reply() && request.try_execute(&self.port.compute, read_data)? {
-            self.counters.increment(Counter::ImmediateReads);
-            self.put_read(tag, request, read_data, output);
-        } else if !self.reserve_for_wait(reply_bytes, output)? {
-            return Ok(Admission::Deferred);
-        } else {
-            self.counters.increment(Counter::DeferredReads);
-            let started_at = started_at.unwrap_or_else(|| self.get_arrival_time());
-            self.push_command(reply_bytes, execute_read(request.clone(), self.port, started_at));
+        let started_at = started_at.unwrap_or_else(|| self.get_arrival_time());
+        // A read that has no memory to wait with fetches nothing.
+        let may_wait = self.try_reserve_for_wait(reply_bytes);
+        let progress = match self.can_reply() {
+            true => request.start(&self.port.compute, read_data, may_wait.then_some(started_at))?,
+            false => ReadProgress::NotStarted,
+        };
+        match progress {
+            ReadProgress::Finished => {
+                self.counters.increment(Counter::ImmediateReads);
+                self.put_read(tag, request, read_data, output);
+                return Ok(Admission::Accepted);
+            }
+            ReadProgress::Loading(read) => {
+                let (request, data) = (request.clone(), request.copy_data(read_data));
+                let finished = data.finish_read(read).map_ok(|data| Outcome::Read(request, data));
+                self.push_command(reply_bytes, finished);
+            }
+            ReadProgress::NotStarted if self.check_reservation(may_wait, output)? => {
+                self.push_command(
+                    reply_bytes,
+                    execute_read(request.clone(), self.port, started_at),
+                );
+            }
+            ReadProgress::NotStarted => return Ok(Admission::Deferred),
         }
+        self.counters.increment(Counter::DeferredReads);
         Ok(Admission::Accepted)
     }
 
@@ -180,12 +197,17 @@ impl<'a> Session<'a> {
 
     /// As [`Self::reserve_for_command`], for the further limit on a command that will wait.
     fn reserve_for_wait(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
+        let is_reserved = self.try_reserve_for_wait(bytes);
+        self.check_reservation(is_reserved, output)
+    }
+
+    #[inline]
+    fn try_reserve_for_wait(&mut self, bytes: usize) -> bool {
         let bytes = bytes + COMMAND_OVERHEAD_BYTES;
         // Tagged commands that wait leave their connection room to receive and answer hits.
         let is_large = self.tag.is_some() && self.memory.running_bytes > PRIVATE_WAITING_BYTES;
-        let is_reserved = self.memory.try_reserve_waiting(bytes)
-            && (!is_large || self.memory.try_reserve(bytes + PRIVATE_BUFFER_BYTES));
-        self.check_reservation(is_reserved, output)
+        self.memory.try_reserve_waiting(bytes)
+            && (!is_large || self.memory.try_reserve(bytes + PRIVATE_BUFFER_BYTES))
     }
 
     /// Refuses a command that has no reservation, unless replies that precede its own can free some.
