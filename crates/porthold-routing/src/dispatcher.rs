@@ -19,7 +19,7 @@ const MAX_REQUESTS: usize = 1 << INDEX_BITS;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Probes leave this much of the hedge budget to overdue requests.
 const PROBE_RESERVE_TOKENS: f64 = 8.0;
-/// A queued request is sent only if its remaining time is at least its age divided by this.
+/// A request leaves a standing queue only if its remaining time is at least its age divided by this.
 const MAX_AGE_RATIO: u32 = 4;
 const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
 
@@ -381,7 +381,7 @@ impl<R: Request> Dispatcher<R> {
             let choice = match entry.choose_endpoint(router, now) {
                 // Invariant 14: its reply would come too late, and so would all behind it.
                 Some(_)
-                    if entry.is_queued
+                    if !self.estimate_wait(options.priority).is_zero()
                         && options.deadline - now < (now - entry.submitted_at) / MAX_AGE_RATIO =>
                 {
                     Err(REFUSAL)
