@@ -145,7 +145,8 @@ impl Router {
                 None if (1..MAX_SHARED_BATCH).contains(&destination.outbox.len()) => 1,
                 None => 2 + self.endpoints.count_attempts(endpoint) as u64,
             };
-            let rank = (health, destination.applied_lsn < Some(options.need_lsn), order);
+            let may_wait = destination.applied_lsn < Some(options.need_lsn);
+            let rank = (health, may_wait, self.endpoints.get_preference(endpoint), order);
             best_health = best_health.min(health);
             if self.has_slot(endpoint, options) && choice.is_none_or(|(best, _)| rank < best) {
                 choice = Some((rank, endpoint));
@@ -157,7 +158,7 @@ impl Router {
         .then_some(endpoint)
     }
 
-    /// Returns a slow and idle endpoint that is due a copy of a request, to show if it has recovered.
+    /// Returns an unused endpoint that is due a copy of a request, to show how fast it is.
     #[inline]
     pub fn choose_probe(&mut self, options: &RequestOptions, now: Instant) -> Option<usize> {
         if now < self.probe_at {
@@ -168,7 +169,9 @@ impl Router {
             let destination = &self.destinations[endpoint];
             self.endpoints.count_attempts(endpoint) == destination.parked_count
                 && destination.applied_lsn >= Some(options.need_lsn)
-                && self.endpoints.is_slow(endpoint, now)
+                && (self.endpoints.is_slow(endpoint, now)
+                    || self.endpoints.get_preference(endpoint) > 0
+                        && self.endpoints.get_latency(endpoint, now).is_none())
         })
     }
 

@@ -94,7 +94,15 @@ impl<R: WireRequest> ReadClient<R> {
             let runtime = &runtimes[(lane_index
                 + client_index % (runtimes.len() / lane_count) * lane_count)
                 % runtimes.len()];
-            let endpoints = EndpointSet::new(nodes.iter().map(|node| &node.name), rand::random());
+            let mut endpoints =
+                EndpointSet::new(nodes.iter().map(|node| &node.name), rand::random());
+            // If the lanes divide evenly among the nodes, each keeps to one, for fewer and larger frames.
+            for index in (0..nodes.len()).filter(|_| lane_count.is_multiple_of(nodes.len())) {
+                endpoints.set_preference(
+                    index,
+                    ((lane_index + client_index + index) % nodes.len()) as u32,
+                );
+            }
             let lane = Arc::new(Lane {
                 database,
                 observation: observation.cloned(),

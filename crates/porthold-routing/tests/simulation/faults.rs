@@ -17,13 +17,19 @@ fn simulate_fault(load: Load, faulty: Conditions) -> History {
         if server == 0 && (1.0..3.0).contains(&time) { faulty.clone() } else { HEALTHY }
     });
     assert_eq!(history.count_failures(0.0), 0);
-    assert_within!(history.measure_share(0, 5.5..6.0) * server_count as f64, 0.8..1.2);
+    let expected_share = if load.prefers_first_server { 1.0 } else { 1.0 / server_count as f64 };
+    assert_within!(history.measure_share(0, 5.5..6.0) / expected_share, 0.8..1.2);
     history
 }
 
-fn list_loads() -> [Load; 3] {
+fn list_loads() -> [Load; 4] {
     let load = Load::new(Demand, 10_000.0);
-    [load, Load { is_distant: true, ..load }, Load { has_affinity: true, ..load }]
+    [
+        load,
+        Load { is_distant: true, ..load },
+        Load { has_affinity: true, ..load },
+        Load { prefers_first_server: true, ..load },
+    ]
 }
 
 #[test]
@@ -113,4 +119,13 @@ fn stall_of_every_server_fails_nothing() {
             assert_within!(history.measure_latency(1.0, |it| it.read.start_seconds > 1.5), ..0.01);
         }
     }
+}
+
+#[test]
+fn outage_shorter_than_the_timeout_fails_nothing() {
+    let history = simulate(&[Load::new(Demand, 20_000.0)], 2, 2.0, |_, time| Conditions {
+        is_paused: (0.5..1.35).contains(&time),
+        ..HEALTHY
+    });
+    assert_eq!(history.count_failures(0.0), 0);
 }

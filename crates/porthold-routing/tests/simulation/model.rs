@@ -56,6 +56,7 @@ pub struct Load {
     pub has_admission: bool,
     pub has_affinity: bool,
     pub is_distant: bool,
+    pub prefers_first_server: bool,
     /// Whether it cancels each request once it is sent.
     pub cancels_requests: bool,
     /// How long ago the log reached the LSN that a request needs.
@@ -71,6 +72,7 @@ impl Load {
             has_admission: true,
             has_affinity: false,
             is_distant: false,
+            prefers_first_server: false,
             cancels_requests: false,
             need_age_seconds: 100.0,
         }
@@ -225,8 +227,11 @@ pub fn simulate(
     let seed = std::env::var("PORTHOLD_SEED").map_or(1, |seed| seed.parse().unwrap());
     let (origin, mut random) = (Instant::now(), SmallRng::seed_from_u64(seed));
     let names = (0..server_count).map(|index| format!("server-{index}"));
-    let create_client =
-        |_| Dispatcher::new(EndpointSet::new(names.clone(), random.random()), origin);
+    let create_client = |load: &Load| {
+        let mut endpoints = EndpointSet::new(names.clone(), random.random());
+        endpoints.set_preference(1, load.prefers_first_server.into());
+        Dispatcher::new(endpoints, origin)
+    };
     let mut clients: Vec<Dispatcher<Read>> = loads.iter().map(create_client).collect();
     let mut servers: Vec<_> = (0..server_count).map(|_| Server::default()).collect();
     let (mut history, mut expected_count) = (History::default(), 0);
