@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::ComputeConfig;
 use crate::inbox::Reply;
-use crate::queue_delay::DrainRate;
+use crate::queue_delay::{LogWait, WaitEstimator};
 
 /// A batch stops accepting records at this size. One record may exceed it.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -84,7 +84,7 @@ pub(crate) struct AppendQueue {
     sent_count: usize,
     max_sent_count: usize,
     max_bytes: usize,
-    drain_rate: DrainRate,
+    pub estimator: WaitEstimator,
     sent_lsn: Lsn,
     /// The size of the last batch sent, which predicts the next one's.
     last_batch_bytes: usize,
@@ -101,7 +101,7 @@ impl AppendQueue {
             sent_count: 0,
             max_sent_count: config.max_appends_in_flight,
             max_bytes: config.max_bytes_in_flight,
-            drain_rate: DrainRate::default(),
+            estimator: WaitEstimator::default(),
             sent_lsn: start_lsn,
             last_batch_bytes: 0,
             durable_lsn: start_lsn,
@@ -117,19 +117,14 @@ impl AppendQueue {
         self.get_bytes_in_flight() >= self.max_bytes
     }
 
-    /// Returns whether a record that is due at `deadline` may join the queue. Its own size does
-    /// not count, so that a large commit cannot starve.
-    pub fn can_admit(&mut self, now: Instant, deadline: Deadline) -> bool {
-        self.drain_rate.record_timeout(deadline - now, now);
-        let queued_bytes = self.get_bytes_in_flight();
-        self.batches.front().is_none_or(|oldest| {
-            !self.is_full()
-                && self.drain_rate.can_drain(
-                    queued_bytes as u64,
-                    now - oldest.queued_at,
-                    deadline - now,
-                )
-        })
+    /// Returns whether a record that is due at `deadline` may join the queue.
+    pub fn can_admit(&self, deadline: Deadline) -> bool {
+        !self.is_full() && self.estimate_wait().can_meet(deadline)
+    }
+
+    pub fn estimate_wait(&self) -> LogWait {
+        let oldest_queued_at = self.batches.front().map(|batch| batch.queued_at);
+        self.estimator.estimate_wait(self.get_bytes_in_flight(), oldest_queued_at)
     }
 
     /// Returns whether the number of unacknowledged appends allows another.
@@ -198,7 +193,7 @@ impl AppendQueue {
         self.sent_count = self.sent_count.checked_sub(1).expect("the batch was sent");
         let batch = self.batches.pop_front().expect("a sent batch is queued");
         let bytes = batch.end_lsn.0 - self.durable_lsn.0;
-        self.drain_rate.record_acknowledgement(bytes, batch.queued_at, Instant::now());
+        self.estimator.record_acknowledgement(bytes, batch.queued_at, Instant::now());
         self.durable_lsn = batch.end_lsn;
         batch
     }

@@ -16,7 +16,7 @@ use tokio::time::timeout_at;
 
 use crate::append_queue::{Durability, Unconfirmed};
 use crate::inbox::{PageList, Reply, Request};
-use crate::sequencer::{Decision, PreparedCommit, Verdict};
+use crate::sequencer::{Decision, OVERLOADED, PreparedCommit, Verdict};
 use crate::shared::Shared;
 use crate::transaction::{CheckedTransaction, Operation};
 use crate::{Compute, Transaction};
@@ -139,7 +139,13 @@ impl<'a> Attempt<'a> {
         Ok(attempt)
     }
 
+    /// Fetches nothing for a commit that the log cannot take in time (invariant 14).
     async fn read_slices(&mut self, slices: &[Slice]) -> Result<()> {
+        if !(self.commit.has_capacity
+            || self.readers.shared.log_wait.load().can_meet(self.commit.deadline))
+        {
+            return Err(OVERLOADED);
+        }
         if slices.is_empty() {
             return Ok(());
         }

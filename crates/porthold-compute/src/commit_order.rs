@@ -109,8 +109,8 @@ impl CommitChain {
 
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
-            let queue = &mut sequencer.queue;
-            Ok((!queue.can_admit(Deadline::now(), deadline))
+            let queue = &sequencer.queue;
+            Ok((!queue.can_admit(deadline))
                 .then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {
             if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {

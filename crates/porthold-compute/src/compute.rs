@@ -197,6 +197,7 @@ pub(crate) fn create_shared(
         driver_exit: Default::default(),
         is_stop_requested: Default::default(),
         divergence,
+        log_wait: Default::default(),
         id_search_lsn: Default::default(),
         is_primary: Default::default(),
         is_promoting: Default::default(),

@@ -1,22 +1,45 @@
-//! Predicts how long a new record would wait for the log, so that a commit that cannot meet its
-//! deadline is refused before it is appended (invariant 14). See `journal/commit-admission.md`.
+//! Estimates how long a new record would wait for the log, so that a commit that cannot meet its
+//! deadline is refused before it fetches a page (invariant 14). See `journal/admission.md`.
 
 use std::time::Duration;
 
+use porthold_core::Deadline;
 use tokio::time::Instant;
 
 /// A commit queues for at most half of the shortest recent timeout, within these bounds. One with a
 /// long timeout would otherwise build a queue in which every commit with a short one fails.
-const QUEUE_DELAY_BOUNDS: (Duration, Duration) =
-    (Duration::from_millis(500), Duration::from_secs(5));
+const WAIT_BOUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 /// How long a timeout counts as recent.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(60);
-/// The time constant of the estimate of the log's rate.
-const RATE_WINDOW: Duration = Duration::from_millis(250);
+/// The time constant of the estimate of the log's rate. A stall of 300 ms lowers it by a quarter.
+const RATE_WINDOW: Duration = Duration::from_secs(1);
 
-/// The rate at which the log acknowledges bytes while it has any to acknowledge.
+/// The wait for the log, as of the last evaluation of commits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LogWait {
+    /// `None` if the queue is empty.
+    oldest_queued_at: Option<Instant>,
+    expected_wait: Duration,
+    max_wait: Duration,
+}
+
+impl LogWait {
+    /// Returns whether a new record is expected to be durable in half of the time to `deadline`. Its
+    /// own size does not count, so that a large commit cannot starve.
+    pub fn can_meet(&self, deadline: Deadline) -> bool {
+        self.oldest_queued_at.is_none_or(|queued_at| {
+            let now = Instant::now();
+            let budget = ((deadline - now) / 2).min(self.max_wait);
+            // A lightly loaded log shows only a lower bound on its rate, so the estimate counts
+            // for nothing until a record has waited for most of the budget.
+            self.expected_wait <= budget || now - queued_at <= budget * 3 / 4
+        })
+    }
+}
+
+/// Measures the rate at which the log acknowledges bytes while it has any to acknowledge.
 #[derive(Default)]
-pub(crate) struct DrainRate {
+pub(crate) struct WaitEstimator {
     /// Both decay with `RATE_WINDOW`.
     bytes: f64,
     busy_seconds: f64,
@@ -27,7 +50,7 @@ pub(crate) struct DrainRate {
     min_timeout: Option<(Duration, Instant)>,
 }
 
-impl DrainRate {
+impl WaitEstimator {
     pub fn record_acknowledgement(&mut self, bytes: u64, queued_at: Instant, now: Instant) {
         let busy_since =
             self.acknowledged_at.replace(now).map_or(queued_at, |at| at.max(queued_at));
@@ -43,15 +66,14 @@ impl DrainRate {
         }
     }
 
-    /// Returns whether a record behind `queued_bytes`, the oldest of which has waited for
-    /// `oldest_age`, is expected to be durable in half of `time_left`.
-    pub fn can_drain(&self, queued_bytes: u64, oldest_age: Duration, time_left: Duration) -> bool {
-        let min_timeout = self.min_timeout.map_or(time_left, |(timeout, _)| timeout);
-        let max_delay = (min_timeout / 2).clamp(QUEUE_DELAY_BOUNDS.0, QUEUE_DELAY_BOUNDS.1);
-        let budget = (time_left / 2).min(self.min_latency.unwrap_or_default() + max_delay);
-        // A lightly loaded log shows only a lower bound on its rate, so that counts for nothing
-        // until there is a queue.
-        oldest_age <= budget / 2
-            || queued_bytes as f64 * self.busy_seconds <= budget.as_secs_f64() * self.bytes
+    pub fn estimate_wait(&self, queued_bytes: usize, oldest_queued_at: Option<Instant>) -> LogWait {
+        let min_timeout = self.min_timeout.map_or(Duration::MAX, |(timeout, _)| timeout);
+        let seconds = queued_bytes as f64 * self.busy_seconds / self.bytes.max(1.0);
+        LogWait {
+            oldest_queued_at,
+            expected_wait: Duration::from_secs_f64(seconds),
+            max_wait: self.min_latency.unwrap_or_default()
+                + (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1),
+        }
     }
 }

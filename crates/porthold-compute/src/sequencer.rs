@@ -278,9 +278,8 @@ impl Sequencer {
         if now >= commit.deadline {
             return Err(Error::from_no_reply("sequencer", self.queue.end_lsn, None));
         }
-        if self.writer.is_overloaded()
-            || !(commit.has_capacity || self.queue.can_admit(now, commit.deadline))
-        {
+        self.queue.estimator.record_timeout(commit.deadline - now, now);
+        if self.writer.is_overloaded() || (self.queue.is_full() && !commit.has_capacity) {
             return Err(OVERLOADED);
         }
         // Invariant 13: a conflict is a record too, with no changes.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
 use porthold_core::{DivergenceLatch, Epoch, Error, Lsn, Result, lock_spinning};
@@ -17,6 +18,7 @@ use crate::latched_log::LatchedLog;
 use crate::latest::LatestGroups;
 use crate::log_monitor::LogMonitor;
 use crate::metrics::Counters;
+use crate::queue_delay::LogWait;
 use crate::sequencer::Sequencer;
 
 /// The delay before a background task repeats a failed request.
@@ -46,6 +48,8 @@ pub(crate) struct Shared {
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
     /// Mirrors [`Sequencer::get_search_lsn`].
     pub id_search_lsn: CachePadded<AtomicU64>,
+    /// Mirrors [`AppendQueue::estimate_wait`](crate::append_queue::AppendQueue::estimate_wait).
+    pub log_wait: CachePadded<AtomicCell<LogWait>>,
     pub inbox: CachePadded<Mutex<Inbox>>,
     /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
     pub driver_wakeup: CachePadded<Notify>,
@@ -115,11 +119,12 @@ impl Shared {
         let buffer = std::mem::take(&mut sequencer.request_buffer);
         let requests = lock_spinning(&self.inbox).take_requests(buffer);
         sequencer.execute_requests(requests, &self.counters);
-        self.publish_search_lsn(&sequencer);
+        self.update_mirrors(&sequencer);
         Some(sequencer)
     }
 
-    fn publish_search_lsn(&self, sequencer: &Sequencer) {
+    fn update_mirrors(&self, sequencer: &Sequencer) {
+        self.log_wait.store(sequencer.queue.estimate_wait());
         let Lsn(search_lsn) = sequencer.get_search_lsn();
         // Every commit reads this, and it changes only if ids are undated.
         if self.id_search_lsn.load(Ordering::Relaxed) != search_lsn {
@@ -139,7 +144,7 @@ impl Shared {
         };
         let is_open = lock_spinning(&self.inbox).find_epoch(epoch) == Some(sequencer.epoch);
         let result = is_open.then(|| request(&mut sequencer));
-        self.publish_search_lsn(&sequencer);
+        self.update_mirrors(&sequencer);
         let must_wake = sequencer.queue.can_send_batch();
         drop(sequencer);
         if must_wake {
@@ -169,7 +174,7 @@ impl Shared {
 
     pub fn open_sequencer(&self, sequencer: Sequencer) {
         let mut guard = self.sequencer.lock();
-        self.publish_search_lsn(&sequencer);
+        self.update_mirrors(&sequencer);
         lock_spinning(&self.inbox).open(sequencer.epoch);
         *guard = Some(sequencer);
         self.is_primary.store(true, Ordering::Relaxed);

@@ -99,7 +99,7 @@ async fn short_stall_of_the_log_refuses_nothing() {
     let stall = async {
         sleep(Duration::from_secs(1)).await;
         rate.store(0, Ordering::Relaxed);
-        sleep(Duration::from_millis(150)).await;
+        sleep(Duration::from_millis(300)).await;
         rate.store(10 * COMMITS_PER_SECOND, Ordering::Relaxed);
     };
     let timeout = Duration::from_secs(1);
@@ -117,4 +117,21 @@ async fn stall_of_seconds_refuses_nothing_if_every_timeout_is_long() {
     };
     let commits = offer_commits(&primary, Duration::from_secs(4), Duration::from_secs(60));
     assert_eq!(tokio::join!(commits, stall).0, (100, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_commit_fetches_no_page() {
+    let primary = Cluster::new().start_primary().await;
+    limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 10).into()));
+    let timeout = Duration::from_secs(1);
+    let probe = async {
+        sleep(5 * timeout).await;
+        primary.pages.gates().requests.hold_all();
+        let add = Operation::Add { page: PageId(2), offset: 0, delta: 1 };
+        let (transaction, start) = (Transaction::without_resend(vec![add]), Deadline::now());
+        let result = primary.compute.commit(transaction, start + timeout / 2).await;
+        assert!(matches!(result, Err(Error::Overloaded { .. })), "{result:?}");
+        assert!(start.elapsed() < timeout / 10, "elapsed={:?}", start.elapsed());
+    };
+    tokio::join!(offer_commits(&primary, 6 * timeout, timeout), probe);
 }
