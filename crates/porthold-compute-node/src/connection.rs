@@ -8,7 +8,7 @@ use mio::event::Event;
 use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
 use crate::limits::Limits;
-use crate::queue_delay::{Arrival, Backlog};
+use crate::queue_delay::{Backlog, RoundTimer};
 use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
 use crate::socket::Socket;
 
@@ -17,6 +17,8 @@ pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
 /// The most tagged input that is buffered ahead of its execution. Left in the socket, most of it
 /// would queue at the sender, where its wait cannot be measured.
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
+/// Input that may be older than this is worth a system call to learn its age.
+const MAX_IGNORED_INPUT_AGE: Duration = Duration::from_millis(30);
 /// A turn executes no further request once it has produced this much.
 const TURN_OUTPUT_BYTES: usize = 256 << 10;
 /// A client that transfers less than this within the stall timeout has stalled.
@@ -172,12 +174,10 @@ impl<'a> Connection<'a> {
     }
 
     /// Does a bounded amount of work, and returns whether the connection stays open.
-    ///
-    /// `arrival.time` is the start of the turn. `is_late` says that new input may be much older.
     pub(crate) fn run_turn(
         &mut self,
-        arrival: Arrival,
-        is_late: bool,
+        round_timer: &mut RoundTimer,
+        now: Instant,
         receive_buffer: &mut [u8],
         scratch: &mut Scratch,
     ) -> io::Result<bool> {
@@ -194,7 +194,7 @@ impl<'a> Connection<'a> {
         while self.can_read_ahead() && self.session.memory.try_reserve(2 * TURN_OUTPUT_BYTES) {
             self.receive_input(receive_buffer, scratch)?;
         }
-        self.record_arrival(arrival, is_late);
+        self.record_arrival(round_timer, now);
 
         // Commands are polled even if the client does not read: others may be waiting for them.
         self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
@@ -240,14 +240,18 @@ impl<'a> Connection<'a> {
 
     /// Only tagged requests are charged for their wait behind the connection's earlier ones.
     #[inline]
-    fn record_arrival(&mut self, mut arrival: Arrival, is_late: bool) {
-        let now = arrival.time;
-        if is_late && self.was_idle {
+    fn record_arrival(&mut self, round_timer: &mut RoundTimer, now: Instant) {
+        let mut time = now;
+        if self.was_idle
+            && self.may_have_request
+            && now - round_timer.previous_started_at > MAX_IGNORED_INPUT_AGE
+        {
             let age = self.socket.measure_input_age();
-            arrival.time = now.min(Instant::now().checked_sub(age).unwrap_or(now));
+            time = now.min(Instant::now().checked_sub(age).unwrap_or(now));
         }
+        let arrival = round_timer.record_arrival(time, now);
         let tagged_arrival =
-            self.backlog.as_ref().map_or(arrival, |backlog| backlog.adjust_arrival(arrival));
+            self.backlog.as_mut().map_or(arrival, |backlog| backlog.adjust_arrival(arrival, now));
         self.session.set_arrivals(arrival, tagged_arrival);
     }
 

@@ -21,14 +21,12 @@ use crate::balance::{BALANCE_INTERVAL, LoadMeter, Transfer, plan_transfer};
 use crate::connection::{Connection, RECEIVE_BYTES};
 use crate::metrics::Counter;
 use crate::port::{LoopState, PortState};
-use crate::queue_delay::{Arrival, RoundTimer};
+use crate::queue_delay::RoundTimer;
 use crate::session::{Scratch, Session, SessionState};
 use crate::socket::Socket;
 
 /// How long the loop runs before it yields to the runtime's other tasks, such as replay.
 const TIME_SLICE: Duration = Duration::from_micros(200);
-/// Input that may be older than this is worth a system call to learn its age.
-const MAX_IGNORED_INPUT_AGE: Duration = Duration::from_millis(50);
 const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
@@ -91,8 +89,6 @@ struct EventLoop<'a> {
     /// The connections that have not had their turn in this round, each once, oldest first.
     round: VecDeque<usize>,
     round_timer: RoundTimer,
-    /// When input that arrived after the previous round's start reaches `MAX_IGNORED_INPUT_AGE`.
-    late_input_at: Instant,
     events: Events,
     receive_buffer: Vec<u8>,
     scratch: Scratch,
@@ -115,7 +111,6 @@ pub(crate) async fn run_event_loop(
         woken_keys: Vec::new(),
         round: VecDeque::new(),
         round_timer: RoundTimer::new(Instant::now()),
-        late_input_at: Instant::now(),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
@@ -161,8 +156,7 @@ impl EventLoop<'_> {
         let end = now + TIME_SLICE;
         self.ready.lock().sleeper = None;
         if self.round.is_empty() {
-            self.late_input_at =
-                std::mem::replace(&mut self.round_timer.started_at, now) + MAX_IGNORED_INPUT_AGE;
+            self.round_timer.start_round(now);
             self.start_round(context);
         }
         while let Some(key) = self.round.pop_front() {
@@ -213,11 +207,12 @@ impl EventLoop<'_> {
 
     fn run_turn(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let min_timeout_seconds = self.round_timer.compute_min_timeout_seconds(now);
-        let (arrival, is_late) =
-            (Arrival { time: now, min_timeout_seconds }, now > self.late_input_at);
-        let result =
-            connection.run_turn(arrival, is_late, &mut self.receive_buffer, &mut self.scratch);
+        let result = connection.run_turn(
+            &mut self.round_timer,
+            now,
+            &mut self.receive_buffer,
+            &mut self.scratch,
+        );
         if !result
             .inspect_err(|error| tracing::debug!(%error, "a client connection failed"))
             .unwrap_or(false)

@@ -6,36 +6,65 @@ use std::time::Instant;
 /// A request needs a timeout of this many times its delay. A query of four steps waits for about
 /// six rounds, and should end within half of its timeout.
 const TIMEOUT_FACTOR: f32 = 16.0;
-/// How much the standing length may grow in one round, besides doubling.
-const MIN_GROWTH_SECONDS: f32 = 0.001;
+/// The standing wait doubles or halves in this time at the fastest, and never falls below the
+/// minimum. So a stall of 300 ms raises it to 8 ms, and 600 ms of overload to 64 ms.
+const DOUBLING_SECONDS: f32 = 0.1;
+const MIN_STANDING_SECONDS: f32 = 0.001;
+
+fn compute_growth(seconds: f32) -> f32 {
+    (seconds / DOUBLING_SECONDS).exp2()
+}
 
 /// Times the rounds of a queue. A round serves everything that was queued at its start.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RoundTimer {
-    pub(crate) started_at: Instant,
-    /// The length of the last round, if it grew no faster than by doubling. Overload lengthens
-    /// every round, while after a stall each is shorter than the one before.
+    pub(crate) previous_started_at: Instant,
+    started_at: Instant,
+    finished_at: Instant,
+    /// The longest wait in this round so far.
+    longest_seconds: f32,
+    /// Follows each round's longest wait at a limited speed, which makes it their median over time.
     standing_seconds: f32,
 }
 
 impl RoundTimer {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { started_at: now, standing_seconds: 0.0 }
+        Self {
+            previous_started_at: now,
+            started_at: now,
+            finished_at: now,
+            longest_seconds: 0.0,
+            standing_seconds: MIN_STANDING_SECONDS,
+        }
+    }
+
+    pub(crate) fn start_round(&mut self, now: Instant) {
+        self.previous_started_at = std::mem::replace(&mut self.started_at, now);
     }
 
     pub(crate) fn finish_round(&mut self, now: Instant) {
-        self.standing_seconds = (now - self.started_at)
-            .as_secs_f32()
-            .min(2.0 * self.standing_seconds + MIN_GROWTH_SECONDS);
+        let elapsed = (now - std::mem::replace(&mut self.finished_at, now)).as_secs_f32();
+        let wait = std::mem::take(&mut self.longest_seconds);
+        let idle_seconds = (elapsed - wait).max(0.0);
+        let standing =
+            MIN_STANDING_SECONDS.max(self.standing_seconds / compute_growth(idle_seconds));
+        let growth = compute_growth(elapsed - idle_seconds);
+        self.standing_seconds = wait.clamp(standing / growth, standing * growth);
     }
 
-    /// Returns the shortest timeout with which new work that is reached at `now` is admitted.
+    /// Records a turn at `now` whose requests arrived by `time`, or by the round's start.
     ///
-    /// The delay is the geometric mean of the wait in this round and of the standing length. So
-    /// longer rounds admit a smaller share of their requests, but always their first ones.
+    /// Their delay is the geometric mean of their own wait and the standing one. So the longer the
+    /// rounds, the smaller the share of their requests that is admitted.
     #[inline]
-    pub(crate) fn compute_min_timeout_seconds(&self, now: Instant) -> f32 {
-        TIMEOUT_FACTOR * ((now - self.started_at).as_secs_f32() * self.standing_seconds).sqrt()
+    pub(crate) fn record_arrival(&mut self, time: Instant, now: Instant) -> Arrival {
+        let wait = (now - time.min(self.started_at)).as_secs_f32();
+        self.longest_seconds = self.longest_seconds.max(wait);
+        let mut standing = self.standing_seconds;
+        if wait > standing {
+            standing = wait.min(standing * compute_growth((now - self.started_at).as_secs_f32()));
+        }
+        Arrival { time, min_timeout_seconds: TIMEOUT_FACTOR * (wait * standing).sqrt() }
     }
 }
 
@@ -44,7 +73,7 @@ impl RoundTimer {
 pub(crate) struct Arrival {
     /// The start of their timeouts.
     pub(crate) time: Instant,
-    /// See [`RoundTimer::compute_min_timeout_seconds`].
+    /// New work with a shorter timeout is refused.
     pub(crate) min_timeout_seconds: f32,
 }
 
@@ -71,16 +100,17 @@ impl Backlog {
         self.round_bytes = self.round_bytes.saturating_sub(executed_bytes);
         if self.round_bytes == 0 {
             self.timer.finish_round(now);
-            (self.timer.started_at, self.round_bytes) = (now, buffered_bytes);
+            self.timer.start_round(now);
+            self.round_bytes = buffered_bytes;
         }
     }
 
     /// Returns `arrival` with the wait in this backlog.
-    pub(crate) fn adjust_arrival(&self, arrival: Arrival) -> Arrival {
-        let min_timeout_seconds = self.timer.compute_min_timeout_seconds(arrival.time);
+    pub(crate) fn adjust_arrival(&mut self, arrival: Arrival, now: Instant) -> Arrival {
+        let own = self.timer.record_arrival(self.timer.started_at, now);
         Arrival {
-            time: arrival.time.min(self.timer.started_at),
-            min_timeout_seconds: arrival.min_timeout_seconds.max(min_timeout_seconds),
+            time: arrival.time.min(own.time),
+            min_timeout_seconds: arrival.min_timeout_seconds.max(own.min_timeout_seconds),
         }
     }
 }
@@ -102,7 +132,7 @@ mod tests {
         let (mut request_count, mut admitted_count, mut running_count) = (0, 0, 0);
         let mut longest_round = Duration::ZERO;
         while now - start < Duration::from_secs(20) {
-            timer.started_at = now;
+            timer.start_round(now);
             let arrived_count = (load * (now - start).div_duration_f32(REQUEST_COST)) as u32;
             let new_count = arrived_count - std::mem::replace(&mut request_count, arrived_count);
             if now - start > Duration::from_secs(1) {
@@ -110,7 +140,8 @@ mod tests {
             }
             let running_cost = REQUEST_COST.mul_f32(0.95) * std::mem::take(&mut running_count);
             for _ in 0..new_count {
-                running_count += u32::from(timer.compute_min_timeout_seconds(now) <= 1.0);
+                running_count +=
+                    u32::from(timer.record_arrival(now, now).min_timeout_seconds <= 1.0);
                 now += REQUEST_COST / 20 + running_cost / new_count;
             }
             now = now.max(timer.started_at + running_cost.max(REQUEST_COST));

@@ -110,8 +110,7 @@ impl CommitChain {
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
             let queue = &sequencer.queue;
-            Ok((!queue.can_admit(deadline))
-                .then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
+            Ok((!queue.can_admit(deadline)).then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {
             if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {
                 return Err(self.shared.create_timeout_error("log", oldest.lsn));
