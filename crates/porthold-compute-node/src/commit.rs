@@ -12,34 +12,38 @@ use crate::arguments::{
 };
 use crate::limits::{MAX_ID_BYTES, MAX_OPERATIONS};
 
-/// Returns the transaction and its timeout.
+/// Returns the transaction and its timeout. `admit_commit` gets the timeout before any operation is
+/// parsed, so that a refusal is cheap.
 pub(crate) fn parse_commit(
     mut arguments: Arguments<'_>,
     page_count: u64,
+    admit_commit: impl FnOnce(Duration) -> Result<()>,
 ) -> Result<(Transaction, Duration)> {
     let id = arguments.take_bytes("id")?;
     check_limit("id_bytes", id.len() as u64, MAX_ID_BYTES as u64)?;
     let (mut since, mut timeout) = (None, None);
-    let mut operations = Vec::with_capacity(arguments.len().div_ceil(4));
-    while operations.is_empty() || arguments.len() > 0 {
-        let word = arguments.take_bytes("operation")?;
+    let mut word = arguments.take_bytes("operation")?;
+    loop {
         match Keyword::new(word).as_bytes() {
-            b"SINCE" if operations.is_empty() => {
-                set_option(&mut since, "SINCE", arguments.take_lsn()?)?
-            }
-            b"TIMEOUT" if operations.is_empty() => {
-                set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?)?;
-            }
-            _ => {
-                let operation = parse_operation(word, &mut arguments, page_count);
-                operations.push(operation.map_err(|error| match error {
-                    Error::Invalid(reason) => {
-                        Error::Invalid(format!("operation={} {reason}", operations.len()))
-                    }
-                    other => other,
-                })?);
-            }
+            b"SINCE" => set_option(&mut since, "SINCE", arguments.take_lsn()?)?,
+            b"TIMEOUT" => set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?)?,
+            _ => break,
         }
+        word = arguments.take_bytes("operation")?;
+    }
+    let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
+    admit_commit(timeout)?;
+    let mut operations = Vec::with_capacity(arguments.len() / 4 + 1);
+    loop {
+        let operation = parse_operation(word, &mut arguments, page_count);
+        operations.push(operation.map_err(|error| match error {
+            Error::Invalid(reason) => {
+                Error::Invalid(format!("operation={} {reason}", operations.len()))
+            }
+            other => other,
+        })?);
+        let Some(next_word) = arguments.next() else { break };
+        word = next_word;
     }
     check_limit("operation_count", operations.len() as u64, MAX_OPERATIONS as u64)?;
     let transaction = Transaction { id: Bytes::copy_from_slice(id), since, operations };
@@ -48,7 +52,7 @@ pub(crate) fn parse_commit(
         let id = id.escape_ascii();
         return Err(Error::Invalid(format!("the id starts with a reserved prefix: id='{id}'")));
     }
-    Ok((transaction, timeout.unwrap_or(DEFAULT_TIMEOUT)))
+    Ok((transaction, timeout))
 }
 
 fn parse_operation(

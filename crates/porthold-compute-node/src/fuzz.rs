@@ -37,7 +37,7 @@ pub(crate) fn split_requests(input: &[u8], chunk_length: usize) -> Vec<Result<Ve
                 let (_, name) = arguments.take_command().ok().flatten().unwrap_or_default();
                 let name = Keyword::new(name);
                 let _ = ReadRequest::default().parse(arguments.clone(), PAGE_COUNT);
-                let _ = parse_commit(arguments.clone(), PAGE_COUNT);
+                let _ = parse_commit(arguments.clone(), PAGE_COUNT, |_| Ok(()));
                 let _ = ControlCommand::parse(name.as_bytes(), arguments);
                 start += length;
                 parser.reset();

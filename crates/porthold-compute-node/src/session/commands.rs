@@ -110,8 +110,10 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         }
         let compute = &self.port.compute;
-        let (transaction, timeout) = parse_commit(arguments, compute.config().page_count)?;
-        self.admit_new_work(timeout)?;
+        let (transaction, timeout) =
+            parse_commit(arguments, compute.config().page_count, |timeout| {
+                self.admit_new_work(timeout)
+            })?;
         let deadline = self.get_arrival_time() + timeout;
         self.counters.increment(Counter::Commits);
         if self.tag.is_some() {
