@@ -29,16 +29,13 @@ pub enum RelayMessage {
     Subscribe {
         /// The start of the first record that the child requires.
         start_lsn: Lsn,
-        /// The child's level in the tree. A relay serves only higher levels than its own.
-        level: u8,
         /// Whether the relay is only a replacement for the child's parent.
         is_fallback: bool,
+        /// The child's name. A relay serves no compute that it could itself subscribe on.
+        name: String,
     },
     /// The answer to `Subscribe`, after the log has confirmed the relay's history.
-    Accepted {
-        /// The end of the records that the relay has received.
-        end_lsn: Lsn,
-    },
+    Accepted,
     /// The relay's last message.
     Refused(Error),
     /// A part of the whole records that end at `end`.
@@ -62,15 +59,13 @@ impl RelayMessage {
     pub fn encode(&self) -> Bytes {
         let mut output = Vec::with_capacity(32);
         match self {
-            Self::Subscribe { start_lsn, level, is_fallback } => {
+            Self::Subscribe { start_lsn, is_fallback, name } => {
                 output.put_u8(SUBSCRIBE);
                 output.put_u64_le(start_lsn.0);
-                output.put_slice(&[*level, (*is_fallback).into()]);
+                output.put_u8((*is_fallback).into());
+                output.put_slice(name.as_bytes());
             }
-            Self::Accepted { end_lsn } => {
-                output.put_u8(ACCEPTED);
-                output.put_u64_le(end_lsn.0);
-            }
+            Self::Accepted => output.put_u8(ACCEPTED),
             Self::Refused(error) => {
                 output.put_u8(REFUSED);
                 output.put_slice(&wire::Error::from(error.clone()).encode_to_vec());
@@ -111,10 +106,10 @@ impl RelayMessage {
         Some(match body.try_get_u8().ok()? {
             SUBSCRIBE => Self::Subscribe {
                 start_lsn: read_lsn(&mut body)?,
-                level: body.try_get_u8().ok()?,
                 is_fallback: body.try_get_u8().ok()? != 0,
+                name: String::from_utf8(body.into()).ok()?,
             },
-            ACCEPTED => Self::Accepted { end_lsn: read_lsn(&mut body)? },
+            ACCEPTED => Self::Accepted,
             REFUSED => Self::Refused(wire::decode_error(&body)),
             RECORDS => Self::Records {
                 start_lsn: read_lsn(&mut body)?,
@@ -177,8 +172,12 @@ mod tests {
         };
         let end = LogPosition { epoch_id: EpochId(7), lsn: Lsn(12) };
         for message in [
-            RelayMessage::Subscribe { start_lsn: Lsn(9), level: 2, is_fallback: true },
-            RelayMessage::Accepted { end_lsn: Lsn(11) },
+            RelayMessage::Subscribe {
+                start_lsn: Lsn(9),
+                is_fallback: true,
+                name: "replica-7".into(),
+            },
+            RelayMessage::Accepted,
             RelayMessage::Refused(Error::TooOld { lsn: Lsn(1), horizon: Lsn(2) }),
             RelayMessage::Records { start_lsn: Lsn(9), end, chunk: Bytes::from_static(b"abc") },
             RelayMessage::StatusRequest,

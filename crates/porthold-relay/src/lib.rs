@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `topology` | Computes each compute's parents from the membership |
-//! | `subscription` | Chooses among the parents and the log |
+//! | `subscription` | Offers the parents and the log to `porthold-routing`, which chooses among them |
 //! | `source` | Verifies what a relay sends |
 //! | `status` | Asks for the log's end through the tree |
 //! | `buffer`, `server` | Keep the newest records, and send them to the children |

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use porthold_core::{Error, LogBatch, LogPosition, Lsn, Result};
@@ -64,27 +65,29 @@ async fn run_with_timeout<T>(operation: impl Future<Output = Result<T>>) -> Resu
 }
 
 async fn serve_request(shared: &Shared, link: &mut Link) -> Result<()> {
-    let RelayMessage::Subscribe { start_lsn, level, is_fallback } =
+    let RelayMessage::Subscribe { start_lsn, is_fallback, name } =
         run_with_timeout(link.read_message()).await?
     else {
         return Err(describe_unexpected("a request"));
     };
     // Computes whose cluster files differ could otherwise form a cycle.
-    if level <= shared.tree.level {
-        return Err(Error::Invalid(format!("this compute does not relay to level={level}")));
+    if shared.tree.parents.contains(&name) {
+        return Err(Error::Invalid(format!("{name:?} precedes this compute in its cluster file")));
     }
     shared.is_relay.store(true, Ordering::Relaxed);
     let _slot = ChildSlot::acquire(shared, is_fallback)?;
     // Invariant 12. After a restore, this relay may hold records that the log has lost, of an epoch
     // that is the newest in the child's lineage too. The log then refuses this request.
     shared.read_direct_status(Instant::now() + CHILD_TIMEOUT).await?;
-    let accepted = RelayMessage::Accepted { end_lsn: shared.buffer.get_end_lsn(start_lsn)? };
-    run_with_timeout(link.send_message(&accepted)).await?;
+    shared.buffer.get_end_lsn(start_lsn)?;
+    run_with_timeout(link.send_message(&RelayMessage::Accepted)).await?;
     stream_records(shared, link, start_lsn).await
 }
 
 async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> Result<()> {
     let (mut pacer, mut answers) = (Pacer::new(), FuturesOrdered::new());
+    // The rest of a batch. Statuses are answered between its chunks.
+    let mut unsent = LogBatch { start_lsn: position, bytes: Bytes::new() };
     loop {
         let wait_for_records = async {
             let outcome = shared.buffer.wait_for_records(position).await;
@@ -102,32 +105,35 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
             Some(answer) = answers.next() => {
                 run_with_timeout(link.send_message(&RelayMessage::Status(answer))).await?;
             }
+            () = async {}, if !unsent.bytes.is_empty() => {
+                send_chunk(shared, link, &mut unsent, position).await?;
+            }
             outcome = wait_for_records => {
                 outcome?;
-                let batch = shared.buffer.read_batch(position)?;
+                unsent = shared.buffer.read_batch(position)?;
                 // A backlog is sent without pauses.
-                if batch.bytes.len() < MAX_CHUNK_BYTES / 4 {
+                if unsent.bytes.len() < MAX_CHUNK_BYTES / 4 {
                     pacer.record_message();
                 }
-                position = send_batch(shared, link, batch).await?;
+                position = unsent.end_lsn();
             }
         }
     }
 }
 
-/// Returns the end of `batch`.
-async fn send_batch(shared: &Shared, link: &mut Link, batch: LogBatch) -> Result<Lsn> {
-    let lsn = batch.end_lsn();
+/// Sends and removes the first chunk of `unsent`, which is the rest of a batch that ends at `lsn`.
+async fn send_chunk(
+    shared: &Shared,
+    link: &mut Link,
+    unsent: &mut LogBatch,
+    lsn: Lsn,
+) -> Result<()> {
     let end = LogPosition { epoch_id: shared.log.get_lineage().find_epoch_id(lsn)?, lsn };
-    let LogBatch { mut start_lsn, mut bytes } = batch;
-    while !bytes.is_empty() {
-        let chunk = bytes.split_to(bytes.len().min(MAX_CHUNK_BYTES));
-        let chunk_bytes = chunk.len() as u64;
-        run_with_timeout(link.send_message(&RelayMessage::Records { start_lsn, end, chunk }))
-            .await?;
-        start_lsn.0 += chunk_bytes;
-        shared.counters.sent_bytes.fetch_add(chunk_bytes, Ordering::Relaxed);
-        shared.counters.sent_messages.fetch_add(1, Ordering::Relaxed);
-    }
-    Ok(lsn)
+    let chunk = unsent.bytes.split_to(unsent.bytes.len().min(MAX_CHUNK_BYTES));
+    let (start_lsn, chunk_bytes) = (unsent.start_lsn, chunk.len() as u64);
+    run_with_timeout(link.send_message(&RelayMessage::Records { start_lsn, end, chunk })).await?;
+    unsent.start_lsn.0 += chunk_bytes;
+    shared.counters.sent_bytes.fetch_add(chunk_bytes, Ordering::Relaxed);
+    shared.counters.sent_messages.fetch_add(1, Ordering::Relaxed);
+    Ok(())
 }

@@ -1,15 +1,16 @@
-//! Where a subscription's records come from: the log, or a relay whose records are verified.
+//! A subscription on one relay, whose records are verified.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, StreamExt};
 use porthold_core::{
     Error, LogBatch, LogPosition, Lsn, MAX_RECORD_BYTES, Result, count_skipped_lsns,
 };
 use porthold_protocol::relay::RelayMessage;
+use porthold_routing::{Progress, ProgressStream};
 use tokio::time::Instant;
 
 use crate::Link;
@@ -20,76 +21,67 @@ use crate::status::StatusRounds;
 /// The limit for the log to name a new epoch, which includes an election.
 const LINEAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A stream of adjacent batches of committed records.
-pub(crate) struct Source {
-    /// `None` for the log.
-    pub parent: Option<Parent>,
-    pub batches: BoxStream<'static, Result<LogBatch>>,
-}
-
-impl Source {
-    pub fn open_log(shared: &Shared, start_lsn: Lsn) -> Self {
-        Self { parent: None, batches: shared.log.subscribe(start_lsn) }
+/// Subscribes on the parent at `index`.
+pub(crate) async fn open_relay(
+    shared: Arc<Shared>,
+    index: usize,
+    start_lsn: Lsn,
+) -> Result<(Parent, ProgressStream<LogBatch>)> {
+    let mut link = shared.network.connect_relay(&shared.tree.parents[index]).await?;
+    let (name, is_fallback) = (shared.tree.name.clone(), index > 0);
+    link.send_message(&RelayMessage::Subscribe { start_lsn, is_fallback, name }).await?;
+    if link.read_message().await? != RelayMessage::Accepted {
+        return Err(describe_unexpected("an acceptance"));
     }
-
-    /// Subscribes on a parent. Also returns the end of the records that it has received.
-    pub async fn open_relay(
-        shared: Arc<Shared>,
-        parent_index: usize,
-        start_lsn: Lsn,
-    ) -> Result<(Self, Lsn)> {
-        let mut link = shared.network.connect_relay(&shared.tree.parents[parent_index]).await?;
-        let (level, is_fallback) = (shared.tree.level, parent_index > 0);
-        link.send_message(&RelayMessage::Subscribe { start_lsn, level, is_fallback }).await?;
-        let RelayMessage::Accepted { end_lsn } = link.read_message().await? else {
-            return Err(describe_unexpected("an acceptance"));
-        };
-        let (status_queue, rounds) = StatusRounds::create();
-        let parent = Some(Parent {
-            index: parent_index,
-            status_queue,
-            is_history_confirmed: Arc::default(),
-        });
-        let reader = RelayReader { shared, link, rounds, position: start_lsn };
-        let batches = stream::unfold(reader, |mut reader| async move {
-            let batch = reader.read_batch().await;
-            if let Err(Error::Corrupt(_)) = batch {
-                reader.shared.counters.rejected_messages.fetch_add(1, Ordering::Relaxed);
-            }
-            Some((batch, reader))
-        });
-        Ok((Self { parent, batches: batches.boxed() }, end_lsn))
-    }
+    let (status_queue, rounds) = StatusRounds::create();
+    let reader = RelayReader {
+        shared,
+        link,
+        rounds,
+        start_lsn,
+        position: start_lsn,
+        chunks: BytesMut::new(),
+    };
+    let stream = stream::unfold(Box::new(reader), |mut reader| async move {
+        let progress = reader.read_progress().await;
+        if let Err(Error::Corrupt(_)) = progress {
+            reader.shared.counters.rejected_messages.fetch_add(1, Ordering::Relaxed);
+        }
+        Some((progress, reader))
+    });
+    Ok((Parent { index, status_queue, is_history_confirmed: Arc::default() }, stream.boxed()))
 }
 
 struct RelayReader {
     shared: Arc<Shared>,
     link: Link,
     rounds: StatusRounds,
-    /// The end of the last chunk.
+    /// The end of the last whole batch.
+    start_lsn: Lsn,
+    /// What has arrived since, which ends at `position`.
+    chunks: BytesMut,
     position: Lsn,
 }
 
 impl RelayReader {
-    /// Returns the next batch, after checking its continuity, its checksums and its history.
-    async fn read_batch(&mut self) -> Result<LogBatch> {
-        let start_lsn = self.position;
-        let (end, mut bytes) = self.read_chunk(true).await?;
-        if self.position < end.lsn {
-            let mut joined = BytesMut::from(bytes);
-            while self.position < end.lsn {
-                joined.extend_from_slice(&self.read_chunk(false).await?.1);
+    /// Reads one chunk. If that ends a batch, checks its continuity, its checksums and its history.
+    async fn read_progress(&mut self) -> Result<Progress<LogBatch>> {
+        let (end, mut bytes) = self.read_chunk(self.chunks.is_empty()).await?;
+        if self.position < end.lsn || !self.chunks.is_empty() {
+            self.chunks.extend_from_slice(&bytes);
+            if self.position < end.lsn {
+                return Ok((self.position, None));
             }
-            bytes = joined.freeze();
+            bytes = std::mem::take(&mut self.chunks).freeze();
         }
-        let batch = LogBatch { start_lsn, bytes };
+        let batch = LogBatch { start_lsn: std::mem::replace(&mut self.start_lsn, end.lsn), bytes };
         if batch.end_lsn() != end.lsn {
             let (actual, expected) = (batch.end_lsn(), end.lsn);
             return Err(Error::Corrupt(format!("relayed batch ends at {actual}, not {expected}")));
         }
         batch.records().try_for_each(|record| record.map(drop))?;
         self.shared.verify_position(end, Instant::now() + LINEAGE_TIMEOUT).await?;
-        Ok(batch)
+        Ok((end.lsn, Some(batch)))
     }
 
     /// Returns the next part of a batch, and exchanges status messages meanwhile.

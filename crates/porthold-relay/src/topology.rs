@@ -3,7 +3,7 @@
 use porthold_config::{ClusterConfig, Role};
 
 /// The computes that subscribe to the log itself: one for each node of a three-node log.
-const ROOT_COUNT: usize = 3;
+pub(crate) const ROOT_COUNT: usize = 3;
 /// The children of a relay while every relay is healthy.
 pub(crate) const FAN_OUT: usize = 4;
 /// With at most this many replicas, all subscribe to the log: two on each of its nodes.
@@ -12,10 +12,13 @@ const MAX_DIRECT_REPLICAS: usize = 2 * ROOT_COUNT;
 /// One compute's edges in the tree. The default subscribes to the log and relays nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TreePosition {
+    /// The compute's own name.
+    pub name: String,
     /// The number of relays between the log and this compute.
     pub level: u8,
-    /// The names of its parent and then of its fallbacks, each below a different root. All are one
-    /// level closer to the log, so no choice among them forms a cycle.
+    /// Its possible sources, best first, in groups of three. The first group is its parent and two
+    /// fallbacks, one level up and each below a different root. Each later group is what it would
+    /// have if the earlier groups were removed. All precede it, so no choice among them forms a cycle.
     pub parents: Vec<String>,
     /// Whether it is the parent or a fallback of another compute.
     pub is_relay: bool,
@@ -41,10 +44,17 @@ impl TreePosition {
         let Some(index) = members.iter().position(|member| *member == name) else {
             return Self::default();
         };
-        let (level, parents) = locate_member(index);
         let is_relay = (index..members.len()).any(|other| locate_member(other).1.contains(&index));
-        let parents = parents.into_iter().map(|parent| members[parent].into()).collect();
-        Self { level, parents, is_relay }
+        let (mut predecessors, mut parents) = (members[..index].to_vec(), Vec::new());
+        while predecessors.len() >= ROOT_COUNT {
+            let mut group = locate_member(predecessors.len()).1;
+            parents.extend(group.iter().map(|parent| predecessors[*parent].to_owned()));
+            group.sort_unstable();
+            for parent in group.into_iter().rev() {
+                predecessors.remove(parent);
+            }
+        }
+        Self { name: name.into(), level: locate_member(index).0, parents, is_relay }
     }
 }
 

@@ -88,6 +88,8 @@ pub struct Subscription<S: Sources> {
     sources: Arc<S>,
     failover: Arc<Failover>,
     position: Lsn,
+    /// The position at the last check.
+    checked_lsn: Lsn,
     current: Option<Source<S>>,
     /// The source on trial.
     alternative: Option<Source<S>>,
@@ -115,6 +117,7 @@ impl<S: Sources> Subscription<S> {
             sources,
             failover: Arc::new(failover),
             position,
+            checked_lsn: position,
             current: None,
             alternative: None,
             openings: FuturesUnordered::new(),
@@ -213,14 +216,19 @@ impl<S: Sources> Subscription<S> {
     }
 
     fn check_sources(&mut self, due_lsn: Lsn) {
-        let (Some(Source { index, .. }), now) = (&self.current, Instant::now()) else { return };
-        let index = *index;
+        let (Some(current), now) = (&self.current, Instant::now()) else { return };
+        let (index, is_inside_batch) = (current.index, current.received_lsn > self.position);
+        let is_reply_owed = S::HAS_HEARTBEATS || is_inside_batch;
+        let liveness = self.failover.lock_endpoints().check_silence(index, is_reply_owed, now);
         self.due_lsn = due_lsn;
-        let liveness = self.failover.lock_endpoints().check_silence(index, S::HAS_HEARTBEATS, now);
         self.overdue_count += 1;
         match liveness {
-            Liveness::Lost => return self.close_source(index, &describe_silence()),
-            Liveness::Silent if self.alternative.is_some() => return self.finish_trial(true),
+            Liveness::Lost if S::HAS_HEARTBEATS => {
+                return self.close_source(index, &describe_silence());
+            }
+            Liveness::Silent if S::HAS_HEARTBEATS && self.alternative.is_some() => {
+                return self.finish_trial(true);
+            }
             Liveness::Live if !self.is_overdue() => (self.timely_at, self.overdue_count) = (now, 0),
             _ => {}
         }
@@ -230,7 +238,12 @@ impl<S: Sources> Subscription<S> {
             Some(false) => self.finish_trial(false),
             None => {}
         }
-        if self.alternative.is_none() {
+        // An alternative would start the batch again, so a live source finishes it undisturbed.
+        let is_same_batch =
+            std::mem::replace(&mut self.checked_lsn, self.position) == self.position;
+        if self.alternative.is_none()
+            && !(is_inside_batch && is_same_batch && liveness == Liveness::Live)
+        {
             self.start_trial(index, now);
         }
     }

@@ -131,6 +131,58 @@ async fn relays_a_record_that_takes_a_second_on_every_link() {
     fleet.verify_members(&[]).await;
 }
 
+/// Each root needs `root_delay` to receive the record, and 1.6 s to send it to four children.
+#[tokio::test(start_paused = true)]
+async fn children_receive_a_48_mebibyte_commit_once_on_gigabit_links() {
+    for root_delay_ms in [[400, 400, 400], [400, 800, 800]] {
+        let fleet = Fleet::start(16).await;
+        for (index, member) in fleet.list_members().iter().enumerate() {
+            member.interface.nanoseconds_per_byte.store(8, Relaxed);
+            let delay_ms = root_delay_ms.get(index).unwrap_or(&1600);
+            member.log.gates().stream.set_delay(Duration::from_millis(*delay_ms));
+        }
+        let writes: Vec<_> = (0..6290).map(|page| (page, 0, &[9; 8000][..])).collect();
+        let (end_lsn, started_at) = (fleet.log.commit_writes(&writes), Instant::now());
+        while fleet.list_members().iter().any(|member| member.progress.lock().lsn < end_lsn) {
+            sleep(SECOND / 50).await;
+            assert_eq!(fleet.count_log_subscribers(), 3, "after {:?}", started_at.elapsed());
+            assert!(started_at.elapsed() < 5 * SECOND);
+        }
+        let copy_count = fleet.sum_metric("relay_received_bytes_total") / end_lsn.0 as f64 / 13.0;
+        println!("{root_delay_ms:?}: elapsed={:?} copy_count={copy_count}", started_at.elapsed());
+        assert!(copy_count < 1.25, "copy_count={copy_count}");
+        fleet
+            .list_members()
+            .iter()
+            .for_each(|member| member.log.gates().stream.set_delay(Duration::ZERO));
+        fleet.write_commits(6 * SECOND).await;
+        assert_eq!(fleet.sum_metric("relay_is_on_fallback"), 0.0);
+        fleet.verify_members(&[]).await;
+    }
+}
+
+/// Running members keep the cluster file that they started with.
+#[tokio::test(start_paused = true)]
+async fn three_members_read_the_log_while_the_oldest_are_replaced() {
+    for size in [12, 40] {
+        let mut fleet = Fleet::start(size).await;
+        while fleet.first_index < size {
+            (fleet.first_index..).take(3).for_each(|index| fleet.kill_member(index));
+            (fleet.first_index, fleet.size) = (fleet.first_index + 3, fleet.size + 3);
+            (fleet.size - 3..fleet.size).for_each(|index| fleet.start_member(index));
+            fleet.write_commits(4 * SECOND).await;
+            assert_eq!(
+                fleet.count_log_subscribers(),
+                3,
+                "members={}..{}",
+                fleet.first_index,
+                fleet.size
+            );
+            assert!(fleet.verify_members(&[]).await < MAX_AGE);
+        }
+    }
+}
+
 /// Every member reads the status in a loop, as one that serves `LATEST` does.
 async fn check_status_load(size: usize) {
     let fleet = Fleet::start(size).await;

@@ -152,6 +152,8 @@ pub struct Fleet {
     /// Where new members subscribe. Default: the log's end.
     pub start_lsn: Option<Lsn>,
     pub log: MemoryLog,
+    /// New members have the cluster file `first_index..size`.
+    pub first_index: usize,
     pub size: usize,
     members: Arc<Members>,
     commit_times: Arc<Mutex<BTreeMap<Lsn, Instant>>>,
@@ -161,7 +163,14 @@ impl Fleet {
     pub fn new(size: usize) -> Self {
         let log = MemoryLog::default();
         log.commit_writes(&[(0, 0, &[1])]);
-        Self { start_lsn: None, log, size, members: Arc::default(), commit_times: Arc::default() }
+        Self {
+            start_lsn: None,
+            log,
+            first_index: 0,
+            size,
+            members: Arc::default(),
+            commit_times: Arc::default(),
+        }
     }
 
     /// Returns a fleet whose members are all on their parents.
@@ -176,7 +185,10 @@ impl Fleet {
     pub fn start_member(&self, index: usize) {
         let names: Vec<_> = (0..self.size).map(|index| format!("replica-{index}")).collect();
         let names: Vec<_> = names.iter().map(String::as_str).collect();
-        self.start_member_at(index, TreePosition::for_member(&names, names[index]));
+        self.start_member_at(
+            index,
+            TreePosition::for_member(&names[self.first_index..], names[index]),
+        );
     }
 
     pub fn start_member_at(&self, index: usize, tree: TreePosition) {

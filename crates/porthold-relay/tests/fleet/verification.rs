@@ -107,7 +107,10 @@ async fn members_whose_cluster_files_differ_form_no_cycle() {
     let fleet = Fleet::new(2);
     for index in 0..2 {
         let parents = vec![format!("replica-{}", 1 - index)];
-        fleet.start_member_at(index, TreePosition { level: 1, parents, is_relay: true });
+        fleet.start_member_at(
+            index,
+            TreePosition { name: format!("replica-{index}"), level: 1, parents, is_relay: true },
+        );
     }
     fleet.write_commits(SECOND).await;
     assert!(fleet.verify_members(&[]).await < Duration::from_millis(100));
