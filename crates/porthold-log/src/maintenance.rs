@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use porthold_config::Role;
 use porthold_core::{Lsn, Result};
+use porthold_server::run_in_time_slices;
 
 use crate::commit_ids::Recorder;
 use crate::shared::Shared;
@@ -42,7 +43,7 @@ impl Maintenance {
         let retained_lsn = find_truncation_lsn(shared, storage);
         let archived_lsn = previous.snapshot.as_ref().map_or(0, |snapshot| snapshot.archived_lsn);
         truncate_log(shared, storage, retained_lsn.0.min(archived_lsn))?;
-        self.recorder.record_outcomes(shared, storage)?;
+        run_in_time_slices(|| self.recorder.record_outcomes(shared, storage))?;
         if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC) {
             save_progress(shared, storage)?;
         }

@@ -22,7 +22,7 @@ use crate::maintenance::{Maintenance, save_progress};
 use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
-use crate::storage::{Directory, ManifestFile, load_storage, prepare_spare_segment, read_manifest};
+use crate::storage::{Directory, ManifestFile, load_storage, read_manifest, start_segment_threads};
 use crate::{LogOptions, consensus, index, service};
 
 struct LogNode {
@@ -147,7 +147,7 @@ async fn run_node(
     shared.spawn_periodic("log-maintenance", interval, move |shared, storage| {
         maintenance.run_step(shared, storage)
     });
-    shared.spawn_periodic("log-spare", interval, prepare_spare_segment);
+    start_segment_threads(shared);
     index::start_indexing(shared);
     let progress = service::publish_page_read_progress(shared, page_reads);
     let peer_addresses = shared.peers.values().map(|peer| peer.address.clone()).collect();

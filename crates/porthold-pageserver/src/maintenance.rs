@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use porthold_server::{run_in_time_slices, yield_cpu_if_due};
 use tokio::time::{sleep, timeout};
 
 use crate::state::{Shared, run_blocking};
@@ -49,7 +50,8 @@ async fn flush_memtables(shared: &Shared, store: &Arc<Store>) -> Infallible {
         flush_at = tokio::time::Instant::now() + FLUSH_INTERVAL;
         let flushed_store = store.clone();
         // After a failure the memtable stays, the durable LSN stops, and a new file is written.
-        if let Err(error) = run_blocking(move || flushed_store.flush()).await {
+        if let Err(error) = run_blocking(move || run_in_time_slices(|| flushed_store.flush())).await
+        {
             tracing::error!(%error, "cannot flush a memtable");
             shared.failed_flush_count.fetch_add(1, Relaxed);
             sleep(RETRY_INTERVAL).await;
@@ -64,7 +66,7 @@ async fn flush_memtables(shared: &Shared, store: &Arc<Store>) -> Infallible {
 async fn merge_runs(shared: &Shared, store: &Arc<Store>) -> Infallible {
     loop {
         let store = store.clone();
-        match run_blocking(move || store.merge()).await {
+        match run_blocking(move || run_in_time_slices(|| store.merge())).await {
             Ok(true) => {}
             Ok(false) => drop(timeout(RETRY_INTERVAL, shared.run_flushed.notified()).await),
             Err(error) => {
@@ -87,10 +89,11 @@ async fn scrub_runs(store: &Store) -> Infallible {
                 let Some(run) = run.upgrade() else { break };
                 let mut blocks = first_block..block_count.min(first_block + SCRUB_STEP_BLOCKS);
                 let mut buffer = Vec::new();
-                run_blocking(move || {
-                    blocks.all(|block| run.read_block(block, IoMode::Blocking, &mut buffer).is_ok())
-                })
-                .await;
+                let verify_block = move |block| {
+                    yield_cpu_if_due();
+                    run.read_block(block, IoMode::Blocking, &mut buffer).is_ok()
+                };
+                run_blocking(move || run_in_time_slices(|| blocks.all(verify_block))).await;
                 sleep(SCRUB_STEP_INTERVAL).await;
             }
         }

@@ -1,7 +1,12 @@
-//! What Porthold's nodes share: their interface to the process, and the server of per-page reads.
+//! What Porthold's nodes share: their interface to the process, the server of per-page reads, and
+//! the pacing of background work.
 
+mod background;
 mod node;
 mod page_reads;
 
+pub use background::{
+    BackgroundWriter, remove_file_gradually, run_in_time_slices, yield_cpu_if_due,
+};
 pub use node::{HOT_LIST_FILE_NAME, Node, NodeContext};
 pub use page_reads::{ReadHandler, ReadServer, read_cached};

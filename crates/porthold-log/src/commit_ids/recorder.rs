@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, Lsn, Result};
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+use porthold_server::yield_cpu_if_due;
 
 use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
 use crate::shared::Shared;
@@ -98,6 +99,7 @@ impl Recorder {
             let mut next = std::mem::take(self);
             let import =
                 scan_until_import(storage, Lsn(next.through_lsn), Lsn(through_lsn), |entry| {
+                    yield_cpu_if_due();
                     next.entries.push(entry.encode());
                     next.greatest_age = next.greatest_age.max(entry.outcome.age);
                     next.undated_count += u64::from(entry.outcome.age == IdAge::UNDATED);

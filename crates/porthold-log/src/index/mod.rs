@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use porthold_core::{Error, Lsn, Result};
+use porthold_server::run_in_time_slices;
 
 pub(crate) use self::change_plan::ChangePlan;
 use self::fold_cache::FoldCache;
@@ -216,7 +217,8 @@ impl PageIndex {
         if through_lsn <= log_start_lsn {
             return Ok(false);
         }
-        let merged = build_run(storage, after_lsn.max(log_start_lsn), through_lsn)?;
+        let merged =
+            run_in_time_slices(|| build_run(storage, after_lsn.max(log_start_lsn), through_lsn))?;
         assert_eq!(merged.through_lsn, through_lsn, "a run ends at the end of an entry");
         let mut runs = self.runs.write();
         let start = runs.list.partition_point(|run| run.through_lsn <= after_lsn);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use porthold_core::{
     LogBatch, Lsn, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
 };
+use porthold_server::yield_cpu_if_due;
 
 use super::discards::Discards;
 use super::page_table::PageTable;
@@ -98,6 +99,7 @@ impl RunBuilder {
             let (lsn, Record::Commit(commit)) = record? else { continue };
             self.discards.extend(commit.discards().map(|range| (range, lsn)));
             for (PageId(page), patch) in commit.pages() {
+                yield_cpu_if_due();
                 if self.batches.len() == batch_index {
                     self.add_to_extents(storage.locate_byte(batch.start_lsn)?, batch.bytes.clone());
                 }
@@ -131,11 +133,14 @@ impl RunBuilder {
 
     pub fn finish(mut self) -> Result<Run> {
         self.changes.sort_unstable_by_key(|(page, change, _)| {
+            yield_cpu_if_due();
             u128::from(*page) << 32 | u128::from(change.patch_offset)
         });
         let discards = Discards::new(std::mem::take(&mut self.discards));
         let groups = self.changes.chunk_by(|left, right| left.0 == right.0);
-        let mut changes: Box<[_]> = self.changes.iter().map(|(_, change, _)| *change).collect();
+        let groups = groups.inspect(|_| yield_cpu_if_due());
+        let changes = self.changes.iter().map(|(_, change, _)| *change);
+        let mut changes: Box<[_]> = changes.inspect(|_| yield_cpu_if_due()).collect();
         let (mut fold_bytes, mut first_change) = (Vec::new(), 0);
         for group in groups.clone() {
             if group.len() >= MIN_FOLDED_CHANGES {
@@ -174,6 +179,7 @@ impl RunBuilder {
         let mut patch = Patch::default();
         let (mut unfolded_count, mut unfolded_bytes) = (0, 0);
         for (index, (_, change, batch_index)) in group.iter().enumerate() {
+            yield_cpu_if_due();
             let lsn = Lsn(self.after_lsn.0 + u64::from(change.lsn_offset));
             if last_discard_lsn > previous_lsn && discards.find_last(page, lsn) > previous_lsn {
                 patch.zero_page();

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use porthold_core::{DatabaseId, Error, Result};
 use porthold_net::retry_open;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind};
+use porthold_server::{BackgroundWriter, remove_file_gradually};
 
 use super::Position;
 
@@ -23,6 +24,14 @@ pub(crate) struct Directory {
 /// Returns a function that adds the action and the path to an I/O error.
 pub(crate) fn describe_io<'a>(action: &'a str, path: &'a Path) -> impl Fn(io::Error) -> Error + 'a {
     move |error| Error::Unavailable(format!("cannot {action} {}: {error}", path.display()))
+}
+
+/// Returns the error of removing `path`, unless it was missing.
+fn check_removal(outcome: io::Result<()>, path: &Path) -> Result<()> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome.map_err(describe_io("remove", path)),
+    }
 }
 
 /// Returns the name of `file` without its suffix. From version 2, one name has one content.
@@ -84,37 +93,45 @@ impl Directory {
 
     fn write_and_rename(&self, temporary_path: &Path, path: &Path, parts: &[&[u8]]) -> Result<()> {
         let write_file = || {
-            let mut file = retry_open(|| File::create(temporary_path))?;
+            let mut file = BackgroundWriter::new(retry_open(|| File::create(temporary_path))?);
             parts.iter().try_for_each(|part| file.write_all(part))?;
-            file.sync_data()?;
+            file.flush()?;
+            file.get_ref().sync_data()?;
             fs::rename(temporary_path, path)
         };
         write_file().map_err(describe_io("write", path))?;
         self.sync()
     }
 
-    /// Lists the segments before `start`, and the commit id files, whole or partly written, that
-    /// are not among `live_files`.
+    /// Lists the commit id files, whole or partly written, that are not among `live_files`.
     pub fn list_obsolete_files<'a>(
         &self,
-        start: Position,
         live_files: impl Iterator<Item = &'a LogCommitIdFile>,
     ) -> Result<Vec<PathBuf>> {
         let live_stems: Vec<_> = live_files.map(format_stem).collect();
         let mut stems = self.list_stems(COMMIT_ID_SUFFIX)?;
         stems.retain(|stem| !live_stems.iter().any(|live| stem.split('.').next() == Some(live)));
-        let paths = stems.into_iter().map(|stem| self.path.join(stem + COMMIT_ID_SUFFIX));
-        let segments =
-            self.list_segments()?.into_iter().filter(|number| *number < start.get_segment());
-        Ok(paths.chain(segments.map(|number| self.locate_segment(number))).collect())
+        Ok(stems.into_iter().map(|stem| self.path.join(stem + COMMIT_ID_SUFFIX)).collect())
+    }
+
+    /// Removes the segments before `start`, gradually until `is_urgent` returns true.
+    pub fn remove_segments_before(
+        &self,
+        start: Position,
+        is_urgent: impl Fn() -> bool,
+    ) -> Result<()> {
+        for segment in self.list_segments()? {
+            let path = self.locate_segment(segment);
+            if segment < start.get_segment() {
+                check_removal(remove_file_gradually(&path, &is_urgent), &path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes `path`, if it exists.
     pub fn remove_file(&self, path: &Path) -> Result<()> {
-        match fs::remove_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome.map_err(describe_io("remove", path)),
-        }
+        check_removal(fs::remove_file(path), path)
     }
 
     pub fn measure_free_bytes(&self) -> Result<u64> {

@@ -10,7 +10,7 @@ use porthold_protocol::wire::{LogManifest, LogSnapshot};
 use prost::Message;
 
 use super::directory::describe_io;
-use super::{Directory, Position, list_files};
+use super::{Directory, list_files};
 
 const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 3 };
 
@@ -82,15 +82,14 @@ impl ManifestFile {
         pinned
     }
 
-    /// Removes the files that neither the manifest nor a pinned snapshot names.
+    /// Removes the commit id files that neither the manifest nor a pinned snapshot names.
     pub fn remove_obsolete_files(&self) -> Result<()> {
         let pins = self.pins.lock();
         // In this order, since an installed snapshot is unpinned once the manifest has it.
         let pinned: Vec<_> = pins.iter().filter_map(Weak::upgrade).collect();
         let manifest = self.get_contents();
         let snapshots = pinned.iter().map(|snapshot| &**snapshot).chain(&manifest.snapshot);
-        let start = Position(manifest.start_position);
-        let paths = self.directory.list_obsolete_files(start, snapshots.flat_map(list_files))?;
+        let paths = self.directory.list_obsolete_files(snapshots.flat_map(list_files))?;
         paths.iter().try_for_each(|path| self.directory.remove_file(path))
     }
 }

@@ -7,6 +7,7 @@ mod frame;
 mod load;
 mod manifest;
 mod read;
+mod segment_files;
 mod synced_marker;
 mod writer;
 
@@ -24,7 +25,8 @@ pub(crate) use self::frame::Position;
 pub(crate) use self::load::load_storage;
 pub(crate) use self::manifest::{ManifestFile, PinnedSnapshot, read_manifest};
 pub(crate) use self::read::join_payloads;
-pub(crate) use self::writer::{DiskWriter, WriteRequest, prepare_spare_segment};
+pub(crate) use self::segment_files::start_segment_threads;
+pub(crate) use self::writer::{DiskWriter, WriteRequest};
 
 /// Lock order: `manifest`, then `table`. No I/O is done under `table`.
 pub(crate) struct Storage {

@@ -1,10 +1,9 @@
 //! The thread that writes segments. Whatever queues up during one fdatasync shares the next.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use porthold_core::{Error, Result};
 use porthold_net::retry_open;
@@ -19,9 +18,6 @@ use crate::shared::Shared;
 
 /// A larger payload is written from its own buffer.
 const MAX_COPIED_BYTES: usize = 128 << 10;
-const SPARE_CHUNK_BYTES: usize = 512 << 10;
-/// Limits the zeros to about 50 MB/s, so that they barely delay an append's fdatasync.
-const SPARE_CHUNK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Changes that become durable in the order of the fields.
 #[derive(Debug, Default)]
@@ -110,6 +106,8 @@ impl<'a> SegmentOutput<'a> {
                 directory.remove_file(&directory.locate_segment(segment))?;
             }
         }
+        let start = Position(storage.manifest.get_contents().start_position);
+        directory.remove_segments_before(start, || true)?;
         storage.manifest.remove_obsolete_files()?;
         directory.sync()?;
         let file = file.map(Arc::new);
@@ -203,31 +201,4 @@ impl<'a> SegmentOutput<'a> {
             describe_io(action, &path)(error)
         })
     }
-}
-
-/// Fills the next segment with zeros in advance, once the current one is in real use. Syncing an
-/// overwrite needs no file system journal commit, unlike syncing an append.
-pub(crate) fn prepare_spare_segment(shared: &Shared, storage: &Storage) -> Result<()> {
-    let segment_bytes = shared.options.segment_bytes as usize;
-    let path = storage.directory.locate_spare_segment();
-    let is_in_use = storage.table.read().get_cursor().get_offset() as usize > segment_bytes / 64;
-    if !is_in_use || path.exists() || shared.is_disk_low.load(std::sync::atomic::Ordering::Relaxed)
-    {
-        return Ok(());
-    }
-    let partial_path = path.with_extension("partial");
-    let fill_file = || {
-        let zeros = vec![0; SPARE_CHUNK_BYTES.min(segment_bytes)];
-        let mut file = retry_open(|| File::create(&partial_path))?;
-        for _ in 0..segment_bytes.div_ceil(zeros.len()) {
-            if shared.stop.is_cancelled() {
-                return Ok(());
-            }
-            file.write_all(&zeros)?;
-            file.sync_data()?;
-            std::thread::park_timeout(SPARE_CHUNK_INTERVAL);
-        }
-        fs::rename(&partial_path, &path)
-    };
-    fill_file().map_err(describe_io("write", &partial_path))
 }

@@ -1,17 +1,20 @@
 //! Flushes and merges: writing a new run, and installing it in place of the layers it covers.
 
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, Result};
+use porthold_server::remove_file_gradually;
 
 use super::discards::Discards;
 use super::merge::{RunSummary, choose_merge, merge_entries};
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_MEMTABLES, Store, join_lineages};
+use super::{MAX_MEMTABLES, MAX_RUNS, Store, join_lineages};
 
 impl Store {
     /// Makes the oldest memtable durable, freezing it first if it is the only one.
@@ -34,7 +37,7 @@ impl Store {
         };
         let mut writer = RunWriter::create(&self.directory, plan)?;
         memtable.write_entries(&mut writer)?;
-        self.install_run(writer)
+        self.install_run(writer).map(|retired_paths| self.remove_files(&retired_paths))
     }
 
     /// Makes everything that is applied durable.
@@ -49,8 +52,24 @@ impl Store {
             return Ok(false);
         };
         let outcome = self.merge_runs(&inputs, horizon);
-        inputs.iter().for_each(|run| run.is_merging.store(false, Relaxed));
-        outcome.map(|()| true)
+        // This closes the inputs, without which their files cannot be freed gradually.
+        inputs.into_iter().for_each(|run| run.is_merging.store(false, Relaxed));
+        self.remove_files(&outcome?);
+        Ok(true)
+    }
+
+    pub(super) fn remove_files(&self, paths: &[PathBuf]) {
+        let is_urgent = || {
+            self.directory.is_closed.load(Relaxed) || self.layers.read().runs.len() > MAX_RUNS / 2
+        };
+        for path in paths {
+            // Opening the directory again removes them too.
+            if let Err(error) = remove_file_gradually(path, is_urgent)
+                && error.kind() != ErrorKind::NotFound
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot remove a file");
+            }
+        }
     }
 
     fn claim_merge(&self, horizon: Lsn) -> Option<Vec<Arc<Run>>> {
@@ -69,7 +88,7 @@ impl Store {
         Some(inputs)
     }
 
-    pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<()> {
+    pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<Vec<PathBuf>> {
         let lineage = join_lineages(inputs)
             .map_err(|lsn| Error::Corrupt(format!("the runs mix two histories at lsn={lsn}")))?;
         let mut discards = Discards::default();
@@ -88,8 +107,9 @@ impl Store {
         self.install_run(writer)
     }
 
-    /// Makes a written run durable, and replaces the layers of its interval with it.
-    fn install_run(&self, writer: RunWriter<'_>) -> Result<()> {
+    /// Makes a written run durable, and replaces the layers of its interval with it. Returns the
+    /// files to remove.
+    fn install_run(&self, writer: RunWriter<'_>) -> Result<Vec<PathBuf>> {
         let (mut file, index) = writer.finish()?;
         file.sync()?;
         let RunIndex { start_lsn, end_lsn, .. } = index;
@@ -103,11 +123,11 @@ impl Store {
         let flushed_count = layers.memtables.partition_point(|frozen| frozen.start_lsn < end_lsn);
         let old_memtables: Vec<_> = layers.memtables.drain(..flushed_count).collect();
         drop(current);
-        self.directory.remove_superseded(&self.list_runs());
+        let retired_paths = self.directory.retire_superseded(&self.list_runs());
         drop(files);
         wait_for_readers(&old_runs);
         wait_for_readers(&old_memtables);
-        Ok(())
+        Ok(retired_paths)
     }
 }
 

@@ -3,13 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use porthold_core::{Error, Lsn, Result};
+use porthold_server::BackgroundWriter;
 use tempfile::NamedTempFile;
 
 use super::ShardIdentity;
@@ -19,9 +20,6 @@ use super::run_index::RunIndex;
 const RUN_EXTENSION: &str = "run";
 const DAMAGED_EXTENSION: &str = "damaged";
 const PARTIAL_EXTENSION: &str = "partial";
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
-/// Syncing often keeps a large file from delaying the fsyncs of a log node on the same disk.
-const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
 
 #[derive(Debug)]
 pub(super) struct Directory {
@@ -73,13 +71,13 @@ impl Directory {
         for path in damaged_paths {
             self.set_aside(&path)?;
         }
-        for path in self.list_paths(PARTIAL_EXTENSION)? {
-            fs::remove_file(path).ok();
-        }
         // A process killed between a rename and its sync left a name that is not yet durable.
         self.sync_names()?;
         let chain = chains.into_values().next_back().unwrap_or_default();
-        self.remove_superseded(&chain);
+        self.retire_superseded(&chain);
+        for path in self.list_paths(PARTIAL_EXTENSION)? {
+            fs::remove_file(path).ok();
+        }
         Ok(chain)
     }
 
@@ -88,27 +86,32 @@ impl Directory {
         self.set_aside(&self.locate_run(&run.index))
     }
 
-    /// Removes the files outside `chain` whose interval it covers. A file that ends later is kept:
-    /// it may hold the last copy of some changes.
-    pub fn remove_superseded(&self, chain: &[Arc<Run>]) {
+    /// Gives temporary names to the files outside `chain` whose interval it covers, and returns
+    /// those for removal. A file that ends later is kept: it may hold the last copy of some changes.
+    pub fn retire_superseded(&self, chain: &[Arc<Run>]) -> Vec<PathBuf> {
         let durable_lsn = chain.last().map_or(Lsn(0), |run| run.index.end_lsn);
         let live_paths: Vec<_> = chain.iter().map(|run| self.locate_run(&run.index)).collect();
         let listings = [RUN_EXTENSION, DAMAGED_EXTENSION].map(|kind| self.list_files(kind));
-        for listed in listings.into_iter().flatten().flatten() {
-            if listed.end_lsn <= durable_lsn
-                && !live_paths.contains(&listed.path)
-                && let Err(error) = fs::remove_file(&listed.path)
-            {
-                tracing::warn!(path = %listed.path.display(), %error, "cannot remove a file");
+        let mut retired_paths = Vec::new();
+        for ListedFile { path, end_lsn, .. } in listings.into_iter().flatten().flatten() {
+            if end_lsn <= durable_lsn && !live_paths.contains(&path) {
+                let retired_path = path.with_added_extension(PARTIAL_EXTENSION);
+                // A full disk can refuse a new name, but not a removal.
+                if fs::rename(&path, &retired_path).is_ok() {
+                    retired_paths.push(retired_path);
+                } else if let Err(error) = fs::remove_file(&path) {
+                    tracing::warn!(path = %path.display(), %error, "cannot remove a file");
+                }
             }
         }
+        retired_paths
     }
 
     pub fn create_file(&self) -> Result<PendingFile<'_>> {
         let suffix = format!(".{PARTIAL_EXTENSION}");
         let file = NamedTempFile::with_suffix_in(suffix, &self.path);
         let file = file.map_err(|error| self.describe_io_error(error))?;
-        let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+        let writer = BackgroundWriter::new(file);
         Ok(PendingFile { directory: self, writer, size_bytes: 0, synced_bytes: 0 })
     }
 
@@ -177,7 +180,7 @@ impl Directory {
 /// After an error the caller must drop it: a second fsync can succeed although data was lost.
 pub(crate) struct PendingFile<'a> {
     directory: &'a Directory,
-    writer: BufWriter<NamedTempFile>,
+    writer: BackgroundWriter<NamedTempFile>,
     size_bytes: u64,
     synced_bytes: u64,
 }
@@ -187,9 +190,7 @@ impl PendingFile<'_> {
         self.directory.check_open()?;
         self.writer.write_all(bytes).map_err(|error| self.directory.describe_io_error(error))?;
         self.size_bytes += bytes.len() as u64;
-        if self.size_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
-            self.sync()?;
-        }
+        self.directory.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(())
     }
 
@@ -199,7 +200,6 @@ impl PendingFile<'_> {
             let outcome =
                 self.writer.flush().and_then(|()| self.writer.get_ref().as_file().sync_data());
             outcome.map_err(|error| self.directory.describe_io_error(error))?;
-            self.directory.written_bytes.fetch_add(self.size_bytes - self.synced_bytes, Relaxed);
             self.synced_bytes = self.size_bytes;
         }
         Ok(())
@@ -220,7 +220,7 @@ impl PendingFile<'_> {
         let directory = self.directory;
         self.sync()?;
         directory.check_open()?;
-        let file = self.writer.into_parts().0.persist(directory.locate_run(&index));
+        let file = self.writer.into_inner().persist(directory.locate_run(&index));
         let file = file.map_err(|error| directory.describe_io_error(error.error))?;
         directory.sync_names()?;
         Ok(Run::new(file, index, self.size_bytes))

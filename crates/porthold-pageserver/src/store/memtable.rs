@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::RwLock;
 use porthold_core::{Lsn, PageId, PageRange, Patch, Result};
+use porthold_server::yield_cpu_if_due;
 use rustc_hash::FxHashMap;
 
 use super::discards::Discards;
@@ -213,7 +214,10 @@ impl Memtable {
                 partition.slots.iter().map(|(page, slot)| (*page, partition.get_entries(*slot))),
             );
         }
-        pages.sort_unstable_by_key(|(page, _)| *page);
+        pages.sort_unstable_by_key(|(page, _)| {
+            yield_cpu_if_due();
+            *page
+        });
         for (_, mut entries) in pages {
             while let Some(entry) = Entry::split_first(&mut entries)? {
                 writer.push(entry)?;

@@ -4,6 +4,7 @@ use bytes::BufMut;
 use porthold_core::{
     BloomFilter, Lineage, Lsn, PageId, Patch, PatchView, Result, compute_checksum,
 };
+use porthold_server::yield_cpu_if_due;
 
 use super::directory::{Directory, PendingFile};
 use super::discards::Discards;
@@ -67,6 +68,7 @@ impl<'a> RunWriter<'a> {
 
     /// Adds the next entry in order of page and LSN.
     pub fn push(&mut self, entry: Entry<'_>) -> Result<()> {
+        yield_cpu_if_due();
         let key = Some((entry.page, entry.lsn));
         assert!(self.previous <= key, "entry {key:?} follows {:?}", self.previous);
         let previous_lsn = self.previous.filter(|key| key.0 == entry.page).map(|key| key.1);

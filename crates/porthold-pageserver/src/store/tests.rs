@@ -165,7 +165,8 @@ proptest! {
                         let inputs = rest[..=count.index(rest.len())].to_vec();
                         drop(runs);
                         let horizon = Lsn(fixture.store.horizon.load(Relaxed));
-                        fixture.store.merge_runs(&inputs, horizon).unwrap();
+                        let retired_paths = fixture.store.merge_runs(&inputs, horizon).unwrap();
+fixture.store.remove_files(&retired_paths);
                     }
                 }
                 Step::RaiseHorizon(lsn) => {

@@ -1,0 +1,10 @@
+//! Background work in steps so short that a commit never waits long for the disk or a CPU behind
+//! one. See `journal/commit-tail.md`.
+
+mod removal;
+mod writer;
+mod yielding;
+
+pub use self::removal::remove_file_gradually;
+pub use self::writer::BackgroundWriter;
+pub use self::yielding::{run_in_time_slices, yield_cpu_if_due};
