@@ -53,8 +53,8 @@ impl Cache {
             capacity_pages: pool.frame_limit() as usize,
             resident_pages: pool.resident_count() as usize,
             is_restored: pool.is_restored(),
-            fetch_latency: loads.get_fetch_latency(),
-            is_overloaded: loads.is_overloaded(),
+            fetch_latency: loads.congestion.get_fetch_latency(),
+            is_overloaded: loads.congestion.is_overloaded(),
         }
     }
 }

@@ -8,12 +8,14 @@ use tokio::time::Instant;
 const SLOT_BITS: u32 = 19;
 /// A page with this many recent misses is fetched whole, whatever the budget.
 const HOT_MISS_COUNT: u16 = 4;
-const COUNT_BITS: u32 = 2;
+/// The same while fetches are congested. By then its fragments have cost nearly as much as the page.
+const CONGESTED_HOT_MISS_COUNT: u16 = 1 << COUNT_BITS;
+const COUNT_BITS: u32 = 5;
 /// The budget saves up this much of its rate.
 const BURST_SECONDS: f64 = 4.0;
 
 pub(crate) struct FragmentPolicy {
-    /// A page's hash and its earlier misses, up to 3. Allocated by the first miss.
+    /// A page's hash and its earlier misses, up to 31. Allocated by the first miss.
     slots: Vec<u16>,
     /// The budget of whole fetches.
     rate: f64,
@@ -27,18 +29,24 @@ impl FragmentPolicy {
         Self { slots: Vec::new(), rate, tokens: rate * BURST_SECONDS, refilled_at: Instant::now() }
     }
 
-    /// Records a miss on `page`, and returns whether a fragment should serve it. If the page service
-    /// `has_queue`, the budget is emptied, so only hot pages are fetched whole.
-    pub(super) fn choose_fragment(&mut self, page: PageId, has_queue: bool, now: Instant) -> bool {
+    /// Records a miss on `page`, and returns whether a fragment should serve it. While fetches are
+    /// congested, the budget is kept empty.
+    pub(super) fn choose_fragment(
+        &mut self,
+        page: PageId,
+        is_congested: bool,
+        now: Instant,
+    ) -> bool {
         let max_tokens = self.rate * BURST_SECONDS;
         self.tokens =
             max_tokens.min(self.tokens + (now - self.refilled_at).as_secs_f64() * self.rate);
         self.refilled_at = self.refilled_at.max(now);
-        if has_queue {
+        if is_congested {
             self.tokens = 0.0;
         }
         // A first miss leaves half of the budget to pages that have shown reuse.
         let is_whole = match self.count_miss(page) {
+            miss_count if is_congested => miss_count >= CONGESTED_HOT_MISS_COUNT,
             1 => self.tokens >= max_tokens / 2.0 + 1.0,
             HOT_MISS_COUNT.. => true,
             _ => self.tokens >= 1.0,
@@ -57,8 +65,9 @@ impl FragmentPolicy {
             &mut self.slots[(hash >> (64 - SLOT_BITS)) as usize],
             (hash >> 29) as u16 >> COUNT_BITS,
         );
-        let miss_count = 1 + if *slot >> COUNT_BITS == tag { *slot % HOT_MISS_COUNT } else { 0 };
-        *slot = tag << COUNT_BITS | miss_count.min(HOT_MISS_COUNT - 1);
+        let miss_count =
+            1 + if *slot >> COUNT_BITS == tag { *slot % CONGESTED_HOT_MISS_COUNT } else { 0 };
+        *slot = tag << COUNT_BITS | miss_count.min(CONGESTED_HOT_MISS_COUNT - 1);
         miss_count
     }
 }

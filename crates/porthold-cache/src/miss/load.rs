@@ -134,13 +134,15 @@ impl Load {
         now: Instant,
     ) -> bool {
         let (CacheServices { pages, redo, .. }, page) = (&shared.services, self.plan.page);
-        let has_queue = || !shared.images.estimate_wait(page, Priority::Demand).is_zero();
+        let is_late = state.loads.congestion.are_fetches_late();
+        let is_congested =
+            || is_late || !shared.images.estimate_wait(page, Priority::Demand).is_zero();
         let is_fragment = self.plan.options.priority == Priority::Commit
             && !self.has_base()
             && (1..=shared.frames.page_size() / 4).contains(&range.len())
             && pages.supports_fragments()
             && redo.is_bytewise()
-            && state.fragments.choose_fragment(page, has_queue(), now);
+            && state.fragments.choose_fragment(page, is_congested(), now);
         if is_fragment {
             self.plan.range = range;
         }

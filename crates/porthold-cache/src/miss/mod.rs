@@ -10,12 +10,14 @@
 //! | `roll_forward` | Proves that a copy and later records make the exact image, and builds it |
 //! | `inbox` | Carries results to their read |
 //! | `sharing` | Keeps a miss's priority and deadline while it shares a load |
+//! | `congestion` | Tracks the latency of fetches, for optional work |
 //! | `fragment` | Chooses between the whole page and the bytes that a commit reads |
 //! | `prefetch` | Loads pages that no read waits for |
 //! | `readahead` | Detects sequential scans |
 
 mod admission;
 mod completion;
+mod congestion;
 mod fragment;
 mod inbox;
 mod load;

@@ -54,7 +54,7 @@ impl Join {
         let is_weaker = load_options.priority > options.priority
             || load_deadline - entry.started_at < timeout - timeout / TIMEOUT_DIVISOR;
         let leave_at = if is_weaker {
-            (entry.started_at + ON_TIME_LATENCY_FACTOR * loads.get_fetch_latency())
+            (entry.started_at + ON_TIME_LATENCY_FACTOR * loads.congestion.get_fetch_latency())
                 .min(now + timeout / TIMEOUT_DIVISOR)
         } else {
             options.deadline

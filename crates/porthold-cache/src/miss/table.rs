@@ -4,7 +4,6 @@
 //! flight, and is installed if they complete it, but sends nothing more.
 
 use std::collections::{BTreeMap, hash_map};
-use std::time::Duration;
 
 use porthold_core::{Error, Lsn, PageId, Priority, Result};
 use rustc_hash::FxHashMap;
@@ -13,14 +12,12 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::admission::{LoadUsage, Usage};
+use super::congestion::Congestion;
 use super::inbox::Waiter;
 use super::load::{Load, LoadParts, LoadPlan, Reply, Request, describe_timeout};
 use crate::cache::Shared;
 use crate::eviction::Placement;
 use crate::metrics::Counter;
-
-/// How long a refused or queued fetch counts as overload.
-const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
 /// A sequence number in the high half and the slab index in the low half, so that a late or repeated
 /// reply matches no later load.
@@ -63,9 +60,7 @@ pub(crate) struct LoadTable {
     pub(super) usage: Usage,
     waiter_count: usize,
     fetch_count: usize,
-    /// The moving average of successful fetches that did not queue.
-    latency_seconds: f64,
-    overloaded_at: Option<Instant>,
+    pub(crate) congestion: Congestion,
     /// The lowest position of the page service that a load has found too low.
     pub(crate) lowest_applied_lsn: Option<Lsn>,
 }
@@ -83,8 +78,7 @@ impl LoadTable {
             usage: Usage::new(shard_count),
             waiter_count: 0,
             fetch_count: 0,
-            latency_seconds: 0.003,
-            overloaded_at: None,
+            congestion: Congestion::new(),
             lowest_applied_lsn: None,
         }
     }
@@ -115,7 +109,7 @@ impl LoadTable {
         }
         let is_queued = !shared.images.estimate_wait(page, options.priority).is_zero();
         if is_queued && options.priority != Priority::Prefetch {
-            self.overloaded_at = Some(now);
+            self.congestion.overloaded_at = Some(now);
         }
         let is_fragment = load.plan.is_fragment(shared);
         self.waiter_count += 1;
@@ -187,15 +181,12 @@ impl LoadTable {
                 Ok(_) if entry.usage.is_waiting => {
                     self.usage.record_finished_wait(entry.started_at, now);
                 }
-                Ok(_) if is_sample => {
-                    let latency_seconds = (now - entry.started_at).as_secs_f64();
-                    self.latency_seconds += (latency_seconds - self.latency_seconds) / 32.0;
-                }
+                Ok(_) if is_sample => self.congestion.record_latency(entry.started_at, now),
                 // A service refuses prefetches as soon as it has no spare capacity.
                 Err(Error::Overloaded { .. })
                     if entry.load.plan.options.priority != Priority::Prefetch =>
                 {
-                    self.overloaded_at = Some(now);
+                    self.congestion.overloaded_at = Some(now);
                 }
                 _ => {}
             }
@@ -256,14 +247,6 @@ impl LoadTable {
             entry.waiters.first = None;
         }
         true
-    }
-
-    pub(crate) fn get_fetch_latency(&self) -> Duration {
-        Duration::from_secs_f64(self.latency_seconds)
-    }
-
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.overloaded_at.is_some_and(|time| time.elapsed() < OVERLOAD_MEMORY)
     }
 
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {

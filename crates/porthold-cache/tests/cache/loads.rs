@@ -365,7 +365,20 @@ async fn commit_fetches_only_hot_pages_whole_while_fetches_queue() {
     };
     assert!(is_fetched_whole(4));
     *service.expected_wait.lock() = Duration::from_millis(1);
-    assert_eq!([8; 4].map(is_fetched_whole), [false, false, false, true]);
+    assert_eq!((1..100).find(|_| is_fetched_whole(8)), Some(32));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_fetches_fragments_while_fetches_are_late_but_not_from_a_slow_service() {
+    for (initial_delay_ms, expected) in [(2, false), (50, true)] {
+        let fixture = &Fixture::new(create_config(64));
+        for page in 0..=100 {
+            let delay_ms = if page < 10 { initial_delay_ms } else { 60 };
+            fixture.pages.gates().replies.set_delay(Duration::from_millis(delay_ms));
+            assert_eq!(read_bytes(fixture, [page], 0, Priority::Commit).await, Ok(vec![0]));
+        }
+        assert_eq!(is_resident(fixture, 100), expected, "initial_delay_ms={initial_delay_ms}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,52 @@
+//! What recent fetches show of the path to the page service, for work that is optional.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How long a refused or queued fetch counts as overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
+/// Fetches are late if their average latency exceeds twice the lowest by this.
+const LATE_SECONDS: f64 = 0.02;
+/// The lowest latency rises by this share of the elapsed time, in case the service has become slower.
+const MIN_LATENCY_DRIFT: f64 = 1e-4;
+
+pub(crate) struct Congestion {
+    /// The moving average of successful fetches that did not queue in their source.
+    latency_seconds: f64,
+    min_latency_seconds: f64,
+    sampled_at: Instant,
+    pub(super) overloaded_at: Option<Instant>,
+}
+
+impl Congestion {
+    pub(super) fn new() -> Self {
+        Self {
+            latency_seconds: 0.003,
+            min_latency_seconds: f64::INFINITY,
+            sampled_at: Instant::now(),
+            overloaded_at: None,
+        }
+    }
+
+    pub(super) fn record_latency(&mut self, started_at: Instant, now: Instant) {
+        let seconds = (now - started_at).as_secs_f64();
+        self.latency_seconds += (seconds - self.latency_seconds) / 32.0;
+        let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
+        self.min_latency_seconds =
+            seconds.min(self.min_latency_seconds + MIN_LATENCY_DRIFT * elapsed.as_secs_f64());
+    }
+
+    /// Returns whether fetches queue on the network or at the service, which precedes a full window.
+    pub(super) fn are_fetches_late(&self) -> bool {
+        self.latency_seconds > 2.0 * self.min_latency_seconds + LATE_SECONDS
+    }
+
+    pub(crate) fn get_fetch_latency(&self) -> Duration {
+        Duration::from_secs_f64(self.latency_seconds)
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.overloaded_at.is_some_and(|time| time.elapsed() < OVERLOAD_MEMORY)
+    }
+}
