@@ -3,7 +3,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +20,6 @@ use porthold_core::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 const SLICE_BYTES: usize = 120;
@@ -40,9 +39,6 @@ struct Options {
     /// Reads as commits do, so that they fetch fragments.
     #[arg(long)]
     fragments: bool,
-    /// Hides `start_fetch`, so that every miss is a future.
-    #[arg(long)]
-    futures: bool,
     /// The misses a second of all threads together. They serve hits, which are not timed, in
     /// between. Without it they only miss.
     #[arg(long)]
@@ -57,16 +53,14 @@ struct Options {
     shared_memory: bool,
 }
 
-enum Completion {
-    Future(oneshot::Sender<PageImage>),
-    Sink(Arc<dyn FetchSink>, u64),
-}
+/// A request, the length of its reply, and where that goes.
+type Fetch = (PageRequest, usize, Arc<dyn FetchSink>, u64);
 
 thread_local! {
     static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
     static NEXT_READ_AT: Cell<Instant> = Cell::new(Instant::now());
     static HIT_SECONDS: Cell<f64> = const { Cell::new(0.0) };
-    static FETCHES: RefCell<VecDeque<(PageRequest, usize, Completion)>> = RefCell::default();
+    static FETCHES: RefCell<VecDeque<Fetch>> = RefCell::default();
     static PAGE_BYTES: Bytes = vec![7; PAGE_SIZE].into();
 }
 
@@ -87,26 +81,15 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-struct QueuedPages(Options);
+struct QueuedPages;
 
 impl PageService for QueuedPages {
-    fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
-        self.get_fragment(request, 0..PAGE_SIZE)
+    fn get_page(&self, _request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
+        unreachable!("the cache uses start_fetch")
     }
 
     fn supports_fragments(&self) -> bool {
         true
-    }
-
-    fn get_fragment(
-        &self,
-        request: PageRequest,
-        range: Range<usize>,
-    ) -> BoxFuture<'_, Result<PageImage>> {
-        let (sender, receiver) = oneshot::channel();
-        let fetch = (request, range.len(), Completion::Future(sender));
-        FETCHES.with_borrow_mut(|fetches| fetches.push_back(fetch));
-        Box::pin(async { Ok(receiver.await.expect("every fetch is answered")) })
     }
 
     fn start_fetch(
@@ -117,10 +100,8 @@ impl PageService for QueuedPages {
         tag: u64,
     ) -> bool {
         let length = range.map_or(PAGE_SIZE, |range| range.len());
-        let fetch =
-            (!self.0.futures).then(|| (request, length, Completion::Sink(sink.clone(), tag)));
-        FETCHES.with_borrow_mut(|fetches| fetches.extend(fetch));
-        !self.0.futures
+        FETCHES.with_borrow_mut(|fetches| fetches.push_back((request, length, sink.clone(), tag)));
+        true
     }
 
     fn get_applied_lsn(&self, _page: PageId) -> Option<Lsn> {
@@ -137,20 +118,15 @@ async fn answer_fetches(frame_replies: usize) {
     loop {
         let mut frame_sink = None;
         for _ in 0..frame_replies {
-            let Some((request, length, completion)) = FETCHES.with_borrow_mut(VecDeque::pop_front)
+            let Some((request, length, sink, tag)) = FETCHES.with_borrow_mut(VecDeque::pop_front)
             else {
                 break;
             };
             let bytes = PAGE_BYTES.with(|bytes| bytes.slice(..length));
             let image =
                 PageImage { page: request.page, page_lsn: Lsn(0), through_lsn: Lsn(0), bytes };
-            match completion {
-                Completion::Future(sender) => drop(sender.send(image)),
-                Completion::Sink(sink, tag) => {
-                    results.push((tag, Ok(image)));
-                    frame_sink = Some(sink);
-                }
-            }
+            results.push((tag, Ok(image)));
+            frame_sink = Some(sink);
         }
         if let Some(sink) = frame_sink {
             sink.complete_fetches(&mut results.drain(..));
@@ -205,14 +181,14 @@ async fn run_session(cache: Cache, options: Options, seed: u64) {
 #[tokio::main(flavor = "current_thread")]
 async fn run_thread(cache: &Cache, options: Options, seed: u64) -> (f64, u64) {
     tokio::spawn(answer_fetches(options.frame_replies));
-    if seed == 0 {
-        load_hot_pages(cache).await;
-    }
     let start = Instant::now();
     let seeds = (0..SESSION_COUNT as u64).map(|index| seed << 32 | index);
     JoinSet::from_iter(seeds.map(|seed| run_session(cache.clone(), options, seed)))
         .join_all()
         .await;
+    if seed == 0 {
+        load_hot_pages(cache).await;
+    }
     let time = clock_gettime(ClockId::ThreadCPUTime);
     let seconds = match options.rate {
         // The thread never sleeps, and its hits were timed by this clock.
@@ -225,13 +201,14 @@ async fn run_thread(cache: &Cache, options: Options, seed: u64) -> (f64, u64) {
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let options = Options::parse();
-    let pages = Arc::new(QueuedPages(options));
+    let pages = Arc::new(QueuedPages);
     let services = CacheServices { pages, log: None, redo: Arc::new(PatchRedo) };
     let path = format!("/dev/shm/miss-path-{}", std::process::id());
     let shared_memory = SharedMemoryConfig { path: path.clone().into(), database: DatabaseId(1) };
     let config = CacheConfig {
         capacity_bytes: options.cache_mib << 20,
         whole_fetches_per_second: 0,
+        preallocate: true,
         shared_memory: options.shared_memory.then_some(shared_memory),
         ..CacheConfig::default()
     };
@@ -239,7 +216,13 @@ async fn main() {
     if options.shared_memory {
         std::fs::remove_file(path).expect("the cache created the file");
     }
+    let mut metrics = BTreeMap::new();
+    while metrics.get("cache_uncommitted_bytes") != Some(&0.0) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        cache.collect_metrics(&mut metrics);
+    }
     let run_round = |round: u64| {
+        let options = Options { rate: options.rate.filter(|_| round > 0), ..options };
         std::thread::scope(|scope| {
             let start_thread =
                 |index| scope.spawn(move || run_thread(cache, options, round << 16 | index));
