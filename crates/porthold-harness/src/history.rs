@@ -211,7 +211,8 @@ impl<T> Recorder<T> {
             return;
         }
         // Sending fails only after a write error, which `HistoryWriter::finish` reports.
-        let _ = self.sender.send(std::mem::take(&mut self.block));
+        let _ = self.sender.send(self.block.clone());
+        self.block.clear();
     }
 }
 

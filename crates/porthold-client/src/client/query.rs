@@ -33,8 +33,12 @@ impl Session {
         Lsn(self.0.load(Relaxed))
     }
 
-    pub(super) fn advance_token(&self, lsn: Lsn) {
-        self.0.fetch_max(lsn.0, Relaxed);
+    /// Makes later queries see `lsn`, such as that of a commit which another process reported.
+    #[inline]
+    pub fn advance_token(&self, lsn: Lsn) {
+        if lsn > self.get_token() {
+            self.0.fetch_max(lsn.0, Relaxed);
+        }
     }
 }
 

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use porthold_client::{
     Client, ClientOptions, Deadline, Error, NodeAddress, PageId, Pages, Session, Slice,
 };
-use smallvec::SmallVec;
-use tokio::sync::{Semaphore, oneshot};
-use tokio::task::spawn_local;
-use tokio::time::timeout_at;
+use tokio::sync::oneshot;
+use tokio::task::{spawn_local, unconstrained};
 
 use super::LoadState;
 use super::connections::OperationKey;
+use super::session_pool::SessionPool;
 use super::worker::Worker;
 use crate::history::Failure;
 use crate::protocol::{build_commit, classify_error, compute_slice_length};
@@ -28,8 +27,7 @@ pub(super) struct Library {
     worker: Weak<RefCell<Worker>>,
     /// The compute index of each of the client's nodes, in ascending order.
     compute_indexes: Vec<usize>,
-    /// For each compute, this thread's part of the sessions that may have a query in flight.
-    session_permits: Vec<Semaphore>,
+    sessions: RefCell<SessionPool>,
 }
 
 impl Library {
@@ -50,107 +48,151 @@ impl Library {
             discovers_nodes: false,
             ..ClientOptions::default()
         };
-        let session_permits =
-            connection_counts[compute_count..].iter().map(|&count| Semaphore::new(count)).collect();
+        let sessions = RefCell::new(SessionPool::new(&connection_counts[compute_count..]));
         let client = Client::with_nodes(nodes, options);
-        Self { client, state, worker, compute_indexes, session_permits }
+        Self { client, state, worker, compute_indexes, sessions }
     }
 
     pub fn is_fully_connected(&self) -> bool {
         self.client.list_nodes().iter().all(|node| node.is_ready)
     }
 
-    /// Calls `update` with the worker and the real time.
-    fn update_worker<T>(&self, update: impl FnOnce(&mut Worker, u64) -> T) -> T {
+    fn update_worker<T>(&self, update: impl FnOnce(&mut Worker) -> T) -> T {
         let worker = self.worker.upgrade().expect("tasks run only while the worker's loop does");
-        update(&mut worker.borrow_mut(), self.state.clock.get_real_us())
+        update(&mut worker.borrow_mut())
     }
 
     fn to_deadline(&self, real_us: u64) -> Deadline {
         self.state.clock.to_instant(real_us).into()
     }
 
-    /// Runs the steps of query `key`, and records their answers.
+    /// Runs query `key`, which has a session, and then each query that the task is given. Tasks are
+    /// reused, latest first, so that their memory stays in the CPU's cache.
+    async fn run_queries(self: Rc<Self>, mut key: usize) {
+        let mut slices = Vec::new();
+        loop {
+            let (target_index, session_index) = self.update_worker(|worker| {
+                (worker.queries[key].get_target_index(), worker.queries[key].session_index)
+            });
+            let result = self.run_query(key, target_index, session_index, &mut slices).await;
+            let (sender, receiver) = oneshot::channel();
+            self.sessions.borrow_mut().idle_tasks.push(sender);
+            if let Some(result) = result {
+                let now_us = self.state.clock.get_real_us();
+                self.update_worker(|worker| {
+                    worker.finish_query(key, result.err(), now_us);
+                    worker.release_session(&self, target_index, now_us);
+                });
+            }
+            let Ok(next_key) = receiver.await else { return };
+            key = next_key;
+        }
+    }
+
+    /// Runs the steps of query `key`, and records their answers. Returns `None` if the query has been
+    /// finished because it got no session after a wait.
     async fn run_query(
-        &self,
+        self: &Rc<Self>,
         key: usize,
-        session: &Session,
-        target: Target,
-    ) -> Result<(), Failure> {
-        let node_index = match target {
-            Target::Writer => self.client.get_primary_index(),
-            Target::Compute(index) => self.compute_indexes.binary_search(&index.into()).ok(),
-        };
-        let mut compute_index = self.compute_indexes[node_index.unwrap_or(0)];
-        let session_permits = &self.session_permits[compute_index];
-        let mut query = self.client.start_query(session).prefer_node(node_index.unwrap_or(0));
+        target_index: usize,
+        session_index: usize,
+        slices: &mut Vec<Slice>,
+    ) -> Option<Result<(), Failure>> {
+        let session = self.update_worker(|worker| worker.load_session(session_index));
+        let node_index = self.compute_indexes.binary_search(&target_index);
+        let mut query = self.client.start_query(&session);
+        query = query.prefer_node(node_index.expect("the client has every target"));
         if self.state.workload.position == ReadPosition::Latest {
             query = query.at_latest();
         }
-        let (mut permit, mut slices) = (None, SmallVec::new());
-        let mut step =
-            self.update_worker(|worker, now_us| worker.plan_step(key, &mut slices, now_us));
-        let mut is_first_step = true;
-        while let Some(Step { deadline_us, wait_end }) = step {
-            let deadline = self.to_deadline(deadline_us);
-            if let Some(wait_end) = wait_end {
-                permit = None;
-                wait_end.await.expect("the worker keeps the sender until the wait ends");
+        let (mut compute_index, mut is_first_step) = (target_index, true);
+        while let Some(step) = self.update_worker(|worker| worker.plan_step(self, key, slices)) {
+            if let Some(wait_end) = step.wait_end {
+                wait_end.await.ok()?;
             }
-            permit = permit.or_else(|| session_permits.try_acquire().ok());
-            if permit.is_none() {
-                // Otherwise an overload gives every session to a query that is about to time out.
-                let wait_deadline = deadline - self.state.workload.timeout / 2;
-                let acquire = Box::pin(timeout_at(wait_deadline, session_permits.acquire()));
-                permit = acquire.await.map_err(|_| Failure::ClientTimeout)?.ok();
-            }
-            query.set_deadline(deadline);
-            let read = query.read_traced(&slices, |node_index| {
+            query.set_deadline(self.to_deadline(step.deadline_us));
+            let read = query.read_traced(slices, |node_index| {
                 compute_index = self.compute_indexes[node_index];
                 if is_first_step {
-                    self.update_worker(|it, now_us| {
-                        it.record_first_step(key, compute_index, now_us)
+                    let now_us = self.state.clock.get_real_us();
+                    self.update_worker(|worker| {
+                        // Another call of the session may have ended since the last attempt.
+                        session.advance_token(worker.sessions[session_index].library_token);
+                        worker.record_first_step(key, compute_index, now_us);
                     });
                 }
             });
             let result = read.await;
-            is_first_step = false;
-            step = self.update_worker(|worker, now_us| {
-                let is_well_formed = worker.record_pages(key, compute_index, result)?;
-                Ok(is_well_formed.then(|| worker.plan_step(key, &mut slices, now_us)).flatten())
-            })?;
+            let recorded = self.update_worker(|worker| {
+                if std::mem::take(&mut is_first_step) {
+                    worker.store_session(session_index, &session);
+                }
+                worker.record_pages(key, compute_index, result)
+            });
+            if recorded != Ok(true) {
+                return Some(recorded.map(drop));
+            }
         }
-        Ok(())
+        Some(Ok(()))
     }
 }
 
 struct Step {
     deadline_us: u64,
-    /// Resolves at the end of the wait that a trace has before this step.
-    wait_end: Option<oneshot::Receiver<()>>,
+    /// Resolves once the wait that a trace has before this step is over, and the query has a session again.
+    wait_end: Option<oneshot::Receiver<usize>>,
 }
 
 impl Worker {
-    /// The library carries this token. The checker compares the answers with the worker's own copy.
-    fn get_library_session(&mut self, session_index: usize) -> Rc<Session> {
-        self.sessions[session_index].library_session.get_or_insert_default().clone()
+    fn load_session(&self, session_index: usize) -> Session {
+        Session::from_token(self.sessions[session_index].library_token)
     }
 
-    pub(super) fn spawn_query(&mut self, library: Rc<Library>, key: usize) {
-        let target = self.queries[key].target;
-        let session = self.get_library_session(self.queries[key].session_index);
-        spawn_local(async move {
-            let result = library.run_query(key, &session, target).await;
-            library.update_worker(|worker, now_us| worker.finish_query(key, result.err(), now_us));
-        });
+    fn store_session(&mut self, session_index: usize, session: &Session) {
+        let token = &mut self.sessions[session_index].library_token;
+        *token = session.get_token().max(*token);
+    }
+
+    /// Starts or continues query `key` once its target has a free session.
+    pub(super) fn request_session(&mut self, library: &Rc<Library>, key: usize, now_us: u64) {
+        let query = &mut self.queries[key];
+        if query.target == Target::Writer {
+            let node_index = library.client.get_primary_index().unwrap_or(0);
+            query.target = Target::Compute(library.compute_indexes[node_index] as u16);
+        }
+        let target_index = query.get_target_index();
+        library.sessions.borrow_mut().push_query(target_index, key);
+        self.assign_sessions(library, target_index, now_us);
+    }
+
+    fn release_session(&mut self, library: &Rc<Library>, target_index: usize, now_us: u64) {
+        library.sessions.borrow_mut().release_session(target_index);
+        self.assign_sessions(library, target_index, now_us);
+    }
+
+    fn assign_sessions(&mut self, library: &Rc<Library>, target_index: usize, now_us: u64) {
+        let sessions = &mut *library.sessions.borrow_mut();
+        while let Some(key) = sessions.assign_session(target_index) {
+            // Otherwise an overload gives every session to a query that is about to time out.
+            if now_us > self.queries[key].origin_us + self.timeout_us / 2 {
+                sessions.release_session(target_index);
+                self.finish_query(key, Some(Failure::ClientTimeout), now_us);
+            } else if let Some(task) =
+                self.queries[key].wait_end.take().or_else(|| sessions.idle_tasks.pop())
+            {
+                task.send(key).expect("the task is waiting");
+            } else {
+                spawn_local(unconstrained(library.clone().run_queries(key)));
+            }
+        }
     }
 
     /// Replaces `slices` by those of the query's next read, if it has one.
     fn plan_step(
         &mut self,
+        library: &Rc<Library>,
         key: usize,
-        slices: &mut SmallVec<[Slice; 5]>,
-        now_us: u64,
+        slices: &mut Vec<Slice>,
     ) -> Option<Step> {
         let query = Some(&mut self.queries[key]).filter(|query| !query.items.is_empty())?;
         let delay_us = query.prepare_read(&mut self.rng);
@@ -158,14 +200,16 @@ impl Worker {
         for slice in query.get_requested_slices() {
             slices.push(Slice::new(PageId(slice.page), 0, compute_slice_length(slice)));
         }
-        // Tokio's timer would add up to 2 ms to the latency.
-        let wait_end = (delay_us > 0).then(|| {
-            let (sender, receiver) = oneshot::channel();
-            query.wait_end = Some(sender);
+        let mut step = Step { deadline_us: query.origin_us + self.timeout_us, wait_end: None };
+        if delay_us > 0 {
+            let ((sender, receiver), target_index) = (oneshot::channel(), query.get_target_index());
+            (query.wait_end, step.wait_end) = (Some(sender), Some(receiver));
+            // Tokio's timer would add up to 2 ms to the latency.
+            let now_us = self.state.clock.get_real_us();
             self.timers.push(Reverse((now_us + delay_us, OperationKey::Query(key))));
-            receiver
-        });
-        Some(Step { deadline_us: query.origin_us + self.timeout_us, wait_end })
+            self.release_session(library, target_index, now_us);
+        }
+        Some(step)
     }
 
     /// Returns false after a violation of the protocol.
@@ -197,11 +241,14 @@ impl Worker {
 
     pub(super) fn spawn_commit(&mut self, library: Rc<Library>, key: usize, deadline_us: u64) {
         let mut commit = build_commit(&self.commits[key].record, self.state.page_count);
-        let session = self.get_library_session(self.commits[key].session_index);
+        let session_index = self.commits[key].session_index;
+        let session = self.load_session(session_index);
         spawn_local(async move {
             let deadline = library.to_deadline(deadline_us);
             let result = library.client.commit_until(&session, &mut commit, deadline).await;
-            library.update_worker(|worker, now_us| match result {
+            let now_us = library.state.clock.get_real_us();
+            library.update_worker(|worker| worker.store_session(session_index, &session));
+            library.update_worker(|worker| match result {
                 Ok(lsn) => worker.handle_acknowledgement(key, lsn.0, now_us),
                 Err(error) => match (worker.record_error(&error), error) {
                     (_, Error::Expired(_)) => worker.handle_expired_id(key, now_us),

@@ -9,6 +9,7 @@ mod file_table;
 mod library;
 mod plan;
 mod queries;
+mod session_pool;
 mod settling;
 mod takeover;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use porthold_client::ClientStatistics;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
@@ -48,7 +50,7 @@ pub fn list_computes(config: &ClusterConfig) -> Vec<NodeConfig> {
 #[derive(Debug)]
 pub struct LoadState {
     pub clock: Arc<Clock>,
-    pub progress: Progress,
+    pub progress: CachePadded<Progress>,
     pub error_examples: ErrorExamples,
     computes: Vec<NodeConfig>,
     credentials: Credentials,
@@ -64,7 +66,7 @@ pub struct LoadState {
     /// Those of each load thread that has ended.
     client_statistics: Mutex<Vec<ClientStatistics>>,
     /// The highest LSN of an acknowledged commit.
-    acknowledged_lsn: AtomicU64,
+    acknowledged_lsn: CachePadded<AtomicU64>,
     /// Makes the threads record what is still open and exit.
     is_aborted: AtomicBool,
 }
@@ -174,7 +176,7 @@ impl Load {
         let computes = list_computes(context.config);
         let state = Arc::new(LoadState {
             clock: context.clock,
-            progress: Progress::default(),
+            progress: CachePadded::default(),
             error_examples: ErrorExamples::default(),
             compute_lsns: computes.iter().map(|_| AtomicU64::new(0)).collect(),
             client_statistics: Mutex::default(),
@@ -185,7 +187,7 @@ impl Load {
             run_number: context.run_number,
             start_lsn: context.start_lsn,
             own_replicas: plan.own_replicas,
-            acknowledged_lsn: AtomicU64::new(context.start_lsn),
+            acknowledged_lsn: AtomicU64::new(context.start_lsn).into(),
             is_aborted: AtomicBool::new(false),
         });
         let mut load = Self { state, threads: Vec::new() };

@@ -32,7 +32,7 @@ pub(super) struct Query {
     last_failure: Option<(usize, Failure)>,
     retry_count: u32,
     /// Set while a query of the client library waits between two steps.
-    pub wait_end: Option<oneshot::Sender<()>>,
+    pub wait_end: Option<oneshot::Sender<usize>>,
 }
 
 impl Query {
@@ -68,6 +68,12 @@ impl Query {
             retry_count: 0,
             wait_end: None,
         }
+    }
+
+    /// Returns the compute index of a target other than [`Target::Writer`].
+    pub fn get_target_index(&self) -> usize {
+        let Target::Compute(index) = self.target else { panic!("the target is the writer") };
+        index.into()
     }
 
     /// Returns the slices of the current read.
@@ -116,7 +122,7 @@ impl Worker {
 
     fn advance_query(&mut self, key: usize, now_us: u64) {
         if let Some(library) = self.library.clone() {
-            return self.spawn_query(library, key);
+            return self.request_session(&library, key, now_us);
         }
         match self.queries[key].prepare_read(&mut self.rng) {
             0 => self.send_query(key, now_us),
@@ -126,8 +132,8 @@ impl Worker {
 
     /// Sends the query's current read.
     pub(super) fn send_query(&mut self, key: usize, now_us: u64) {
-        if let Some(wait_end) = self.queries[key].wait_end.take() {
-            return wait_end.send(()).expect("the query's task is waiting");
+        if let Some(library) = self.library.clone() {
+            return self.request_session(&library, key, now_us);
         }
         let deadline_us = self.queries[key].origin_us + self.timeout_us;
         if now_us >= deadline_us {

@@ -55,7 +55,8 @@ pub(super) struct Session {
     pub token: u64,
     /// Unfinished commits, and the queries that wait for them, in scheduled order.
     pub backlog: VecDeque<OperationKey>,
-    pub library_session: Option<Rc<porthold_client::Session>>,
+    /// The token as the client library tracks and sends it. The checker uses only `token`.
+    pub library_token: porthold_core::Lsn,
 }
 
 pub(super) struct Worker {

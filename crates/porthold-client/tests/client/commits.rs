@@ -1,0 +1,118 @@
+//! Commits under lost replies, failover and cancellation.
+
+use std::time::Duration;
+
+use porthold_client::{Commit, Deadline, Error, Lsn, PageId, Session};
+use tokio::join;
+
+use crate::mock::MockCluster;
+
+const COMMIT_TEXT: &str = "TXN.COMMIT payment-1 SINCE 9 ADD 7 0 -5";
+
+fn create_commit() -> Commit {
+    Commit::with_id("payment-1", Some(Lsn(9))).add_i64(PageId(7), 0, -5)
+}
+
+/// Commits while the primary gives `replies` to its attempts. An empty one closes the connection.
+async fn commit_with_replies(commit: &mut Commit, replies: &[&str]) -> Result<Lsn, Error> {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let (result, ()) = join!(client.commit(&session, commit), async {
+        for reply in replies {
+            let request = cluster.receive_request().await;
+            assert_eq!(request.text, COMMIT_TEXT);
+            if reply.is_empty() { request.close_connection() } else { request.send_reply(reply) }
+        }
+    });
+    if let Ok(lsn) | Err(Error::Conflict { lsn, .. }) = result {
+        assert_eq!(session.get_token(), lsn);
+    }
+    result
+}
+
+#[tokio::test]
+async fn resends_the_same_id_and_since_until_the_outcome_is_final() {
+    let replies = ["", "-UNKNOWN fenced", "-LOADING", "-READONLY primary=none", "+OK", ":70"];
+    assert_eq!(commit_with_replies(&mut create_commit(), &replies).await, Ok(Lsn(70)));
+    let replies = ["", "-CONFLICT operation=0 lsn=70"];
+    let conflict = Error::Conflict { operation: 0, lsn: Lsn(70) };
+    assert_eq!(commit_with_replies(&mut create_commit(), &replies).await, Err(conflict));
+    let result = commit_with_replies(&mut create_commit(), &["", "-EXPIRED since=9"]).await;
+    assert_eq!(result, Err(Error::Expired("since=9".into())));
+}
+
+#[tokio::test]
+async fn reports_a_plain_failure_only_if_no_attempt_can_have_committed() {
+    for refusal in [
+        "-OVERLOADED retry_after_ms=600000",
+        "-NOAUTH the token is wrong",
+        "-TOOOLD lsn=9 horizon=90",
+        "-ERR page=7",
+    ] {
+        let result = commit_with_replies(&mut create_commit(), &["-LOADING", refusal]).await;
+        assert_eq!(result.unwrap_err().to_string(), refusal[1..]);
+        let mut resumed = Commit::resume("payment-1", Some(Lsn(9))).add_i64(PageId(7), 0, -5);
+        let mut commit = create_commit();
+        for result in [
+            commit_with_replies(&mut resumed, &[refusal]).await,
+            commit_with_replies(&mut create_commit(), &["-UNKNOWN", "-LOADING", refusal]).await,
+            commit_with_replies(&mut commit, &["", refusal]).await,
+            commit_with_replies(&mut commit, &[refusal]).await,
+        ] {
+            let is_open = matches!(&result, Err(Error::Unknown(it)) if it.ends_with(&refusal[1..]));
+            assert!(is_open, "{result:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_cancelled_or_unanswered_commit_stays_open() {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let (mut cancelled, mut unanswered) = (create_commit(), create_commit());
+    tokio::select! {
+        result = client.commit(&session, &mut cancelled) => panic!("{result:?}"),
+        _ = cluster.receive_request() => {}
+    }
+    let deadline = Deadline::now() + Duration::from_millis(500);
+    for result in [
+        client.commit_until(&session, &mut unanswered, deadline).await,
+        commit_with_replies(&mut cancelled, &["-ERR page=7"]).await,
+    ] {
+        assert!(matches!(result, Err(Error::Unknown(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn follows_a_redirect_and_then_leaves_a_paused_primary() {
+    let mut cluster = MockCluster::start(3).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let mut commit = create_commit();
+    let (result, ()) = join!(client.commit(&session, &mut commit), async {
+        for node_index in 0..3 {
+            let request = cluster.receive_request().await;
+            assert_eq!((request.node_index, &*request.text), (node_index, COMMIT_TEXT));
+            let mut state = cluster.lock_state();
+            state.primary_index = 2.min(node_index + 1);
+            match node_index {
+                0 => request.send_reply(&format!("-READONLY primary={}", state.nodes[1].address)),
+                1 => state.nodes[1].is_paused = true,
+                _ => request.send_reply(":70"),
+            }
+        }
+    });
+    assert_eq!((result, client.get_primary_index()), (Ok(Lsn(70)), Some(2)));
+}
+
+#[tokio::test]
+async fn a_commit_that_is_never_sent_fails_plainly() {
+    let cluster = MockCluster::start(1).await;
+    cluster.lock_state().primary_index = usize::MAX;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let deadline = Deadline::now() + Duration::from_millis(50);
+    let result = client.commit_until(&session, &mut create_commit(), deadline).await;
+    assert_eq!(result, Err(Error::Unavailable("no primary is reachable".into())));
+    let mut oversized = Commit::new().write_bytes(PageId(7), 0, &vec![0; 64 << 20]);
+    assert!(matches!(client.commit(&session, &mut oversized).await, Err(Error::Invalid(_))));
+    assert!(!cluster.has_request());
+}

@@ -1,0 +1,187 @@
+//! Nodes that answer handshakes, `PING` and `CLUSTER.NODES`, and pass every other request to the test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use porthold_client::{Client, ClientOptions, NodeAddress, PageId, Slice};
+use porthold_protocol::resp::{RequestParser, RespBuffer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{sleep, timeout};
+
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const SLICES: &[Slice] = &[Slice { page: PageId(7), offset: 0, length: 1 }];
+pub const WORKER_COUNT: usize = 3;
+
+#[derive(Default)]
+pub struct MockNode {
+    pub address: String,
+    pub is_loading: bool,
+    /// A paused node discards requests, and keeps its connections open.
+    pub is_paused: bool,
+    pub is_unlisted: bool,
+    pub connection_count: usize,
+}
+
+#[derive(Default)]
+pub struct MockState {
+    pub nodes: Vec<MockNode>,
+    pub primary_index: usize,
+}
+
+pub struct MockCluster {
+    state: Arc<Mutex<MockState>>,
+    requests: UnboundedReceiver<MockRequest>,
+}
+
+pub struct MockRequest {
+    pub node_index: usize,
+    /// The command's words, without its tag and its `TIMEOUT`.
+    pub text: String,
+    tag: String,
+    /// `None` closes the connection.
+    output: UnboundedSender<Option<String>>,
+}
+
+impl MockRequest {
+    pub fn send_raw(&self, text: &str) {
+        self.output.send(Some(text.into())).unwrap();
+    }
+
+    pub fn send_reply(&self, line: &str) {
+        self.send_raw(&format!("*2\r\n:{}\r\n{line}\r\n", self.tag));
+    }
+
+    /// Answers a read of one slice.
+    pub fn send_slice(&self, lsn: u64, text: &str) {
+        self.send_reply(&format!("*2\r\n:{lsn}\r\n*2\r\n:1\r\n${}\r\n{text}", text.len()));
+    }
+
+    pub fn close_connection(&self) {
+        self.output.send(None).unwrap();
+    }
+}
+
+impl MockCluster {
+    /// Starts `node_count` nodes, named `node-0` and so on. The first is the primary.
+    pub async fn start(node_count: usize) -> Self {
+        let (state, (sender, requests)) = (Arc::<Mutex<MockState>>::default(), unbounded_channel());
+        for index in 0..node_count {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            state.lock().nodes.push(MockNode { address, ..MockNode::default() });
+            let (state, sender) = (state.clone(), sender.clone());
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    tokio::spawn(serve_connection(socket, index, state.clone(), sender.clone()));
+                }
+            });
+        }
+        Self { state, requests }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, MockState> {
+        self.state.lock()
+    }
+
+    /// Returns a client to which every node is ready.
+    pub async fn connect_client(&self) -> Client {
+        let options = ClientOptions { timeout: TEST_TIMEOUT, ..ClientOptions::default() };
+        let nodes =
+            Vec::from_iter(self.lock_state().nodes.iter().enumerate().map(|(index, it)| {
+                NodeAddress { name: format!("node-{index}"), address: it.address.clone() }
+            }));
+        let client = Client::with_nodes(nodes, options);
+        wait_until(|| client.list_nodes().iter().all(|node| node.is_ready)).await;
+        client
+    }
+
+    pub async fn receive_request(&mut self) -> MockRequest {
+        timeout(TEST_TIMEOUT, self.requests.recv()).await.expect("no request arrived").unwrap()
+    }
+
+    pub fn has_request(&self) -> bool {
+        !self.requests.is_empty()
+    }
+}
+
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let wait = async {
+        while !condition() {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, wait).await.expect("the condition is false");
+}
+
+async fn serve_connection(
+    mut socket: TcpStream,
+    node_index: usize,
+    state: Arc<Mutex<MockState>>,
+    requests: UnboundedSender<MockRequest>,
+) {
+    socket.set_nodelay(true).unwrap();
+    state.lock().nodes[node_index].connection_count += 1;
+    let (output, mut replies) = unbounded_channel::<Option<String>>();
+    let (mut input, mut parser) = (Vec::new(), RequestParser::default());
+    loop {
+        let is_open = tokio::select! {
+            result = socket.read_buf(&mut input) => result.is_ok_and(|length| length > 0),
+            Some(reply) = replies.recv() => match reply {
+                Some(text) => socket.write_all(text.as_bytes()).await.is_ok(),
+                None => false,
+            },
+        };
+        if !is_open {
+            break;
+        }
+        while let Some((arguments, length)) = parser.parse_request(&input, usize::MAX).unwrap() {
+            let mut words = Vec::from_iter(arguments.map(|it| it.escape_ascii().to_string()));
+            parser.reset();
+            input.drain(..length);
+            let mut take_option = |name| {
+                let index = words.iter().position(|word| word == name)?;
+                words.drain(index..index + 2).next_back()
+            };
+            let (tag, _) = (take_option("TAG").unwrap_or_default(), take_option("TIMEOUT"));
+            let request =
+                MockRequest { node_index, text: words.join(" "), tag, output: output.clone() };
+            let state = state.lock();
+            match answer_control_command(&state, node_index, &words[0]) {
+                _ if state.nodes[node_index].is_paused => {}
+                Some(line) if request.tag.is_empty() => request.send_raw(&format!("{line}\r\n")),
+                Some(line) => request.send_reply(&line),
+                None => drop(requests.send(request)),
+            }
+        }
+    }
+    state.lock().nodes[node_index].connection_count -= 1;
+}
+
+fn answer_control_command(state: &MockState, index: usize, name: &str) -> Option<String> {
+    let mut reply = Vec::new();
+    match name {
+        "PING" if state.nodes[index].is_loading => reply.put_line(b'-', "LOADING starting"),
+        "PING" => reply.put_line(b'+', "PONG"),
+        "INFO" => {
+            let role = if state.primary_index == index { "master" } else { "slave" };
+            let text = format!("node:node-{index}\r\nworkers:{WORKER_COUNT}\r\nrole:{role}");
+            reply.put_bulk(text.as_bytes());
+        }
+        "CLUSTER.NODES" => {
+            let members = state.nodes.iter().enumerate().filter(|(_, node)| !node.is_unlisted);
+            reply.put_array_header(members.clone().count());
+            for (index, node) in members {
+                let role = if state.primary_index == index { "primary" } else { "replica" };
+                reply.put_array_header(3);
+                for field in [&format!("node-{index}"), &node.address, role] {
+                    reply.put_bulk(field.as_bytes());
+                }
+            }
+        }
+        _ => return None,
+    }
+    Some(String::from_utf8(reply).unwrap().trim_end().into())
+}
