@@ -1,13 +1,7 @@
 //! Porthold's client library. Applications start with [`Client`].
 //!
 //! ```no_run
-//! use porthold_client::{Client, ClientOptions, Commit, Error, PageId, Session, Slice};
-//!
-//! #[tokio::main]
-//! async fn main() -> Result<(), Error> {
-//!     let client = Client::open("cluster.toml", ClientOptions::default()).await?;
-//!     Ok(())
-//! }
+#![doc = include_str!("../examples/payment.rs")]
 //! ```
 //!
 //! The crate also has the clients that nodes and tools use: [`LogClient`], [`PageClient`] and [`admin`].

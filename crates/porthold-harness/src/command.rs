@@ -163,7 +163,7 @@ fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
     let result = runtime.block_on(async {
         let Inputs { arguments, target, .. } = &inputs;
         let mut terminate = signal(SignalKind::terminate())?;
-        let mut running = None;
+        let (mut running, mut created) = (None, None);
         let run = async {
             let (cluster, history_path) = match target {
                 Target::Local(spec) => {
@@ -172,7 +172,12 @@ fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
                         Some(directory) => directory.clone(),
                         None => tempfile::TempDir::with_prefix("porthold-bench-")?.keep(),
                     };
-                    let cluster = Cluster::create_local(&directory, spec)?;
+                    // It reserves the nodes' ports until the run ends.
+                    let created = created.insert(Cluster::create_local(&directory, spec)?);
+                    let cluster = match inputs.scenario.cluster.tls {
+                        true => add_credentials(&created, &directory)?,
+                        false => created.clone(),
+                    };
                     let options = StartOptions {
                         executable: std::env::current_exe()?,
                         is_temporary: arguments.dir.is_none(),
@@ -201,6 +206,17 @@ fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
     // An interrupted check is not waited for.
     runtime.shutdown_background();
     result
+}
+
+/// Makes the new local cluster in `directory` use TLS and tokens, and opens it with those.
+fn add_credentials(cluster: &Cluster, directory: &Path) -> Result<Cluster> {
+    let config =
+        ClusterConfig { credentials: Some("credentials".into()), ..(*cluster.config()).clone() };
+    std::fs::write(cluster.cluster_file(), config.to_toml()?)?;
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let output = command.args(["credentials", "--cluster"]).arg(cluster.cluster_file()).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(Cluster::open_local(directory)?)
 }
 
 async fn run_on_cluster(

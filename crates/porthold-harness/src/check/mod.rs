@@ -137,7 +137,7 @@ impl Checker {
                     u64::from(record.outcome == CommitOutcome::Unsettled);
                 match record.number.get_kind() {
                     CommitKind::Filler => statistics.filler_commits += 1,
-                    _ => statistics.add_commit(&record.timing),
+                    _ => statistics.add_commit(&record.timing, record.pages.len()),
                 }
             }
         })

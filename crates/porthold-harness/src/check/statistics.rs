@@ -14,6 +14,7 @@ use crate::scenario::Workload;
 pub const FRESH_AGE_US: u64 = 100_000;
 /// The highest p99 of commits in a valid run.
 pub const COMMIT_LIMIT_US: u64 = 20_000;
+const MAX_SMALL_COMMIT_PAGES: usize = 8;
 const SCHEDULED_FLAG: u8 = 1;
 const ACKNOWLEDGED_FLAG: u8 = 2;
 
@@ -173,6 +174,8 @@ pub struct Statistics {
     warmup_us: u64,
     /// The requests scheduled after the warm-up.
     pub measured: Group,
+    /// Those of them that are commits of at most [`MAX_SMALL_COMMIT_PAGES`].
+    pub small_commits: Tally,
     pub computes: BTreeMap<u16, ComputeTally>,
     pub seconds: Vec<Group<2>>,
     /// Each interval's start time and requests, in time order.
@@ -202,6 +205,7 @@ impl Statistics {
             },
             warmup_us: workload.warmup.as_micros() as u64,
             measured: Group::default(),
+            small_commits: Tally::default(),
             computes: BTreeMap::new(),
             seconds: vec![Group::default(); end_us.div_ceil(1_000_000) as usize],
             intervals: interval_starts_us.iter().map(|&start| (start, Group::default())).collect(),
@@ -252,8 +256,15 @@ impl Statistics {
         }
     }
 
-    pub(super) fn add_commit(&mut self, timing: &Timing) {
+    pub(super) fn add_commit(&mut self, timing: &Timing, page_count: usize) {
         let settings = self.settings;
+        if timing.scheduled_us >= self.warmup_us && page_count <= MAX_SMALL_COMMIT_PAGES {
+            self.small_commits.add_request(
+                timing,
+                timing.failure.is_none(),
+                settings.commit_limits,
+            );
+        }
         let (second, groups) = self.find_groups(timing.scheduled_us);
         second.add_commit(timing, settings);
         groups.for_each(|group| group.add_commit(timing, settings));

@@ -230,6 +230,20 @@ async fn a_commit_whose_since_has_become_too_old_is_not_resent_for_ever(interfac
     assert_eq!((statistics.measured.commits.verified, statistics.unsettled_commits), (1, 1));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_wait_for_one_of_four_sessions_counts_as_latency() {
+    let rows: String = (0..9).map(|session| format!("0,{session},replica-0,query,5\n")).collect();
+    let fixture = Fixture::start("client", "trace = 'trace.csv'\nposition = 'latest'", &rows).await;
+    fixture.log.gates().status.replies.set_delay(Duration::from_millis(200));
+    assert_eq!(fixture.run_load(async {}).await.measured.queries.verified, 9);
+    let queries: Vec<QueryRecord> = fixture.read_records("queries");
+    let count_in_flight = |time_us| {
+        queries.iter().filter(|it| (it.sent_us..it.timing.finished_us).contains(&time_us)).count()
+    };
+    assert_eq!(queries.iter().map(|query| count_in_flight(query.sent_us)).max(), Some(4));
+    assert!(queries.iter().any(|query| query.timing.latency_us >= 600_000));
+}
+
 macro_rules! test_each_interface {
     ($($test:ident),* $(,)?) => {$(
         mod $test {

@@ -108,6 +108,8 @@ pub struct Commits {
     pub longest_outage_ms: u64,
     pub outages: Vec<Outage>,
     pub measured: Tally,
+    /// The measured commits of at most 8 pages.
+    pub small: Tally,
 }
 
 #[derive(Debug, Serialize)]

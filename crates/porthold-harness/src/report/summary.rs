@@ -198,6 +198,7 @@ fn summarize_commits(statistics: &Statistics, measured_s: f64) -> Commits {
         longest_outage_ms: outages.first().map_or(0, |outage| outage.duration_ms),
         outages,
         measured,
+        small: statistics.small_commits.clone(),
     }
 }
 

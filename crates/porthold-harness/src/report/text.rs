@@ -100,6 +100,9 @@ impl Report {
             format!("{share:.2}% over the limit, snapshot age p99 {age_ms:.2} ms"),
         )?;
         write_row(formatter, "commits", describe_tally(&commits.measured, self.measured_s))?;
+        if commits.small.scheduled < commits.measured.scheduled {
+            write_row(formatter, "  small", describe_tally(&commits.small, self.measured_s))?;
+        }
         if let Some(outage) = commits.outages.first() {
             write_row(
                 formatter,

@@ -57,6 +57,8 @@ pub struct ClusterSection {
     pub log_memory: Option<ByteSize>,
     /// Cores reserved for each replica.
     pub replica_cores: Option<u16>,
+    /// Whether every connection uses TLS and a token.
+    pub tls: bool,
     pub roll_forward: Option<bool>,
     pub last_written: Option<LastWritten>,
     pub log_page_reads: Option<bool>,

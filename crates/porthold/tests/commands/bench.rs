@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use porthold_config::ClusterConfig;
 use serde_json::{Value, json};
 
 use crate::fixture::Workspace;
@@ -65,6 +66,30 @@ fn replays_a_trace_through_faults_and_leaves_no_file_behind() {
     let page = fs::read_to_string(workspace.locate("report.html")).unwrap();
     assert!(page.contains("<h1>&lt;script&gt;1&lt;/script&gt;</h1>") && !page.contains("<script"));
     assert_eq!(fs::read_dir(workspace.locate("temporary")).unwrap().count(), 0);
+}
+
+#[test]
+fn runs_through_the_client_library_over_tls_and_reports_its_costs() {
+    let workspace = create_workspace(&format!(
+        "{CLUSTER}tls = true\n{PAYMENTS}interface = 'client'\nlost_reply_share = 0.1\n\
+         [[fault]]\nat = '500ms'\naction = 'restart'\nnodes = ['primary', 'replica-0']\n"
+    ));
+    let text = workspace.run("bench scenario.toml --json report.json --dir data");
+    assert!(text.contains("interface client") && text.contains("requests a write"), "{text}");
+    assert!(ClusterConfig::load(&workspace.locate("data/cluster.toml")).unwrap().uses_tls());
+    let report = read_clean_report(&workspace);
+    assert_eq!(report["interface"], "client");
+    assert_eq!(report["commits"]["small"], report["commits"]["measured"]);
+    for key in [
+        "/cpu/replica_us_per_query",
+        "/cpu/client_us_per_query",
+        "/fetch_delay/p1_ms",
+        "/generator/requests_per_write",
+        "/counters/replica/page_client_requests_total",
+    ] {
+        assert!(report.pointer(key).and_then(Value::as_f64) >= Some(1.0), "{key}");
+    }
+    assert!(report["counters"]["replica"]["page_client_hedges_total"].is_number());
 }
 
 #[test]

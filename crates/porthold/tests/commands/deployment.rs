@@ -6,13 +6,14 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_client::LogClient;
+use porthold_client::{Client, ClientOptions, LogClient};
 use porthold_cluster::Cluster;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error, LogService, Lsn, WriterIdentity};
 use porthold_net::{Credentials, Transport};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::client_library::{create_options, payment};
 use crate::fixture::{
     Process, SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok, send_http_get, wait_until,
 };
@@ -95,6 +96,27 @@ async fn open_log_writer(config: ClusterConfig, credentials: Credentials) -> Res
     let deadline = Deadline::now() + Duration::from_secs(30);
     let epoch = log.read_status(deadline).await?.epoch;
     log.open_writer(epoch, WriterIdentity::default(), deadline).await.map(drop)
+}
+
+#[tokio::test]
+async fn client_library_uses_tls_and_reports_an_insufficient_token() {
+    let mut deployment = Deployment::init("--secure");
+    deployment.workspace.run("credentials");
+    deployment.create_database();
+    let client = Client::open(deployment.workspace.locate("cluster.toml"), create_options()).await;
+    assert_eq!(payment::run_payment(&client.unwrap()).await, Ok(vec![70, 30]));
+    let connect_client = async |directory, token: &str| {
+        let credentials = deployment.create_client(directory, token);
+        let options = ClientOptions { credentials, ..create_options() };
+        Client::connect(&[deployment.get_address("replica-0")], options).await
+    };
+    let reader = connect_client("reader", &deployment.read_token()).await.unwrap();
+    assert!(matches!(payment::run_payment(&reader).await, Err(Error::Unauthorized(_))));
+    let result = connect_client("wrong_token", "0123456789abcdef").await;
+    assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
+    let cluster_file = deployment.workspace.locate("wrong_token/cluster.toml");
+    let result = Client::open(cluster_file, create_options()).await;
+    assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
 }
 
 #[test]

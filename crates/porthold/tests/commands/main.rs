@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod bench_shares;
+mod client_library;
 mod clock_steps;
 mod data_protection;
 mod deployment;

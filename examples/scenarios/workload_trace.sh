@@ -1,0 +1,49 @@
+#!/bin/sh
+# Writes NAME.csv beside this script, for the scenario NAME.toml: 25 s of Poisson arrivals.
+# SKEW is the exponent of the keys' power-law popularity, and must not be 1.
+set -eu
+case "${1:-}" in
+  dependent-misses | read-after-commit | commit-bursts | wide-commits) ;;
+  *)
+    echo "usage: $0 dependent-misses|read-after-commit|commit-bursts|wide-commits [SEED [SKEW]]" >&2
+    exit 2
+    ;;
+esac
+awk -v name="$1" -v seed="${2:-4177}" -v skew="${3:-1.17}" '
+function draw_uniform(count) { return int(rand() * count) }
+function draw_rank(count) { return int((1 + rand() * (count ^ (1 - skew) - 1)) ^ (1 / (1 - skew))) }
+function draw_popular_page() { return 1000000 + 20 * ((draw_rank(9000000) * 7919 + seed) % 9000001) }
+function draw_cold_page() { return 200000000 + draw_uniform(150000000) }
+function print_row(session, node, op, pages) { printf "%d,%d,%s,%s,%s\n", time_us, session, node, op, pages }
+function print_payment(session, payee) { print_row(session, "primary", "commit", payee " " draw_cold_page()) }
+BEGIN {
+  srand(seed)
+  print "time_us,session,node,op,pages"
+  for (time_us = 0; time_us < 25e6; time_us -= log(1 - rand() * 0.999999) * 1e6 / rate) {
+    session = draw_uniform(200000)
+    if (name == "dependent-misses") {
+      rate = 30000
+      if (rand() < 2 / 3) print_payment(session, draw_popular_page())
+      else print_row(200000 + session, "replica-0", "query", draw_rank(500) ";" draw_cold_page() ";" draw_cold_page())
+    } else if (name == "read-after-commit") {
+      rate = 15000
+      payee = draw_popular_page()
+      print_payment(session, payee)
+      print_row(session, "replica-" draw_uniform(3), "query", "0;" payee "-" (payee + 2))
+    } else if (name == "commit-bursts") {
+      rate = time_us % 5e6 >= 4e6 ? 100000 : 5000
+      first_page = 2000 * int(time_us / 5e6)
+      if (rate == 5000) print_payment(session, draw_popular_page())
+      else print_row(session, "primary", "commit", (first_page + draw_rank(1000)) " " (first_page + 1000 + draw_rank(1000)))
+      if (rand() < 2000 / rate) print_row(200000 + session, "replica-0", "query", draw_rank(10000) ";" draw_popular_page())
+    } else {
+      rate = 20000
+      if (rand() < 0.02) {
+        pages = draw_cold_page()
+        for (count = 23 + draw_uniform(49); count > 0; count--) pages = pages " " draw_cold_page()
+        print_row(session, "primary", "commit", pages)
+      } else print_payment(session, draw_popular_page())
+      if (rand() < 0.1) print_row(200000 + session, "replica-0", "query", "0;" draw_popular_page())
+    }
+  }
+}' > "$(dirname "$0")/$1.csv"
