@@ -16,7 +16,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for session_count in [1, 16, 128, 512] {
         let client = Client::open(&cluster_file, ClientOptions::default()).await?;
         let (start_times_us, end) = (read_cpu_times_us()?, Instant::now() + DURATION);
-        let sessions = (0..session_count).map(|page| run_session(client.clone(), PageId(page), end));
+        let sessions =
+            (0..session_count).map(|page| run_session(client.clone(), PageId(page), end));
         JoinSet::from_iter(sessions).join_all().await.into_iter().collect::<Result<(), _>>()?;
         let (end_times_us, statistics) = (read_cpu_times_us()?, client.get_statistics());
         let read_count = statistics.request_count as f64;
@@ -31,7 +32,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-async fn run_session(client: Client, page: PageId, end: Instant) -> Result<(), porthold_client::Error> {
+async fn run_session(
+    client: Client,
+    page: PageId,
+    end: Instant,
+) -> Result<(), porthold_client::Error> {
     let session = Session::default();
     while Instant::now() < end {
         client.start_query(&session).read(&[Slice::new(page, 0, 120)]).await?;
