@@ -175,7 +175,7 @@ fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
                     // It reserves the nodes' ports until the run ends.
                     let created = created.insert(Cluster::create_local(&directory, spec)?);
                     let cluster = match inputs.scenario.cluster.tls {
-                        true => add_credentials(&created, &directory)?,
+                        true => add_credentials(created, &directory)?,
                         false => created.clone(),
                     };
                     let options = StartOptions {

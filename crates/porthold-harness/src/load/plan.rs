@@ -20,7 +20,7 @@ use crate::trace::Trace;
 /// `journal/load-generator.md`.
 const COMMANDS_PER_THREAD: u64 = 24_000;
 /// The same through the client library. See `journal/client-library.md`.
-const CLIENT_COMMANDS_PER_THREAD: u64 = 160_000;
+const CLIENT_COMMANDS_PER_THREAD: u64 = 85_000;
 /// Descriptors for files, status requests and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 256;
 const DEFAULT_SESSION_COUNT: u32 = 100_000;
