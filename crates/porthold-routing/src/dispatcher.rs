@@ -345,11 +345,22 @@ impl<R: Request> Dispatcher<R> {
             }
             self.schedule_check(index, now + hedge_delay.max(age).min(MAX_CHECK_INTERVAL));
         } else if has_queue || !self.try_send(index, now) {
-            let entry = &mut self.entries[index];
-            if !std::mem::replace(&mut entry.is_queued, true) {
-                self.queues[priority as usize].push(entry.id);
-            }
+            self.enqueue_entry(index);
             self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);
+        }
+    }
+
+    fn enqueue_entry(&mut self, index: usize) {
+        let entry = &mut self.entries[index];
+        let queue = &mut self.queues[entry.options.priority as usize];
+        if !std::mem::replace(&mut entry.is_queued, true) {
+            queue.push(entry.id);
+        }
+        // Invariant 11: requests expire behind one that has a long timeout.
+        if queue.len() > 2 * self.entries.len() {
+            queue.retain(|&id| {
+                self.entries.get(id as usize % MAX_REQUESTS).is_some_and(|it| it.id == id)
+            });
         }
     }
 

@@ -12,7 +12,7 @@ const MAX_MEASURED_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
-    /// The id of a request that has finished stays until it is first.
+    /// The id of a request that has finished may stay until it is first.
     ids: VecDeque<u64>,
     /// The departures since the queue was last empty, the time between them, and the latest.
     departure_count: f64,
@@ -34,6 +34,10 @@ impl Queue {
 
     pub fn push(&mut self, id: u64) {
         self.ids.push_back(id);
+    }
+
+    pub fn retain(&mut self, is_kept: impl FnMut(&u64) -> bool) {
+        self.ids.retain(is_kept);
     }
 
     /// Records that the first request has taken a slot.

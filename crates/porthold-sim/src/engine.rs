@@ -8,6 +8,7 @@ use futures::StreamExt;
 use porthold_cache::{Cache, CacheWriter, Snapshot};
 use porthold_compute::{Compute, Position};
 use porthold_core::{Deadline, LogBatch, LogService, Lsn, Record, Result};
+use porthold_routing::{Driver, Fetch};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, sleep_until};
@@ -52,6 +53,7 @@ pub(crate) struct Endpoint {
     pub node_index: usize,
     pub runtime: Handle,
     pub engine: Weak<Engine>,
+    pub page_drivers: Vec<Weak<Driver<Fetch>>>,
     /// Set just before a crash. Tokio drops a runtime's tasks in an order that depends on
     /// process-wide task ids, so the clients must already be woken by then.
     pub crashed: Arc<SetOnce<()>>,

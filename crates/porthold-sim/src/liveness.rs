@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,11 +20,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const CLIENT_TIMEOUT: ClientTimeout = ClientTimeout::Detach(RECOVERY_LIMIT);
 
 /// Gauges that must return to zero when no request is in progress.
-const IDLE_GAUGES: [&str; 5] = [
+const IDLE_GAUGES: [&str; 6] = [
     "cache_fetches_in_flight",
     "cache_loads_in_progress",
     "cache_fetches_waiting",
     "cache_waiting_misses",
+    "page_client_in_flight",
     "overlay_pages",
 ];
 
@@ -50,6 +51,10 @@ fn check_leaks(world: &World) -> Result<()> {
     for endpoint in world.endpoints.lock().iter().flatten() {
         let mut metrics = BTreeMap::new();
         endpoint.engine.upgrade().expect("the node is running").collect_metrics(&mut metrics);
+        let drivers = endpoint.page_drivers.iter().filter_map(Weak::upgrade);
+        let request_count: usize =
+            drivers.map(|driver| driver.update(|it, _| it.count_requests())).sum();
+        metrics.insert("page_client_in_flight".into(), request_count as f64);
         let is_leaked =
             |(name, value): &(String, f64)| IDLE_GAUGES.contains(&&**name) && *value != 0.0;
         if let Some((name, value)) = metrics.into_iter().find(is_leaked) {

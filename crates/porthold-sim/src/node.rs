@@ -61,6 +61,7 @@ impl Node {
         let runtime = process.handle().clone();
         let _guard = runtime.enter();
         let pages = RemotePages::connect(page_link.clone(), world.page_copies.clone());
+        let page_drivers = pages.drivers.iter().map(Arc::downgrade).collect();
         let shared_memory =
             world.shared_memory.as_ref().map(|files| files.prepare_file(context, &node_name));
         let is_compute = node_index < world.parameters.compute_count;
@@ -103,6 +104,7 @@ impl Node {
             node_index,
             runtime: runtime.clone(),
             engine: Arc::downgrade(&engine),
+            page_drivers,
             crashed: Arc::default(),
         };
         world.endpoints.lock()[node_index] = Some(endpoint);

@@ -23,7 +23,7 @@ pub(crate) struct RemotePages {
     /// [`COPY_COUNT`] adjacent copies for each shard. Each lags independently.
     copies: Vec<MemoryPages>,
     /// By shard.
-    drivers: Vec<Arc<Driver<Fetch>>>,
+    pub drivers: Vec<Arc<Driver<Fetch>>>,
 }
 
 /// Starts the tasks that connect a new driver to `copies`. They end with the process.

@@ -1,11 +1,14 @@
 //! A slow, paused, lagging or failing server costs only its share.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use porthold_core::Error;
 use porthold_core::Priority::{Commit, Demand};
+use porthold_core::{Error, Lsn};
+use porthold_routing::{Dispatcher, EndpointSet, RequestOptions};
+use tokio::time::Instant;
 
-use crate::model::{Conditions, HEALTHY, History, Load, simulate};
+use crate::model::{Conditions, HEALTHY, History, Load, Read, simulate};
 
 const PAUSED: Conditions = Conditions { is_paused: true, ..HEALTHY };
 
@@ -63,6 +66,7 @@ fn hedges_around_a_paused_server() {
     for load in list_loads() {
         let history = simulate_fault(load, PAUSED);
         assert_within!(history.measure_latency(1.0, |_| true), ..0.012);
+        assert_within!(history.counters[0].hedges, ..history.counters[0].requests / 200);
     }
 }
 
@@ -79,7 +83,7 @@ fn avoids_a_slow_server_until_it_recovers() {
             delays.into_iter().chain([Conditions { link_replies_per_second: 50.0, ..HEALTHY }])
         {
             let history = simulate_fault(load, faulty);
-            assert_within!(history.measure_latency(0.995, |_| true), ..0.0055);
+            assert_within!(history.measure_latency(0.995, |_| true), ..0.005_001);
         }
     }
 }
@@ -128,4 +132,29 @@ fn outage_shorter_than_the_timeout_fails_nothing() {
         ..HEALTHY
     });
     assert_eq!(history.count_failures(0.0), 0);
+}
+
+#[test]
+fn hedges_under_five_percent_when_every_server_is_erratic() {
+    let history = simulate(&[Load::new(Demand, 10_000.0)], 2, 2.0, |_, time| Conditions {
+        delay_seconds: 0.2 * f64::from(((time * 5000.0).round() as u64).is_multiple_of(4)),
+        ..HEALTHY
+    });
+    assert_eq!(history.count_failures(0.0), 0);
+    assert_within!(history.counters[0].hedges, 500..1000);
+}
+
+#[test]
+fn queue_forgets_the_requests_that_expire_behind_a_long_timeout() {
+    let mut now = Instant::now();
+    let mut dispatcher = Dispatcher::new(EndpointSet::new(["unreachable"], 0), now);
+    for timeout_millis in [3_600_000].into_iter().chain([10; 1000]) {
+        let deadline = now + Duration::from_millis(timeout_millis);
+        let options =
+            RequestOptions { priority: Demand, deadline, need_lsn: Lsn(0), affinity: None };
+        dispatcher.submit(Read { options, start_seconds: 0.0 }, now);
+        now += Duration::from_millis(1);
+        dispatcher.handle_timeout(now);
+    }
+    assert_within!(dispatcher.count_queued(), 10..25);
 }
