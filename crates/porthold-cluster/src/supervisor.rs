@@ -204,8 +204,11 @@ impl Supervisor {
             self.ports.insert(node.name.clone(), Reservations::reserve_node(node)?);
         }
         for node in nodes {
-            if is_cold && node.role.is_compute() {
-                self.remove_states(std::slice::from_ref(node))?;
+            let is_cold = is_cold && node.role.is_compute();
+            // The node discards its cached pages itself, and keeps their memory.
+            if is_cold {
+                self.layout.check_node_directory(&self.config, node)?;
+                remove_directory(&self.layout.node_directory(&node.name))?;
             }
             if self.config.find_node(&node.name).is_none() {
                 self.config.nodes.push(node.clone());
@@ -223,6 +226,7 @@ impl Supervisor {
                 .arg(self.layout.node_directory(&node.name))
                 .args(["--allow-faults", "--parent-pid", &std::process::id().to_string()])
                 .args((create && !self.layout.has_data(node)).then_some("--create"))
+                .args(is_cold.then_some("--cold"))
                 .stdin(Stdio::null())
                 .stdout(Stdio::null())
                 .stderr(log)

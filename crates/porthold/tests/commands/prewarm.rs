@@ -2,6 +2,9 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+
+use porthold_cluster::Cluster;
 
 use crate::fixture::{Workspace, retry_until_ok, send_http_get, wait_until};
 
@@ -33,6 +36,22 @@ fn assert_hits(workspace: &Workspace, name: &str, indexes: Range<u64>) {
     let miss_count = get_metric(workspace, name, "cache_misses_total");
     read_pages(workspace, name, indexes);
     assert_eq!(get_metric(workspace, name, "cache_misses_total"), miss_count);
+}
+
+#[test]
+fn cold_restart_keeps_the_memory_of_the_cache_and_none_of_its_pages() {
+    let workspace = Workspace::start_cluster("--replicas 1");
+    read_pages(&workspace, "replica-0", HOT_PAGES);
+    let cluster = Cluster::open_local(workspace.locate("porthold-data")).unwrap();
+    let (path, _) =
+        cluster.locate_cache_files(&cluster.find_compute("replica-0").unwrap()).unwrap();
+    let file = fs::File::open(path).unwrap();
+    let block_count = file.metadata().unwrap().blocks();
+    workspace.run("fault restart replica-0 --cold");
+    read_pages(&workspace, "replica-0", 1000..1010);
+    assert!(get_metric(&workspace, "replica-0", "cache_fetches_total") >= Some(10));
+    let metadata = file.metadata().unwrap();
+    assert!(metadata.nlink() == 1 && metadata.blocks() >= block_count, "{metadata:?}");
 }
 
 #[test]
