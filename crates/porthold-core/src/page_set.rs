@@ -41,17 +41,10 @@ impl PageSet {
         let mut set = Self { bytes, page_count, ..Self::default() };
         let mut offset = 0;
         for index in 0..page_count.div_ceil(BLOCK_LENGTH) {
-            let mut pages = set.read_block(index, offset).ok_or_else(corrupt)?;
-            let mut last_page = pages.next().ok_or_else(corrupt)?;
-            let mut is_ascending =
-                set.blocks.last().is_none_or(|block| block.last_page < last_page);
-            for page in &mut pages {
-                is_ascending &= std::mem::replace(&mut last_page, page) < page;
-            }
-            if !is_ascending || pages.remaining_count > 0 {
-                return Err(corrupt());
-            }
-            let block_bytes = pages.unary_bit.div_ceil(8);
+            let block = set.read_block(index, offset);
+            let (span, block_bytes) = block.and_then(BlockReader::measure).ok_or_else(corrupt)?;
+            let start = set.blocks.last().map_or(0, |block| u128::from(block.last_page) + 1);
+            let last_page = u64::try_from(start + span - 1).map_err(|_| corrupt())?;
             set.blocks.push(Block { last_page, offset });
             offset += block_bytes;
         }
@@ -157,7 +150,7 @@ fn load_word(bytes: &[u8], offset: usize) -> u64 {
     }
 }
 
-/// The pages of one block. Sums wrap, which [`PageSet::decode`] sees as pages that do not ascend.
+/// The pages of one block.
 struct BlockReader<'a> {
     /// From the start of the block. The offsets below are relative to it.
     bytes: &'a [u8],
@@ -172,6 +165,41 @@ struct BlockReader<'a> {
     word_offset: usize,
 }
 
+impl BlockReader<'_> {
+    /// Returns how many page numbers an unread block spans, and its length in bytes, or `None` if it
+    /// is truncated. It sums the two parts of the gaps separately, which is faster than decoding them.
+    fn measure(mut self) -> Option<(u128, usize)> {
+        let (page_count, low_bits) = (self.remaining_count, self.low_bits as usize);
+        while (self.word.count_ones() as usize) < self.remaining_count {
+            self.remaining_count -= self.word.count_ones() as usize;
+            self.load_next_word()?;
+        }
+        (1..self.remaining_count).for_each(|_| self.word &= self.word - 1);
+        let end_bit = self.word_offset * 8 + self.word.trailing_zeros() as usize + 1;
+        let high_sum = (end_bit - self.unary_bit - page_count) as u128;
+
+        let fields_per_word = MAX_LOW_BITS as usize / low_bits.max(1);
+        let mut low_sum = 0;
+        for first in (0..page_count).step_by(fields_per_word) {
+            let bit = self.low_bit + first * low_bits;
+            let mut fields = load_word(self.bytes, bit / 8) >> (bit % 8);
+            for _ in 0..fields_per_word.min(page_count - first) {
+                low_sum += fields & ((1 << low_bits) - 1);
+                fields >>= low_bits;
+            }
+        }
+        let span = (high_sum << low_bits) + u128::from(low_sum) + page_count as u128;
+        Some((span, end_bit.div_ceil(8)))
+    }
+
+    #[inline]
+    fn load_next_word(&mut self) -> Option<()> {
+        self.word_offset += 8;
+        (self.word_offset < self.bytes.len())
+            .then(|| self.word = load_word(self.bytes, self.word_offset))
+    }
+}
+
 impl Iterator for BlockReader<'_> {
     type Item = u64;
 
@@ -179,11 +207,7 @@ impl Iterator for BlockReader<'_> {
     fn next(&mut self) -> Option<u64> {
         let remaining_count = self.remaining_count.checked_sub(1)?;
         while self.word == 0 {
-            self.word_offset += 8;
-            if self.word_offset >= self.bytes.len() {
-                return None;
-            }
-            self.word = load_word(self.bytes, self.word_offset);
+            self.load_next_word()?;
         }
         let end_bit = self.word_offset * 8 + self.word.trailing_zeros() as usize;
         let high = (end_bit - self.unary_bit) as u64;
