@@ -13,13 +13,20 @@ use tracing_subscriber::EnvFilter;
 const BAD_INPUT_STATUS: u8 = 2;
 /// Enough to encode filler and backup data at the rate of a loopback connection.
 const MAX_COMMAND_THREADS: usize = 4;
+/// Each takes 8 bytes of the kernel's memory.
+const MAX_RESERVED_DESCRIPTORS: u64 = 16_384;
 
-/// Makes new files private to their owner, and raises the open-file limit.
+/// Makes new files private to their owner, raises the open-file limit, and grows the descriptor
+/// table. Call it before starting any thread.
 pub fn configure_process() {
     umask(Mode::RWXG | Mode::RWXO);
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this fails, a node budgets its descriptors from the soft limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // Once threads share the table, each doubling blocks an `accept` for an RCU grace period, and so
+    // stalls a worker while its clients connect. See `journal/cold-start-memory.md`.
+    let descriptor_count = maximum.unwrap_or(u64::MAX).min(MAX_RESERVED_DESCRIPTORS);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_count as i32 - 1);
 }
 
 /// Sends `tracing` events to standard error, filtered by `PORTHOLD_LOG`, and makes a panic on any
