@@ -7,6 +7,7 @@
 mod load;
 mod model;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -139,6 +140,8 @@ async fn measure_cluster(cluster: &Cluster, arguments: &Arguments, cpus: &[usize
         (seconds * TICKS_PER_SECOND, arguments.reads_per_second / TICKS_PER_SECOND);
     let generate_load = move || {
         let misses = model.list_misses(replicas, commits_per_second, tick_count * reads_per_tick);
+        let page_count = HashSet::<_>::from_iter(misses.iter().map(|miss| miss.page)).len();
+        println!("The replicas make {} reads of {page_count} pages", misses.len());
         let create_batch = |_| model.create_batch(commits_per_second / TICKS_PER_SECOND);
         (&*misses.leak(), Vec::from_iter((0..2 * tick_count).map(create_batch)))
     };
