@@ -10,9 +10,10 @@ import time
 import zlib
 from collections import defaultdict
 
-from client import TIMEOUT_MS, Client, encode_command, encode_read
+from client import TIMEOUT_MS, encode_command, encode_read
 from history import continue_until_settled, is_stopping
 from retention import pinned_lsn
+from tagged import create_client
 
 PAGE_SIZE = 8192
 PAGE_COUNT = 2048
@@ -106,7 +107,8 @@ def read_whole_pages(record, client, position, pages):
 
 
 def run_chain_reader(record, options, node_index):
-    client, pages, seen_lsns = Client(options.cluster, node_index), list_pages(options), []
+    client = create_client(options.cluster, node_index, node_index)
+    pages, seen_lsns = list_pages(options), []
     while not is_stopping.value:
         time.sleep(0.02)
         selection = [draw_page(pages), *random.sample(pages, 3)]

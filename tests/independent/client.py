@@ -50,11 +50,14 @@ class Client:
         if self.cluster.config.get("tls"):
             context = ssl.create_default_context(cafile=self.cluster.credentials / "ca.crt")
             self.socket = context.wrap_socket(self.socket, server_hostname=host)
-        self.stream = self.socket.makefile("rb")
+        self.stream = self.open_stream()
         if "credentials" in self.cluster.config:
             token = (self.cluster.credentials / f"{self.access}.token").read_text().strip()
             self.socket.sendall(encode_command("AUTH", token))
             assert self.read_reply() == "OK"
+
+    def open_stream(self):
+        return self.socket.makefile("rb")
 
     def read_bytes(self, length):
         data = self.stream.read(length)
@@ -80,23 +83,31 @@ class Client:
     def parse_status(self, text):
         return text.split()[0]
 
+    def write_commands(self, commands):
+        self.socket.sendall(b"".join(commands))
+
+    def read_replies(self, count):
+        """Yields each reply with the index of its command."""
+        for index in range(count):
+            yield index, self.read_reply()
+
     def send_commands(self, commands, writes=None):
         """Returns a reply for each command: LOST if none came, or UNSENT without a connection.
 
-        `writes` yields the bytes of `commands` in parts. The default is a single write.
+        `writes` yields `commands` in consecutive lists. The default is a single write.
         """
-        replies, failure = [], UNSENT
+        replies = [UNSENT] * len(commands)
         try:
             if not self.stream:
                 self.connect()
-            failure = LOST
-            for data in writes or [b"".join(commands)]:
-                self.socket.sendall(data)
-            for _ in commands:
-                replies.append(self.read_reply())
+            replies = [LOST] * len(commands)
+            for part in writes or [commands]:
+                self.write_commands(part)
+            for index, reply in self.read_replies(len(commands)):
+                replies[index] = reply
         except OSError:
             self.stream = self.socket = None
-        return replies + [failure] * (len(commands) - len(replies))
+        return replies
 
     def send_command(self, *words):
         return self.send_commands([encode_command(*words)])[0]

@@ -1,5 +1,5 @@
 """Checks a fleet with two levels of relays and three shards under random, overlapping faults, and
-then across a restore of every directory. Exits 1 on a violation, or if a path was not exercised.
+then across a restore of every directory. Exits 1 on a violation, a leak or an unexercised path.
 """
 
 import argparse
@@ -17,6 +17,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from client import Cluster
+from history import SETTLE_TIMEOUT_SECONDS
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 CLUSTER_OPTIONS = (
@@ -43,6 +44,18 @@ REQUIRED_COUNTERS = [
     "promotions_total",
 ]
 ROLL_FORWARD_COUNTERS = ["cache_tail_loads_total", "cache_log_loads_total"]
+# Each must return to 0, on every node that has it, once the clients have left.
+IDLE_GAUGES = """
+    cache_fetches_in_flight cache_fetches_waiting cache_loads_in_progress cache_waiting_misses
+    commit_bytes_in_flight fetches_lsn_waiters log_page_read_in_flight log_page_read_queued
+    log_page_reads_lsn_waiters overlay_pages page_client_in_flight page_client_queued
+    port_shared_buffer_bytes port_shared_waiting_bytes
+""".split()
+
+
+def fetch_status(node):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    return json.load(opener.open(f"http://{node['admin_address']}/status", timeout=1))
 
 
 class Fleet:
@@ -71,11 +84,10 @@ class Fleet:
 
     def poll_node(self, node):
         """Adds up the node's counters across restarts."""
-        name, url = node["name"], f"http://{node['admin_address']}/status"
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        name = node["name"]
         while not self.is_stopping.wait(0.5):
             with suppress(OSError):
-                was_lagging, status = self.is_lagging, json.load(opener.open(url, timeout=1))
+                was_lagging, status = self.is_lagging, fetch_status(node)
                 previous = self.statuses.get(name, {}).get("metrics", {})
                 metrics, is_lagging = status["metrics"], was_lagging and self.is_lagging
                 self.statuses[name] = status
@@ -85,6 +97,23 @@ class Fleet:
                     self.counters[key] += increase
                     self.counters[f"{key} at level {metrics.get('relay_level', 0):.0f}"] += increase
                     self.counters[f"{key} under lag"] += increase * is_lagging
+
+    def find_leaks(self):
+        """Returns each of `IDLE_GAUGES` that stays above 0 on a node, or that no node reports."""
+        deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
+        leaks = dict.fromkeys(IDLE_GAUGES, "not reported")
+        for node in self.nodes:
+            gauges = {"status": "no reply"}
+            while True:
+                with suppress(OSError):
+                    metrics = fetch_status(node)["metrics"]
+                    gauges = {key: metrics[key] for key in IDLE_GAUGES if key in metrics}
+                if not any(gauges.values()) or time.monotonic() > deadline:
+                    break
+                time.sleep(0.1)
+            leaks = {key: value for key, value in leaks.items() if key not in gauges}
+            leaks |= {f"{key} on {node['name']}": value for key, value in gauges.items() if value}
+        return leaks
 
     def find_names(self, is_selected):
         return sorted(name for name, status in self.statuses.copy().items() if is_selected(status))
@@ -228,6 +257,7 @@ try:
     fleet.start(*(f"--set={setting}" for setting in options.set))
     with fleet.record_history("faults", *RECORDER_OPTIONS):
         fleet.apply_random_faults(options.seed, options.seconds)
+    leaks = fleet.find_leaks()
     fleet.record_restore(random.Random(options.seed), not options.unmarked)
 finally:
     fleet.run_command("down")
@@ -235,8 +265,9 @@ required = REQUIRED_COUNTERS + ROLL_FORWARD_COUNTERS * ("roll_forward=false" not
 failure_lines = fleet.list_failure_lines()
 print("faults:", dict(sorted(fleet.fault_counts.items())))
 print("counters, none of which may be 0:", {key: fleet.counters[key] for key in required})
+print("leaks:", leaks)
 print(f"failure_lines={len(failure_lines)}", *failure_lines[:10], sep="\n")
 histories = ["faults"], ["common", "lost"], ["common", "restored"]
 results = [fleet.check_history(*names) for names in histories]
 results += [fleet.counters[key] for key in required]
-sys.exit(not all(results) or any("panicked" in line for line in failure_lines))
+sys.exit(not all(results) or bool(leaks) or any("panicked" in line for line in failure_lines))

@@ -17,6 +17,7 @@ import chain
 from client import LOST, TIMEOUT_MS, Client, encode_command
 from forgotten_ids import create_uuid_v7
 from history import continue_until_settled, is_stopping, session_token
+from tagged import TaggedClient
 from transfers import REMEMBERED_ID_DISTANCE
 
 WRITER_COUNT = 4
@@ -35,6 +36,10 @@ class ConflictClient(Client):
     def parse_status(self, text):
         match = re.match(r"CONFLICT operation=(\d+) lsn=(\d+)", text)
         return (int(match[1]), int(match[2])) if match else super().parse_status(text)
+
+
+class TaggedConflictClient(ConflictClient, TaggedClient):
+    pass
 
 
 def list_pages(options):
@@ -96,7 +101,7 @@ def send_commits(record, client, commits, run_concurrently=lambda: None):
     """Calls `run_concurrently` between the requests and their replies, which it returns."""
 
     def write_commands():
-        yield b"".join(commands)
+        yield commands
         run_concurrently()
 
     commands = [
@@ -109,9 +114,11 @@ def send_commits(record, client, commits, run_concurrently=lambda: None):
     return attempts
 
 
-def run_outcome_writer(record, options, _writer_index):
+def run_outcome_writer(record, options, writer_index):
     indexes = options.cluster.candidate_indexes
-    clients, rivals = [[ConflictClient(options.cluster, i) for i in indexes] for _ in range(2)]
+    # Four writers cover each combination of a tagged or untagged client and rival.
+    classes = [(ConflictClient, TaggedConflictClient)[writer_index >> bit & 1] for bit in range(2)]
+    clients, rivals = [[create(options.cluster, i) for i in indexes] for create in classes]
     client_index, unsettled, settled, increments = 0, set(), [], []
     for _ in continue_until_settled(lambda: unsettled):
         time.sleep(BATCH_INTERVAL_SECONDS)

@@ -11,6 +11,7 @@ import outcomes
 import retention
 import sessions
 import sqlite_payments
+import tagged
 import transfers
 from client import Cluster
 from history import is_stopping, join_processes, start_process, stop_after
@@ -59,12 +60,12 @@ def list_transfer_and_chain_jobs(options, node_indexes):
         for reader_index, mode in enumerate(["latest", "latest", "token", "none"]):
             jobs.append((transfers.run_reader, index, mode, reader_index))
         jobs += [(transfers.run_pipelined_reader, index), (chain.run_chain_reader, index)]
-        jobs += [(retention.run_pin_reader, index)]
+        jobs += [(transfers.run_multiplexed_reader, index), (retention.run_pin_reader, index)]
     return jobs + [(sessions.run_session, index) for index in node_indexes[:3]]
 
 
 def record_commands(options):
-    """Returns whether every process succeeded."""
+    """Returns whether every process succeeded, and no tagged request was overdue."""
     node_indexes = range(len(options.cluster.addresses))
     jobs = [(outcomes.run_outcome_writer, index) for index in range(outcomes.WRITER_COUNT)]
     jobs += [(outcomes.run_region_reader, index) for index in node_indexes]
@@ -73,6 +74,7 @@ def record_commands(options):
     if not options.only_outcomes:
         jobs += list_transfer_and_chain_jobs(options, node_indexes)
     is_complete = join_processes([start_process(job[0], options, *job[1:]) for job in jobs])
+    is_complete &= tagged.report_counts()
     return is_complete & join_processes(
         [start_process(read_back, options, i) for i in node_indexes]
     )

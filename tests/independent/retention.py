@@ -119,6 +119,7 @@ def check_horizon(commits, reads, retention_seconds, verdict):
             refused_lsns[node].append((received, get_refused_lsn(sent)))
     get_node_refused_lsn = {node: index_maximum(pairs) for node, pairs in refused_lsns.items()}
     for node, sent, _, position, _, reply in reads:
-        if position[0] == "AT" and position[1] <= get_node_refused_lsn[node](sent):
+        # The index returns 0 before any refusal.
+        if position[0] == "AT" and max(position[1], 1) <= get_node_refused_lsn[node](sent):
             promise = "P5: an expired LSN is refused, cached or not"
             verdict.require(promise, isinstance(reply, str), node, position, sent - reads[0][1])

@@ -9,10 +9,12 @@ from collections import Counter, defaultdict
 from client import LOST, TIMEOUT_MS, UNSENT, Client, encode_command, encode_read
 from history import SETTLE_TIMEOUT_SECONDS, continue_until_settled, index_maximum
 from history import is_stopping, session_token
+from tagged import TaggedClient, create_client
 
 WRITER_COUNT = 24
 BATCH_INTERVAL_SECONDS = 0.04
 PAIR_COUNT = 4
+MULTIPLEXED_READ_COUNT = 8
 MINIMUM_BALANCE = -150
 # An id that this many commits have followed is no longer remembered.
 FORGOTTEN_ID_DISTANCE = 4_300_000
@@ -56,7 +58,8 @@ def encode_transfer(options, transfer):
 
 def run_writer(record, options, writer_index, batch_size, home_index):
     """Follows the primary. With `home_index`, new commits go to that compute, primary or not."""
-    clients = options.cluster.create_clients()
+    node_indexes = range(len(options.cluster.addresses))
+    clients = [create_client(options.cluster, index, writer_index) for index in node_indexes]
     node_index, number, unsettled, acknowledged, conflicts = 0, writer_index << 40, [], [], []
     send_time = time.monotonic() + random.random() * BATCH_INTERVAL_SECONDS
     for _ in continue_until_settled(lambda: unsettled):
@@ -96,8 +99,8 @@ def read_pages(record, client, position, pages):
     return reply[0] if isinstance(reply, list) else None
 
 
-def run_reader(record, options, node_index, mode, _reader_index):
-    client, seen_lsns = Client(options.cluster, node_index), []
+def run_reader(record, options, node_index, mode, reader_index):
+    client, seen_lsns = create_client(options.cluster, node_index, node_index + reader_index), []
     while not is_stopping.value:
         position = {"latest": ("LATEST",), "token": ("MIN", session_token.value)}.get(mode)
         pages = [draw_hot_page(options), draw_hot_page(options)]
@@ -119,7 +122,7 @@ def run_pipelined_reader(record, options, node_index):
     def write_pairs():
         for _ in range(PAIR_COUNT):
             send_times.extend([time.monotonic()] * 2)
-            yield 2 * command
+            yield [command] * 2
             time.sleep(random.random() * 0.002)
 
     while not is_stopping.value:
@@ -128,6 +131,30 @@ def run_pipelined_reader(record, options, node_index):
         replies = client.send_commands([command] * 2 * PAIR_COUNT, write_pairs())
         for sent, reply in zip(send_times, replies):
             record("pipelined read", node_index, sent, ("LATEST",), pages, reply)
+        time.sleep(0.01 * options.cluster.pause_factor)
+
+
+def run_multiplexed_reader(record, options, node_index):
+    """Sends tagged reads of different pages and positions, while earlier ones still wait."""
+    client, seen_lsns = TaggedClient(options.cluster, node_index), [0]
+
+    def write_reads():
+        for command in commands:
+            send_times.append(time.monotonic())
+            yield [command]
+            time.sleep(random.choice([0, 0.001]))
+
+    while not is_stopping.value:
+        positions = [("LATEST",), ("MIN", session_token.value), ("AT", random.choice(seen_lsns))]
+        reads = [
+            (position, [draw_hot_page(options), random.choice(recent_pages) or draw_page(options)])
+            for position in random.choices(positions, k=MULTIPLEXED_READ_COUNT)
+        ]
+        commands, send_times = [encode_read(*read, 16) for read in reads], []
+        replies = client.send_commands(commands, write_reads())
+        for sent, read, reply in zip(send_times, reads, replies):
+            record("pipelined read", node_index, sent, *read, reply)
+        seen_lsns = seen_lsns[-999:] + [reply[0] for reply in replies if isinstance(reply, list)]
         time.sleep(0.01 * options.cluster.pause_factor)
 
 
