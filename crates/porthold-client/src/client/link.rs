@@ -22,8 +22,12 @@ use super::handshake::Handshake;
 use super::socket::{RETAINED_BYTES, Socket};
 use super::state::{Caller, Response, Shared, State};
 
-/// A batch of this many requests is never held. With fewer unanswered, none is.
-pub(super) const TARGET_BATCH_REQUESTS: usize = 16;
+/// A batch of this many requests is never held.
+pub(super) const TARGET_BATCH_REQUESTS: usize = 32;
+/// A link that sends this many requests in a tick, or about 50,000 a second, is busy.
+const BUSY_TICK_REQUESTS: usize = 1000;
+/// With this many unanswered requests, a link that is not busy also uses all of a node's workers.
+const MIN_PARALLEL_REQUESTS: usize = 16;
 const MAX_CONNECTIONS: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the node's own `TIMEOUT` arrive, which names the cause and proves that a commit did not run.
@@ -85,11 +89,14 @@ struct Link<'a> {
     sockets: Vec<Socket>,
     /// The socket that took the last batch.
     socket_index: usize,
-    /// One for each of the node's workers. Only a busy link opens them all.
+    /// One for each of the node's workers. A link with little load opens only one.
     max_socket_count: usize,
     opening_streams: Option<BoxFuture<'a, Vec<Stream>>>,
     batch_sent_at: Instant,
     batch_timer: LazyTimer,
+    /// The requests sent since the last tick, and whether those before it made the link busy.
+    tick_request_count: usize,
+    is_busy: bool,
     tick: Pin<Box<Sleep>>,
     ping_sent_at: Instant,
     is_ping_unanswered: bool,
@@ -123,6 +130,8 @@ impl<'a> Link<'a> {
             opening_streams: None,
             batch_sent_at: now,
             batch_timer: LazyTimer::default(),
+            tick_request_count: 0,
+            is_busy: false,
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             ping_sent_at: now,
             is_ping_unanswered: false,
@@ -181,8 +190,8 @@ impl<'a> Link<'a> {
         self.sockets[self.socket_index].get_free_output()
     }
 
-    /// Writes the node's batch, unless the node is busy and the batch is small and follows the last
-    /// one closely. A node's cost is in packets and wake-ups: see `journal/client-library.md`.
+    /// Writes the node's batch. A busy link holds a small one for `max_batch_delay` after the last,
+    /// but only while it expects replies, as Nagle's algorithm does. See `journal/client-library.md`.
     fn send_batch(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
         let mut guard = self.shared.state.lock();
         let State { nodes, endpoints, statistics, .. } = &mut *guard;
@@ -197,14 +206,15 @@ impl<'a> Link<'a> {
         let sent_count = endpoints.count_attempts(self.index) - node.batch_request_count;
         let send_at = self.batch_sent_at + self.shared.options.max_batch_delay.min(TICK_INTERVAL);
         if node.batch_request_count < TARGET_BATCH_REQUESTS
-            && sent_count >= TARGET_BATCH_REQUESTS
+            && self.is_busy
+            && sent_count > 0
             && self.batch_timer.poll_until(context, send_at.into_std()).is_pending()
         {
             return Ok(());
         }
         let Some(output) = self.select_output() else { return Ok(()) };
         std::mem::swap(output, &mut node.batch);
-        node.batch_request_count = 0;
+        self.tick_request_count += std::mem::take(&mut node.batch_request_count);
         statistics.batch_count += 1;
         drop(guard);
         self.batch_sent_at = now;
@@ -237,6 +247,7 @@ impl<'a> Link<'a> {
 
     /// Ends the wait of calls that are overdue or whose node is silent, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
+        self.is_busy = std::mem::take(&mut self.tick_request_count) >= BUSY_TICK_REQUESTS;
         let mut guard = self.shared.state.lock();
         let State { nodes, endpoints, .. } = &mut *guard;
         let (node, attempt_count) = (&mut nodes[self.index], endpoints.count_attempts(self.index));
@@ -276,7 +287,7 @@ impl<'a> Link<'a> {
             self.send_ping(now);
             self.sockets.iter_mut().for_each(Socket::shrink_buffers);
             let missing_count = self.max_socket_count.saturating_sub(self.sockets.len());
-            if attempt_count >= TARGET_BATCH_REQUESTS && missing_count > 0 {
+            if (self.is_busy || attempt_count >= MIN_PARALLEL_REQUESTS) && missing_count > 0 {
                 let open = || open_streams(self.shared, self.index, missing_count).boxed();
                 self.opening_streams.get_or_insert_with(open);
             }
