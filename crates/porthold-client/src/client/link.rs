@@ -214,6 +214,8 @@ impl<'a> Link<'a> {
         }
         let Some(output) = self.select_output() else { return Ok(()) };
         std::mem::swap(output, &mut node.batch);
+        node.sent_request_count += node.batch_request_count as u64;
+        node.sent_batch_count += 1;
         self.tick_request_count += std::mem::take(&mut node.batch_request_count);
         statistics.batch_count += 1;
         drop(guard);

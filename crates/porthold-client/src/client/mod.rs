@@ -76,6 +76,10 @@ pub struct NodeStatus {
     pub is_primary: bool,
     /// Whether it is connected and answers `PING` with `PONG`.
     pub is_ready: bool,
+    /// The requests written to it.
+    pub request_count: u64,
+    /// The batches in which they were written.
+    pub batch_count: u64,
 }
 
 /// Counts since a client was created. Heartbeats are not counted as requests.
@@ -182,6 +186,8 @@ impl Client {
             node: node.identity.clone(),
             is_primary: state.primary_index == Some(index),
             is_ready: node.is_ready && node.is_reachable,
+            request_count: node.sent_request_count,
+            batch_count: node.sent_batch_count,
         };
         state.nodes.iter().enumerate().map(describe_node).collect()
     }

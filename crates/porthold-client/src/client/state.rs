@@ -55,6 +55,8 @@ pub(super) struct Node {
     /// The encoded requests that no connection has taken yet, and their number.
     pub batch: Vec<u8>,
     pub batch_request_count: usize,
+    pub sent_request_count: u64,
+    pub sent_batch_count: u64,
     /// Set while the node's link waits for `batch` to grow.
     pub link_waker: Option<Waker>,
 }
@@ -127,6 +129,8 @@ impl Shared {
             requests: FxHashMap::default(),
             batch: Vec::new(),
             batch_request_count: 0,
+            sent_request_count: 0,
+            sent_batch_count: 0,
             link_waker: None,
         });
         self.spawn_task(link::run_links(self.clone(), index));

@@ -46,6 +46,7 @@ impl Library {
         let options = ClientOptions {
             credentials: state.credentials.clone(),
             discovers_nodes: false,
+            max_batch_delay: state.workload.max_batch_delay,
             ..ClientOptions::default()
         };
         let sessions = RefCell::new(SessionPool::new(&connection_counts[compute_count..]));

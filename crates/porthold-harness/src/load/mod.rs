@@ -25,7 +25,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use porthold_client::ClientStatistics;
+use porthold_client::NodeStatus;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::Credentials;
 
@@ -63,8 +63,8 @@ pub struct LoadState {
     own_replicas: Vec<usize>,
     /// For each compute, the highest LSN at which it has answered a first step.
     compute_lsns: Vec<AtomicU64>,
-    /// Those of each load thread that has ended.
-    client_statistics: Mutex<Vec<ClientStatistics>>,
+    /// The nodes of each load thread's client, once that thread has ended.
+    client_nodes: Mutex<Vec<NodeStatus>>,
     /// The highest LSN of an acknowledged commit.
     acknowledged_lsn: CachePadded<AtomicU64>,
     /// Makes the threads record what is still open and exit.
@@ -107,11 +107,12 @@ impl LoadState {
         self.acknowledged_lsn.fetch_max(lsn, Relaxed);
     }
 
-    /// Returns the mean number of requests in a write of the client library, once the threads have ended.
+    /// Returns the mean number of requests in a write of the client library to a replica, once the threads have ended.
     pub fn compute_requests_per_write(&self) -> Option<f64> {
-        let statistics = self.client_statistics.lock();
-        let request_count: u64 = statistics.iter().map(|it| it.request_count).sum();
-        let batch_count: u64 = statistics.iter().map(|it| it.batch_count).sum();
+        let nodes = self.client_nodes.lock();
+        let replicas = nodes.iter().filter(|node| !node.is_primary);
+        let request_count: u64 = replicas.clone().map(|node| node.request_count).sum();
+        let batch_count: u64 = replicas.map(|node| node.batch_count).sum();
         (batch_count > 0).then(|| request_count as f64 / batch_count as f64)
     }
 
@@ -179,7 +180,7 @@ impl Load {
             progress: CachePadded::default(),
             error_examples: ErrorExamples::default(),
             compute_lsns: computes.iter().map(|_| AtomicU64::new(0)).collect(),
-            client_statistics: Mutex::default(),
+            client_nodes: Mutex::default(),
             computes,
             credentials: context.credentials.clone(),
             page_count: context.config.page_count,

@@ -33,8 +33,6 @@ use crate::history::{CommitRecord, Failure, QueryRecord, Recorder, Timing};
 use crate::request::{RequestKind, RequestSource};
 use crate::scenario::Interface;
 
-/// Requests that are due within this time of each other share one wake-up.
-const MIN_SLEEP_US: u64 = 50;
 /// Bounds how late a thread notices that the clock runs again, or a timer set by a reply.
 const MAX_SLEEP_US: u64 = 2_000;
 /// Bounds how long starting requests can delay reading replies.
@@ -80,6 +78,7 @@ pub(super) struct Worker {
     /// When the schedule ended, or a commit last ended after that.
     pub settle_progress_us: u64,
     source: Peekable<RequestSource>,
+    min_sleep_us: u64,
     next_sweep_us: u64,
     next_flush_us: u64,
     has_connected: bool,
@@ -112,6 +111,7 @@ pub(super) fn run_worker(
         timeout_us: state.workload.timeout.as_micros() as u64,
         settle_progress_us: 0,
         source: plan.source.peekable(),
+        min_sleep_us: plan.min_sleep_us,
         next_sweep_us: 0,
         next_flush_us: 0,
         has_connected: false,
@@ -136,7 +136,7 @@ pub(super) fn run_worker(
         }
         worker.borrow_mut().abandon_commits();
         if let Some(library) = &worker.borrow().library {
-            state.client_statistics.lock().push(library.client.get_statistics());
+            state.client_nodes.lock().extend(library.client.list_nodes());
         }
         Ok(())
     })
@@ -206,7 +206,7 @@ impl Worker {
             if request.scheduled_us >= interval.limit_us {
                 break;
             } else if due_us > now_us {
-                wake_us = wake_us.min(due_us.max(now_us + MIN_SLEEP_US));
+                wake_us = wake_us.min(due_us.max(now_us + self.min_sleep_us));
                 break;
             } else if start_count == MAX_STARTS_PER_TURN {
                 wake_us = now_us;
@@ -217,7 +217,7 @@ impl Worker {
         }
         while let Some(&Reverse((due_us, key))) = self.timers.peek() {
             if due_us > now_us {
-                wake_us = wake_us.min(due_us.max(now_us + MIN_SLEEP_US));
+                wake_us = wake_us.min(due_us.max(now_us + self.min_sleep_us));
                 break;
             }
             self.timers.pop();

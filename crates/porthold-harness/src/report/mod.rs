@@ -126,7 +126,7 @@ pub struct Generator {
     /// On the coordinator, as is `cpu_seconds`, which includes the warm-up.
     pub thread_count: usize,
     pub cpu_seconds: f64,
-    /// For the client library, over the whole run.
+    /// From the client library to the replicas, over the whole run.
     pub requests_per_write: Option<f64>,
     /// How long after their scheduled times requests were started.
     pub lateness: Distribution,

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use porthold_client::ClientOptions;
 use porthold_config::serde_duration;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ pub struct Workload {
     /// read waits for the commits pipelined before it: turn it on to test that ordering under faults.
     /// See `journal/client-library.md`.
     pub shared_connections: bool,
+    /// For `client`, the option of that name.
+    #[serde(with = "serde_duration")]
+    pub max_batch_delay: Duration,
     /// Replaces `connections` for commits: the exact number over all shares and load threads.
     pub primary_connections: Option<u16>,
     /// Holds commits until the next multiple of this, so that they share packets. It is off because
@@ -65,6 +69,7 @@ impl Default for Workload {
             interface: Interface::Resp,
             connections: 512,
             shared_connections: false,
+            max_batch_delay: ClientOptions::default().max_batch_delay,
             primary_connections: None,
             commit_batch_interval: Duration::ZERO,
             warmup: Duration::ZERO,
