@@ -122,7 +122,7 @@ impl Patch {
         }
         // `replaced` spans the encodings of the runs that overlap or touch the write.
         let mut replaced = 1..1;
-        let (mut prefix, mut suffix) = (0..0, 0..0);
+        let (mut prefix_bytes, mut suffix_bytes) = (0, 0);
         let mut rest = &self.0[1..];
         while let Some((run_offset, run)) = split_run(&mut rest) {
             let run_end = run_offset + run.len();
@@ -137,21 +137,24 @@ impl Patch {
             if run_end < offset {
                 replaced.start = replaced.end;
             } else if run_offset < offset {
-                prefix = body..body + offset - run_offset;
+                prefix_bytes = offset - run_offset;
             } else if run_end > end {
-                suffix = replaced.end - (run_end - end)..replaced.end;
+                suffix_bytes = run_end - end;
             }
         }
-        // The merged run is built at the end of the buffer and then rotated into position.
-        let length = prefix.len() + bytes.len() + suffix.len();
-        self.0.reserve(RUN_HEADER_BYTES + length);
-        self.0.put_u16_le((offset - prefix.len()) as u16);
-        self.0.put_u16_le(length as u16);
-        self.0.extend_from_within(prefix);
-        self.0.extend_from_slice(bytes);
-        self.0.extend_from_within(suffix);
-        self.0[replaced.end..].rotate_right(RUN_HEADER_BYTES + length);
-        self.0.drain(replaced);
+        // The merged run keeps the first run's prefix in position. The last run's suffix moves
+        // together with the later runs.
+        let body = replaced.start + RUN_HEADER_BYTES;
+        let written = body + prefix_bytes..body + prefix_bytes + bytes.len();
+        let moved = replaced.end - suffix_bytes..self.0.len();
+        let patch_bytes = written.end + moved.len();
+        self.0.resize(patch_bytes.max(self.0.len()), 0);
+        self.0.copy_within(moved, written.end);
+        self.0.truncate(patch_bytes);
+        let mut header = &mut self.0[replaced.start..body];
+        header.put_u16_le((offset - prefix_bytes) as u16);
+        header.put_u16_le((prefix_bytes + bytes.len() + suffix_bytes) as u16);
+        self.0[written].copy_from_slice(bytes);
     }
 }
 
