@@ -66,7 +66,7 @@ pub async fn start_node_with_options(
         retention_clocks: retention_clocks.into(),
         expired_commit_lsn: Default::default(),
         observations: Observations::new(&options, manifest.observed_lsn),
-        index: index::PageIndex::new(&options),
+        index: index::PageIndex::new(&options, id),
         cluster,
         transport: transport.with_urgent_priority(),
         options,

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use porthold_config::Role;
 use porthold_server::{run_in_time_slices, yield_cpu_if_due};
 use tokio::time::{sleep, timeout};
 
 use crate::state::{Shared, run_blocking};
 use crate::store::{IoMode, Store};
 
-/// The durable LSN trails the applied LSN by about this long, as does a restarted node.
-const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
+/// The durable LSN trails the applied LSN by up to this long, as does a restarted node.
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 /// Also how often the merge policy is consulted when nothing is flushed, as the horizon moves.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,13 +42,22 @@ pub(crate) async fn report_durable_lsn(shared: Arc<Shared>) -> Infallible {
     }
 }
 
+/// Returns an interval that differs between nodes. Merges follow from the number of flushes, so with
+/// equal intervals every node would start its largest merges at the same time.
+fn choose_flush_interval(shared: &Shared) -> Duration {
+    let list_nodes = || shared.cluster.list_nodes(Role::Page);
+    let index = list_nodes().take_while(|node| node.name != shared.name).count() as u32;
+    MAX_FLUSH_INTERVAL - MAX_FLUSH_INTERVAL / 4 * index / list_nodes().count() as u32
+}
+
 async fn flush_memtables(shared: &Shared, store: &Arc<Store>) -> Infallible {
-    let mut flush_at = tokio::time::Instant::now() + FLUSH_INTERVAL;
+    let interval = choose_flush_interval(shared);
+    let mut flush_at = tokio::time::Instant::now() + interval;
     loop {
         while !store.has_frozen_memtable() && tokio::time::Instant::now() < flush_at {
             tokio::time::timeout_at(flush_at, shared.memtable_frozen.notified()).await.ok();
         }
-        flush_at = tokio::time::Instant::now() + FLUSH_INTERVAL;
+        flush_at = tokio::time::Instant::now() + interval;
         let flushed_store = store.clone();
         // After a failure the memtable stays, the durable LSN stops, and a new file is written.
         if let Err(error) = run_blocking(move || run_in_time_slices(|| flushed_store.flush())).await

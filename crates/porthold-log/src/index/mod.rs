@@ -21,6 +21,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use porthold_config::LOG_NODE_COUNT;
 use porthold_core::{Error, Lsn, Result};
 use porthold_server::run_in_time_slices;
 
@@ -43,6 +44,9 @@ const MERGE_RATIO: u64 = 24;
 pub(crate) struct PageIndex {
     /// How much log a complete run covers.
     run_bytes: u64,
+    /// A run is complete once it reaches an LSN that is this far below a multiple of `run_bytes`.
+    /// It differs between nodes, so that no two of them merge a complete run at the same time.
+    phase_bytes: u64,
     runs: RwLock<Runs>,
     /// Held while the run at the end is built.
     extend_lock: Mutex<()>,
@@ -108,11 +112,14 @@ impl Runs {
     }
 
     /// Returns the runs to merge next, and whether the result is complete.
-    fn choose_merge(&self, run_bytes: u64) -> Option<(Range<usize>, bool)> {
+    fn choose_merge(&self, run_bytes: u64, phase_bytes: u64) -> Option<(Range<usize>, bool)> {
         let count_bytes = |run: &Run| run.through_lsn.0 - run.after_lsn.0;
+        let find_complete_lsn = |run: &Run| {
+            Lsn(run.after_lsn.0 + run_bytes - (run.after_lsn.0 + phase_bytes) % run_bytes)
+        };
         // An incomplete run can precede a complete one that was built directly from a backlog.
-        let first = self.list.iter().position(|run| count_bytes(run) < run_bytes)?;
-        let complete_lsn = Lsn(self.list[first].after_lsn.0 + run_bytes);
+        let first = self.list.iter().position(|run| run.through_lsn < find_complete_lsn(run))?;
+        let complete_lsn = find_complete_lsn(&self.list[first]);
         if complete_lsn <= self.end_lsn {
             return Some((first..self.find_run(complete_lsn).ok()? + 1, true));
         }
@@ -124,9 +131,10 @@ impl Runs {
 }
 
 impl PageIndex {
-    pub fn new(options: &LogOptions) -> Self {
+    pub fn new(options: &LogOptions, node_id: u64) -> Self {
         Self {
             run_bytes: options.index_run_bytes,
+            phase_bytes: options.index_run_bytes * (node_id - 1) / u64::from(LOG_NODE_COUNT),
             runs: RwLock::default(),
             extend_lock: Mutex::default(),
             page_sets: Mutex::default(),
@@ -209,7 +217,8 @@ impl PageIndex {
         let log_start_lsn = Lsn(storage.table.read().get_checkpoint().end_lsn);
         let (after_lsn, through_lsn, is_complete) = {
             let runs = self.runs.read();
-            let Some((range, is_complete)) = runs.choose_merge(self.run_bytes) else {
+            let Some((range, is_complete)) = runs.choose_merge(self.run_bytes, self.phase_bytes)
+            else {
                 return Ok(false);
             };
             (runs.list[range.start].after_lsn, runs.list[range.end - 1].through_lsn, is_complete)

@@ -25,6 +25,7 @@ const MIN_UNFOLDED_CHANGES: usize = 16;
 const MAX_UNFOLDED_CHANGES: usize = 256;
 /// Within those limits, a fold is kept if it replaces this many times its length in patches.
 const MIN_FOLD_GAIN: usize = 3;
+const PREFETCHED_CHANGES: usize = 16;
 /// The most bytes between two payloads of one extent.
 const MAX_SKIPPED_BYTES: u64 = 256;
 
@@ -166,6 +167,11 @@ impl RunBuilder {
         })
     }
 
+    fn get_patch(&self, change: &Change, batch_index: u32) -> &[u8] {
+        let (batch_offset, payload) = &self.batches[batch_index as usize];
+        &payload[(change.patch_offset - batch_offset) as usize..][..change.patch_bytes.into()]
+    }
+
     /// Calls `keep_fold` with each fold worth keeping, and the index of its last change in `group`.
     fn fold_page(
         &self,
@@ -185,9 +191,14 @@ impl RunBuilder {
                 patch.zero_page();
             }
             previous_lsn = Some(lsn);
-            let (batch_offset, payload) = &self.batches[*batch_index as usize];
-            let start = (change.patch_offset - batch_offset) as usize;
-            patch.fold(PatchView::parse(&payload[start..][..change.patch_bytes.into()])?);
+            if index % PREFETCHED_CHANGES == 0 {
+                // The patches are scattered over the run's log. One loop overlaps their cache misses.
+                let next = group[index..].iter().take(PREFETCHED_CHANGES);
+                black_box(
+                    next.fold(0, |sum, (_, change, batch)| sum ^ self.get_patch(change, *batch)[0]),
+                );
+            }
+            patch.fold(PatchView::parse(self.get_patch(change, *batch_index))?);
             unfolded_count += 1;
             unfolded_bytes += usize::from(change.patch_bytes);
             let bytes = patch.view().as_bytes();
