@@ -78,6 +78,20 @@ impl Cluster {
     ///
     /// [`Error::Invalid`] if `spec` is invalid or `directory` holds a cluster's files.
     pub fn create_local(directory: impl AsRef<Path>, spec: &ClusterSpec) -> Result<Self> {
+        Self::create_local_with_log_data(directory, spec, None)
+    }
+
+    /// As [`Self::create_local`]. With a `log_data_directory`, which may be on another disk, the
+    /// log nodes' directories are symbolic links to new subdirectories of it.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::create_local`], and [`Error::Invalid`] if `log_data_directory` does not exist.
+    pub fn create_local_with_log_data(
+        directory: impl AsRef<Path>,
+        spec: &ClusterSpec,
+        log_data_directory: Option<&Path>,
+    ) -> Result<Self> {
         let layout = Layout::new(directory.as_ref())?;
         let mut reservations = Reservations::default();
         let config = spec.build_config(DatabaseId(rand::random()), |_, _| {
@@ -90,7 +104,14 @@ impl Cluster {
                 layout.0.display()
             )));
         }
+        if let Some(path) = log_data_directory.filter(|path| !path.is_dir()) {
+            let text = format!("cannot keep the log in {}: it is not a directory", path.display());
+            return Err(Error::Invalid(text));
+        }
         fs::create_dir_all(&layout.0).describe("create", &layout.0)?;
+        if let Some(path) = log_data_directory {
+            layout.link_log_nodes(&config, path)?;
+        }
         write_file(&layout.creation_marker(), b"", true)?;
         write_cluster_file(&config, &layout.cluster_file())?;
         Ok(Self { reservations: vec![Arc::new(reservations)], ..Self::open_local(&layout.0)? })

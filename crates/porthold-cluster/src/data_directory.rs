@@ -64,6 +64,15 @@ impl DataDirectory {
     ) -> Result<Self> {
         let name = &node.name;
         let refuse = |text: String| describe_refusal(path, &text);
+        if let Ok(target) = path.read_link()
+            && !path.exists()
+        {
+            return Err(refuse(format!(
+                "is a link to {}, which does not exist: mount its disk, or create it \
+                 to rebuild the node",
+                target.display()
+            )));
+        }
         fs::create_dir_all(path).describe("create", path)?;
         let (lock, owner) = (lock_directory(path)?, read_owner(path)?);
         if let Some((actual_database, actual_name)) = &owner {
@@ -206,6 +215,12 @@ fn decode_identity(bytes: &[u8]) -> porthold_core::Result<Option<(DatabaseId, St
 /// Returns whether the role has any file in the node directory `path`.
 pub(crate) fn has_role_files(path: &Path) -> bool {
     list_entries(&path.join(ROLE_DIRECTORY)).next().is_some()
+}
+
+/// Removes a node's own files from its directory `path`, the identity last.
+pub(crate) fn remove_node_files(path: &Path) -> Result<()> {
+    remove_directory(&path.join(ROLE_DIRECTORY))?;
+    [REBUILD_MARKER_FILE, IDENTITY_FILE].iter().try_for_each(|name| remove_file(&path.join(name)))
 }
 
 fn is_known_entry(entry: &str) -> bool {

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role};
 use porthold_core::{DatabaseId, compute_checksum};
 
-use crate::data_directory::{REBUILD_MARKER_FILE, ROLE_DIRECTORY, has_role_files};
+use crate::data_directory::{
+    REBUILD_MARKER_FILE, ROLE_DIRECTORY, has_role_files, remove_node_files,
+};
 use crate::error::PathContext;
-use crate::files::{remove_directory, remove_file};
+use crate::files::{remove_directory, remove_file, sync_parent};
 use crate::{DataDirectory, Result};
 
 /// The absolute path of a local cluster's directory.
@@ -92,7 +94,32 @@ impl Layout {
         node: &NodeConfig,
     ) -> Result<()> {
         self.free_cache(config, node)?;
-        remove_directory(&self.node_directory(&node.name))
+        let path = self.node_directory(&node.name);
+        // Removing a link would move the node to the cluster directory's disk.
+        if path.is_symlink() { remove_node_files(&path) } else { remove_directory(&path) }
+    }
+
+    /// Makes the directory of each log node a link to a new subdirectory of `parent`.
+    pub(crate) fn link_log_nodes(&self, config: &ClusterConfig, parent: &Path) -> Result<()> {
+        let parent = fs::canonicalize(parent).describe("resolve", parent)?;
+        config.list_nodes(Role::Log).try_for_each(|node| {
+            let target = parent.join(format!("porthold-{}-{}", config.database, node.name));
+            fs::create_dir(&target).describe("create", &target)?;
+            sync_parent(&target)?;
+            let link = self.node_directory(&node.name);
+            std::os::unix::fs::symlink(&target, &link).describe("create", &link)
+        })
+    }
+
+    /// Removes the directory of a stopped cluster, and those that [`Self::link_log_nodes`] created.
+    pub(crate) fn remove_cluster(&self, config: &ClusterConfig) -> Result<()> {
+        let paths = config.list_nodes(Role::Log).map(|node| self.node_directory(&node.name));
+        for target in paths.filter_map(|path| Some(self.0.join(path.read_link().ok()?))) {
+            remove_node_files(&target)?;
+            // It stays if it holds other files.
+            let _ = fs::remove_dir(target);
+        }
+        remove_directory(&self.0)
     }
 
     fn free_cache(&self, config: &ClusterConfig, node: &NodeConfig) -> Result<()> {

@@ -85,7 +85,7 @@ pub async fn run_supervisor(
     supervisor.ports.clear();
     supervisor.layout.free_caches(&supervisor.config)?;
     if is_temporary {
-        remove_directory(directory)?;
+        supervisor.layout.remove_cluster(&supervisor.config)?;
     }
     result
 }

@@ -62,6 +62,9 @@ pub struct BenchArguments {
     /// Keep the cluster's data and logs in this directory instead of a temporary one
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     dir: Option<PathBuf>,
+    /// Keep the log nodes' data in this existing directory, such as one on a disk of its own
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    log_data_dir: Option<PathBuf>,
     /// Use this running cluster, created with --disposable, instead of starting one
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -168,16 +171,24 @@ fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
             let (cluster, history_path) = match target {
                 Target::Local(spec) => {
                     progress.show_stage("starting the cluster");
+                    let mut temporary = None;
                     let directory = match &arguments.dir {
                         Some(directory) => directory.clone(),
-                        None => tempfile::TempDir::with_prefix("porthold-bench-")?.keep(),
+                        None => temporary
+                            .insert(tempfile::TempDir::with_prefix("porthold-bench-")?)
+                            .path()
+                            .into(),
                     };
+                    let log_data = arguments.log_data_dir.as_deref();
                     // It reserves the nodes' ports until the run ends.
-                    let created = created.insert(Cluster::create_local(&directory, spec)?);
+                    let created = created
+                        .insert(Cluster::create_local_with_log_data(&directory, spec, log_data)?);
                     let cluster = match inputs.scenario.cluster.tls {
                         true => add_credentials(created, &directory)?,
                         false => created.clone(),
                     };
+                    // From here on, the supervisor removes it.
+                    let _ = temporary.map(tempfile::TempDir::keep);
                     let options = StartOptions {
                         executable: std::env::current_exe()?,
                         is_temporary: arguments.dir.is_none(),

@@ -1,7 +1,7 @@
 //! `porthold up`.
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ pub struct UpArguments {
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
+    /// Keep a new database's log in this existing directory, such as one on a disk of its own
+    #[arg(long, value_name = "DIR")]
+    log_data_dir: Option<PathBuf>,
     #[command(flatten)]
     spec: SpecArguments,
 }
@@ -33,11 +36,12 @@ pub async fn run_up(arguments: UpArguments) -> Result<()> {
     let directory = &arguments.directory.dir;
     let mut termination = pin!(listen_for_termination()?);
     let cluster = if directory.join(CLUSTER_FILE_NAME).exists() {
+        check_log_location(directory, arguments.log_data_dir.as_deref())?;
         reopen_cluster(directory, &arguments.spec).await?
     } else {
         let spec = arguments.spec.build_spec()?;
         check_memory(&spec.settings)?;
-        Cluster::create_local(directory, &spec)?
+        Cluster::create_local_with_log_data(directory, &spec, arguments.log_data_dir.as_deref())?
     };
     let options = StartOptions { executable: std::env::current_exe()?, is_temporary: false };
     let started = tokio::select! {
@@ -62,6 +66,19 @@ pub async fn run_up(arguments: UpArguments) -> Result<()> {
     tokio::select! {
         result = running.wait() => Ok(result?),
         () = termination => Ok(running.stop().await?),
+    }
+}
+
+/// Refuses a `log_data_directory` that is not where the cluster in `directory` keeps its log.
+fn check_log_location(directory: &Path, log_data_directory: Option<&Path>) -> Result<()> {
+    let Some(requested) = log_data_directory else { return Ok(()) };
+    match (requested.canonicalize(), directory.join("log-0/..").canonicalize()) {
+        (Ok(requested), Ok(actual)) if requested == actual => Ok(()),
+        _ => Err(refuse(format!(
+            "--log-data-dir {} does not hold the log of the database in {}, and cannot move it",
+            requested.display(),
+            directory.display()
+        ))),
     }
 }
 

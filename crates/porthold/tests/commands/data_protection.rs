@@ -9,7 +9,7 @@ use porthold_core::PAGE_SIZE;
 
 use crate::fixture::{SMALL_CACHE, Workspace, wait_until};
 
-const SCENARIO: &str = "[cluster]\ncache_size = '8MiB'\nlog_memory = '8MiB'\n\
+pub const SCENARIO: &str = "[cluster]\ncache_size = '8MiB'\nlog_memory = '8MiB'\n\
     [workload]\ngenerator = 'payments'\nconnections = 8\ntimeout = '60s'\n\
     commits_per_second = 50\nqueries_per_second = 50\nduration = '1s'\n";
 const TLS_FILES: [&str; 4] = ["ca.crt", "ca.key", "node.crt", "node.key"];

@@ -13,6 +13,7 @@ mod faults;
 mod fixture;
 mod late_attempts;
 mod lifecycle;
+mod log_disk;
 mod many_epochs;
 mod mark_restored;
 mod prewarm;
