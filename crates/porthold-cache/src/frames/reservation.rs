@@ -10,7 +10,7 @@ use super::table::{FrameId, FrameTable};
 pub(crate) struct ReservedFrame {
     pub(super) frame: FrameId,
     /// The [`hash_image`] of its contents, if the frames carry checksums.
-    pub(super) block_sum: Option<u64>,
+    pub(super) word_sum: Option<u64>,
     pub(super) is_filled: bool,
     pub(super) table_address: usize,
 }
@@ -20,8 +20,8 @@ impl ReservedFrame {
     pub(crate) fn fill(&mut self, table: &FrameTable, image: &[u8]) {
         assert_eq!(std::ptr::from_ref(table).addr(), self.table_address);
         assert_eq!(image.len(), table.page_size);
-        if let Some(block_sum) = &mut self.block_sum {
-            *block_sum = hash_image(image);
+        if let Some(word_sum) = &mut self.word_sum {
+            *word_sum = hash_image(image);
         }
         // SAFETY: the frame has no guard, and only the owner of `self` writes it. The sequence number
         // was stored with sequentially consistent ordering.

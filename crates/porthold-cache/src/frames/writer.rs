@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
-use super::checksum::{hash_blocks, hash_identity, hash_image};
+use super::checksum::{hash_identity, hash_image, hash_range};
 use super::prefaulted_array::SequentialPrefaulter;
 use super::reservation::ReservedFrame;
 use super::shared_file::SharedFile;
@@ -74,7 +74,7 @@ impl FrameWriter {
     pub(super) fn reserve(&mut self, frame: FrameId) -> Option<ReservedFrame> {
         self.open_frame(frame).then(|| ReservedFrame {
             frame,
-            block_sum: self.checksum_seed.map(|_| 0),
+            word_sum: self.checksum_seed.map(|_| 0),
             is_filled: false,
             table_address: Arc::as_ptr(&self.table).addr(),
         })
@@ -84,12 +84,12 @@ impl FrameWriter {
     /// [`FrameEditor::set_stamp`].
     pub(super) fn edit_reserved(
         &mut self,
-        ReservedFrame { frame, block_sum, is_filled, .. }: ReservedFrame,
+        ReservedFrame { frame, word_sum, is_filled, .. }: ReservedFrame,
         page: PageId,
         version: Version,
     ) -> FrameEditor<'_> {
         assert!(is_filled);
-        let mut editor = self.create_editor(frame, block_sum);
+        let mut editor = self.create_editor(frame, word_sum);
         (editor.version, editor.lsn) = (version, version.page_lsn);
         editor.section.0.page.set(page.0);
         editor.section.0.undo_depth.set(0);
@@ -116,16 +116,16 @@ impl FrameWriter {
         (!section.0.is_pinned()).then(|| std::mem::forget(section)).is_some()
     }
 
-    /// Edits an open frame. `block_sum` is that of its contents, if they were replaced.
+    /// Edits an open frame. `word_sum` is that of its contents, if they were replaced.
     #[inline(always)]
-    fn create_editor(&mut self, frame: FrameId, block_sum: Option<u64>) -> FrameEditor<'_> {
+    fn create_editor(&mut self, frame: FrameId, word_sum: Option<u64>) -> FrameEditor<'_> {
         let undo_bytes = self.undo.end_position as usize;
         self.undo_prefaulter.advance(undo_bytes, &self.table, |table| &table.undo.ring);
         let section = WriteSection(self.table.get_header(frame));
         let version = section.0.load_version();
         let checksum = self.checksum_seed.map(|seed| RunningChecksum {
             seed,
-            block_sum: block_sum.unwrap_or_else(|| {
+            word_sum: word_sum.unwrap_or_else(|| {
                 section.0.checksum.get().wrapping_sub(hash_identity(section.0, seed))
             }),
             open_range: 0..0,
@@ -157,9 +157,9 @@ impl FrameWriter {
     pub(super) fn update_stamp(&mut self, frame: FrameId, update: impl FnOnce(u32) -> u32) {
         let header = self.table.get_header(frame);
         let hash = || self.checksum_seed.map_or(0, |seed| hash_identity(header, seed));
-        let block_sum = header.checksum.get().wrapping_sub(hash());
+        let word_sum = header.checksum.get().wrapping_sub(hash());
         header.stamp.store(update(header.stamp.get()), Release);
-        header.checksum.set(block_sum.wrapping_add(hash()));
+        header.checksum.set(word_sum.wrapping_add(hash()));
     }
 
     pub(super) fn is_checksum_valid(&self, frame: FrameId) -> bool {
@@ -331,8 +331,8 @@ pub(super) struct FrameEditor<'a> {
 
 struct RunningChecksum {
     seed: u64,
-    /// The sum of the hashes of the blocks outside `open_range`.
-    block_sum: u64,
+    /// The sum of the hashes of the words outside `open_range`.
+    word_sum: u64,
     open_range: Range<usize>,
 }
 
@@ -340,10 +340,10 @@ impl RunningChecksum {
     /// Ends the writes to the open range, and opens `range`.
     fn open(&mut self, image: &[u8], range: Range<usize>) {
         let closed_range = std::mem::replace(&mut self.open_range, range.clone());
-        self.block_sum = self
-            .block_sum
-            .wrapping_add(hash_blocks(image, closed_range))
-            .wrapping_sub(hash_blocks(image, range));
+        self.word_sum = self
+            .word_sum
+            .wrapping_add(hash_range(image, closed_range))
+            .wrapping_sub(hash_range(image, range));
     }
 }
 
@@ -356,7 +356,7 @@ impl Drop for FrameEditor<'_> {
             let header = self.section.0;
             header
                 .checksum
-                .set(checksum.block_sum.wrapping_add(hash_identity(header, checksum.seed)));
+                .set(checksum.word_sum.wrapping_add(hash_identity(header, checksum.seed)));
         }
     }
 }
