@@ -20,7 +20,7 @@ pub struct HotSet {
 /// A cache's occupancy, and the load on its miss path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheStatus {
-    /// The most pages that it can hold.
+    /// The pages that it holds when full. It may hold up to 15 more between two evictions.
     pub capacity_pages: usize,
     /// The pages that it holds.
     pub resident_pages: usize,
@@ -50,7 +50,7 @@ impl Cache {
     pub fn get_status(&self) -> CacheStatus {
         let State { pool, loads, .. } = &*self.0.state.lock();
         CacheStatus {
-            capacity_pages: pool.frame_limit() as usize,
+            capacity_pages: pool.count_usable_frames() as usize,
             resident_pages: pool.resident_count() as usize,
             is_restored: pool.is_restored(),
             fetch_latency: loads.congestion.get_fetch_latency(),

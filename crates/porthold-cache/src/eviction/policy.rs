@@ -197,6 +197,14 @@ impl EvictionPolicy {
         })
     }
 
+    /// Returns the frames that [`Self::evict`] is likely to examine next, and starts loading their tickets.
+    pub(crate) fn predict_victims(&self) -> impl Iterator<Item = FrameId> {
+        let queue =
+            self.choose_queue(false).map(|(frequency, tick)| &self.queues[frequency][&tick]);
+        let frames = queue.into_iter().flatten().map(|entry| entry.frame);
+        frames.inspect(|frame| prefetch_line(&self.tickets[frame.0 as usize]))
+    }
+
     /// Chooses a frame to evict and stops tracking it.
     pub(crate) fn evict(&mut self, frames: &impl FrameUsage) -> Option<FrameId> {
         let mut refile_count = 0;

@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use porthold_core::{Error, LogPosition, PageId, Result};
+use smallvec::SmallVec;
 
 use super::prefault::Prefaulter;
+use super::region::prefetch_line;
 use super::reservation::ReservedFrame;
 use super::shared_file::{Marker, SharedFile};
 use super::stamp::{UNLINKED, get_next_generation};
@@ -25,6 +27,11 @@ const MAX_FRAME_COUNT: u64 = 1 << 30;
 const FILE_CHUNK_FRAMES: u32 = 256;
 /// A pass visits and sorts this many frames in the time that indexing one logged link takes.
 const FRAMES_PER_LOGGED_LINK: u32 = 4;
+
+/// Frames are evicted together, so that their memory accesses overlap: one for this many frames of
+/// capacity, up to a limit.
+const FRAMES_PER_VICTIM: u32 = 1024;
+const MAX_VICTIM_COUNT: u32 = 16;
 
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
 /// policy), `free`, `retired`, a [`ReservedFrame`], or, at or above `frame_limit`, none.
@@ -144,7 +151,12 @@ impl FramePool {
 
     pub(crate) fn has_free_frame(&self) -> bool {
         self.resident_count + self.reserved_count + (self.retired.len() as u64)
-            < self.frame_limit.into()
+            < self.count_usable_frames().into()
+    }
+
+    /// Returns how many pages a full cache holds right after an eviction and its install.
+    pub(crate) fn count_usable_frames(&self) -> u32 {
+        self.frame_limit - (self.count_victims() - 1)
     }
 
     /// Records in the shared file that every current frame includes the changes up to `position`.
@@ -325,13 +337,28 @@ impl FramePool {
                 self.save_marker(self.position);
                 return Some(frame);
             }
-            let Some(victim) = self.policy.evict(&**self.writer.table()) else {
+            if !self.evict_frames() {
                 self.recycle_retired(usize::MAX);
                 return self.free.pop();
-            };
-            self.eviction_count += 1;
-            self.unlink(victim);
+            }
         }
+    }
+
+    fn count_victims(&self) -> u32 {
+        (self.frame_limit.min(self.allocated_count) / FRAMES_PER_VICTIM).clamp(1, MAX_VICTIM_COUNT)
+    }
+
+    /// Returns whether any frame was evicted.
+    fn evict_frames(&mut self) -> bool {
+        let (table, victim_count) = (&**self.writer.table(), self.count_victims() as usize);
+        let candidates = self.policy.predict_victims().take(victim_count);
+        candidates.for_each(|frame| prefetch_line(table.get_header(frame)));
+        let victims: SmallVec<[_; MAX_VICTIM_COUNT as usize]> =
+            (0..victim_count).map_while(|_| self.policy.evict(table)).collect();
+        table.prefetch_headers(victims.iter().map(|&frame| table.get_page(frame)));
+        self.eviction_count += victims.len() as u64;
+        victims.iter().for_each(|&frame| self.unlink(frame));
+        !victims.is_empty()
     }
 
     /// Allocates a frame, which the caller fills and then installs or cancels.
