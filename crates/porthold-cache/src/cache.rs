@@ -74,6 +74,8 @@ impl Shared {
 }
 
 /// Everything that replay, misses and eviction change.
+// Threads that spin on the lock would otherwise take its first fields from the holder.
+#[repr(align(128))]
 pub(crate) struct State {
     pub(crate) pool: FramePool,
     pub(crate) history: History,
