@@ -53,7 +53,8 @@ pub(super) struct Entry {
 }
 
 pub(crate) struct LoadTable {
-    entries: Slab<Entry>,
+    /// Boxed, so that a thread reuses its own cache lines and not those of another's last load.
+    entries: Slab<Box<Entry>>,
     /// The newest load of each whole page, which later misses join.
     tags_by_page: FxHashMap<PageId, Tag>,
     sequence_number: u32,
@@ -65,8 +66,8 @@ pub(crate) struct LoadTable {
     pub(crate) lowest_applied_lsn: Option<Lsn>,
 }
 
-fn find_entry(entries: &mut Slab<Entry>, tag: Tag) -> Option<&mut Entry> {
-    entries.get_mut(tag as u32 as usize).filter(|entry| entry.tag == tag)
+fn find_entry(entries: &mut Slab<Box<Entry>>, tag: Tag) -> Option<&mut Entry> {
+    entries.get_mut(tag as u32 as usize).map(Box::as_mut).filter(|entry| entry.tag == tag)
 }
 
 impl LoadTable {
@@ -113,7 +114,7 @@ impl LoadTable {
         }
         let is_fragment = load.plan.is_fragment(shared);
         self.waiter_count += 1;
-        self.entries.insert(Entry {
+        self.entries.insert(Box::new(Entry {
             tag,
             is_latency_sample: !is_queued && !load.has_base(),
             load,
@@ -122,7 +123,7 @@ impl LoadTable {
             waiters: Waiters { first: Some(waiter), joined: None },
             usage,
             is_fetching: false,
-        });
+        }));
         if let Err(error) = self.collect_requests(shared, tag, now, requests) {
             self.remove_load(tag);
             return Err(error);
