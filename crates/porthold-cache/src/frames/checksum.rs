@@ -3,6 +3,7 @@
 //!
 //! A word's hash is UMAC's NH step, which compiles to vector multiplications, plus the word. A change
 //! within 4 aligned bytes is always detected, and any other escapes about once in 2^32 or less.
+#![allow(unsafe_code)]
 
 use std::ops::Range;
 
@@ -28,6 +29,7 @@ static KEYS: [u64; KEY_COUNT] = {
 };
 
 /// Sums the hashes of the words of `image` that overlap `range`.
+#[inline(always)]
 pub(super) fn hash_range(image: &[u8], range: Range<usize>) -> u64 {
     let words = &image.as_chunks::<WORD_BYTES>().0[..range.end.div_ceil(WORD_BYTES)];
     let (mut index, mut sum) = (range.start / WORD_BYTES, 0_u64);
@@ -46,6 +48,15 @@ pub(super) fn hash_range(image: &[u8], range: Range<usize>) -> u64 {
 
 /// Sums the hashes of all words.
 pub(super) fn hash_image(image: &[u8]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn hash_with_avx2(image: &[u8]) -> u64 {
+            hash_range(image, 0..image.len())
+        }
+        // SAFETY: the processor has AVX2.
+        return unsafe { hash_with_avx2(image) };
+    }
     hash_range(image, 0..image.len())
 }
 
