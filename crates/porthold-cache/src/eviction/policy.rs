@@ -202,7 +202,11 @@ impl EvictionPolicy {
         let queue =
             self.choose_queue(false).map(|(frequency, tick)| &self.queues[frequency][&tick]);
         let frames = queue.into_iter().flatten().map(|entry| entry.frame);
-        frames.inspect(|frame| prefetch_line(&self.tickets[frame.0 as usize]))
+        frames.inspect(|&frame| self.prefetch_ticket(frame))
+    }
+
+    pub(crate) fn prefetch_ticket(&self, frame: FrameId) {
+        prefetch_line(self.tickets.as_ptr().wrapping_add(frame.0 as usize));
     }
 
     /// Chooses a frame to evict and stops tracking it.

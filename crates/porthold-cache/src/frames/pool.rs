@@ -351,7 +351,8 @@ impl FramePool {
     /// Returns whether any frame was evicted.
     fn evict_frames(&mut self) -> bool {
         let (table, victim_count) = (&**self.writer.table(), self.count_victims() as usize);
-        let candidates = self.policy.predict_victims().take(victim_count);
+        // Some have been read again, and are only refiled.
+        let candidates = self.policy.predict_victims().take(2 * victim_count);
         candidates.for_each(|frame| prefetch_line(table.get_header(frame)));
         let victims: SmallVec<[_; MAX_VICTIM_COUNT as usize]> =
             (0..victim_count).map_while(|_| self.policy.evict(table)).collect();
@@ -365,6 +366,7 @@ impl FramePool {
     pub(super) fn reserve_frame(&mut self) -> Option<ReservedFrame> {
         loop {
             let frame = self.allocate()?;
+            self.policy.prefetch_ticket(frame);
             // A reader that lost a race can hold a free frame's pin for a moment.
             if let Some(reserved) = self.writer.reserve(frame) {
                 self.reserved_count += 1;

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Weak};
 
 use porthold_core::{ChangeSink, FetchSink, Lsn, PageChanges, PageImage, Result};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep_until};
 
 use super::load::{LoadParts, Reply, Request};
@@ -21,18 +21,20 @@ use crate::metrics::Counter;
 /// Replies handled for each hold of the lock.
 const BATCH_LENGTH: usize = 16;
 
+type ReplyBatch = SmallVec<[(Tag, Reply); BATCH_LENGTH]>;
+
 /// Passes the sources' replies to the cache, unless it has been dropped.
 pub(crate) struct ReplySink(pub(crate) Weak<Shared>);
 
 impl ReplySink {
     fn handle_replies(&self, mut replies: impl Iterator<Item = (Tag, Reply)>) {
         let Some(cache) = self.0.upgrade().map(Cache) else { return replies.for_each(drop) };
-        let mut batch = SmallVec::<[_; BATCH_LENGTH]>::new();
+        let mut batch = ReplyBatch::new();
         loop {
             batch.extend(replies.by_ref().take(BATCH_LENGTH));
             let reply_count = batch.len();
             if reply_count > 0 {
-                handle_batch(&cache, &mut batch.drain(..));
+                handle_batch(&cache, &mut batch);
             }
             if reply_count < BATCH_LENGTH {
                 return;
@@ -77,7 +79,7 @@ pub(super) fn send_requests(cache: &Cache, requests: &mut RequestList) {
                     sink.handle_replies([(tag, Reply::Timer)].into_iter());
                 });
             }
-            Request::Completion => handle_batch(cache, &mut [(tag, Reply::Completion)].into_iter()),
+            Request::Completion => handle_batch(cache, &mut smallvec![(tag, Reply::Completion)]),
         }
     }
 }
@@ -91,13 +93,19 @@ struct Completion {
     waiters: Waiters,
 }
 
-fn handle_batch(cache: &Cache, replies: &mut dyn Iterator<Item = (Tag, Reply)>) {
+fn handle_batch(cache: &Cache, replies: &mut ReplyBatch) {
     let (shared, now) = (&*cache.0, Instant::now());
     let mut requests = RequestList::new();
     let mut completions = SmallVec::<[Completion; BATCH_LENGTH]>::new();
     let mut failures = Vec::new();
+    for (_, reply) in replies.iter() {
+        if let Reply::Image(Ok(image)) = reply {
+            shared.frames.prefetch_bucket(image.page);
+        }
+    }
     let mut state = shared.state.lock();
-    for (tag, reply) in replies {
+    replies.iter().for_each(|&(tag, _)| state.loads.prefetch_load(tag));
+    for (tag, reply) in replies.drain(..) {
         match state.loads.handle_reply(shared, (tag, reply), now, &mut requests) {
             Ok(None) => {}
             Ok(Some((parts, mut placement))) => {

@@ -17,6 +17,7 @@ use super::inbox::Waiter;
 use super::load::{Load, LoadParts, LoadPlan, Reply, Request, describe_timeout};
 use crate::cache::Shared;
 use crate::eviction::Placement;
+use crate::frames::prefetch_line;
 use crate::metrics::Counter;
 
 /// A sequence number in the high half and the slab index in the low half, so that a late or repeated
@@ -81,6 +82,15 @@ impl LoadTable {
             fetch_count: 0,
             congestion: Congestion::new(),
             lowest_applied_lsn: None,
+        }
+    }
+
+    /// Starts loading what [`Self::handle_reply`] reads.
+    pub(super) fn prefetch_load(&self, tag: Tag) {
+        if let Some(entry) = self.entries.get(tag as u32 as usize) {
+            for offset in (0..size_of::<Entry>()).step_by(64) {
+                prefetch_line(std::ptr::from_ref::<Entry>(entry).wrapping_byte_add(offset));
+            }
         }
     }
 
