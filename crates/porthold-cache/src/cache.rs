@@ -139,6 +139,9 @@ impl Cache {
                 config,
             }
         });
+        if shared.config.preallocate {
+            shared.state.lock().history.preallocate();
+        }
         let cache = Self(shared);
         spawn_tuner(&cache.0);
         let mut writer = CacheWriter::new(cache.clone());

@@ -115,6 +115,13 @@ impl<T: Pod> PrefaultedArray<T> {
         self.commit_ahead(self.prefaulter.length);
     }
 
+    /// As [`Self::commit_all`], in huge pages, so that a random access needs no walk of the page table.
+    /// Call it before the array is used: the first touch of a huge page takes milliseconds.
+    pub(crate) fn commit_huge_pages(&mut self) {
+        self.region.request_huge_pages();
+        self.commit_all();
+    }
+
     /// Notes a write at a random index. Once they have touched about an eighth of the array's pages,
     /// the others are committed.
     #[inline]

@@ -69,6 +69,11 @@ impl History {
         Self { tail, evicted_lsn: start_lsn, index, page_sets, discards, start_lsn, memory_bytes }
     }
 
+    /// Starts committing the table that every miss and every replayed change reads.
+    pub(crate) fn preallocate(&mut self) {
+        self.tail.preallocate();
+    }
+
     /// Continues at `start_lsn`, which is at or above every recorded change, in the same memory. The
     /// index keeps its entries, which can only raise a bound. Returns what to free outside the lock.
     pub(crate) fn skip_to(&mut self, start_lsn: Lsn) -> impl Sized + use<> {

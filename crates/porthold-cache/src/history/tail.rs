@@ -69,6 +69,10 @@ impl LogTail {
         }
     }
 
+    pub(super) fn preallocate(&mut self) {
+        self.heads.commit_huge_pages();
+    }
+
     /// Drops every entry, and keeps the memory.
     pub(super) fn clear(&mut self) {
         self.start_position = self.end_position;
