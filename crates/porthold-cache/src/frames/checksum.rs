@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -15,18 +16,9 @@ use super::table::FrameHeader;
 const WORD_BYTES: usize = 8;
 const KEY_COUNT: usize = 1024;
 
-/// A key for each word of 8 KiB, from SplitMix64.
-static KEYS: [u64; KEY_COUNT] = {
-    let (mut keys, mut index) = ([0; KEY_COUNT], 0);
-    while index < KEY_COUNT {
-        let mut key = (index as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        key = (key ^ key >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-        key = (key ^ key >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
-        keys[index] = key ^ key >> 31;
-        index += 1;
-    }
-    keys
-};
+/// A key for each word of 8 KiB. No key may be a multiple of another, as some of SplitMix64's are.
+static KEYS: LazyLock<[u64; KEY_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|index| xxh3_64_with_seed(&[0; 64], index as u64)));
 
 /// Sums the hashes of the words of `image` that overlap `range`.
 #[inline(always)]
