@@ -108,7 +108,10 @@ async fn forward_bytes(
     let read_chunks = async {
         let mut buffer = vec![0; 64 << 10];
         loop {
-            let length = input.read(&mut buffer).await.unwrap_or(0);
+            // Small reads make a limited rate smooth, as on a real link.
+            let is_limited = link.nanoseconds_per_byte[pair.1].load(Ordering::Relaxed) > 0;
+            let max_length = if is_limited { 8 << 10 } else { buffer.len() };
+            let length = input.read(&mut buffer[..max_length]).await.unwrap_or(0);
             let [delay_ms, node_delay_ms, nanoseconds_per_byte] =
                 [&link.delay_ms, &link.node_delay_ms[pair.1], &link.nanoseconds_per_byte[pair.1]]
                     .map(|value| value.load(Ordering::Relaxed));

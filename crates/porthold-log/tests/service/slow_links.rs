@@ -91,6 +91,8 @@ async fn subscription_leaves_a_follower_that_sends_2_megabytes_a_second() {
 async fn subscription_leaves_a_follower_that_is_100_ms_away() {
     let mut fixture = Fixture::start().await;
     let source = fixture.wait_for_source(fixture.cluster.find_leader().await, 1).await;
+    // The heartbeat after the last records passes first, so that the change is no silence.
+    sleep(Duration::from_millis(50)).await;
     fixture.cluster.client_link.node_delay_ms[source].store(100, Relaxed);
     fixture.wait_for_source(source, 1).await;
 }

@@ -220,7 +220,10 @@ async fn retention_periods_expire_although_every_node_restarts_or_is_wiped_more_
         if has_expired == [true; 2] {
             return;
         }
-        assert!(Instant::now() < deadline, "has_expired={has_expired:?}");
+        assert!(
+            Instant::now() < deadline,
+            "has_expired={has_expired:?} expired_lsn={expired_lsn} commit_lsn={commit_lsn}"
+        );
         cluster.stop_all().await;
         cluster.wipe_disk(wiped);
         cluster.start_all().await;
