@@ -108,7 +108,11 @@ impl RetentionClock {
             samples.push(Sample { reached_ns: now_ns - convert_to_ns(age), lsn });
         }
         samples.sort_unstable_by_key(|sample| (sample.reached_ns, Reverse(sample.lsn)));
+        let newest = samples.iter().copied().min_by_key(|sample| Reverse(sample.lsn));
         samples.into_iter().for_each(|sample| self.add_sample(sample));
+        // No later sample may come to cover the newest, so it stays even within `sample_interval`.
+        let last_lsn = self.samples.back().map(|sample| sample.lsn);
+        self.samples.extend(newest.filter(|sample| Some(sample.lsn) > last_lsn));
     }
 
     fn add_sample(&mut self, sample: Sample) {

@@ -53,3 +53,13 @@ async fn ages_of_an_idle_log_stop_changing() {
     let ages = Vec::from_iter(clock.list_ages().map(|sample| (sample.lsn, sample.age)));
     assert_eq!(ages, [(Lsn(10), 64 * SECOND)]);
 }
+
+/// An idle log that has truncated its last commit never passes that LSN to `advance` again.
+#[tokio::test(start_paused = true)]
+async fn merge_keeps_the_newest_sample_when_the_one_before_has_just_expired() {
+    let mut clock = create_clock();
+    let ages = [(1, 64 * SECOND), (2, 64 * SECOND - TICK_INTERVAL)];
+    clock.merge_ages(ages.map(|(lsn, age)| porthold_core::LsnAge { lsn: Lsn(lsn), age }));
+    advance(SECOND).await;
+    assert_eq!(clock.advance(Lsn(0)), Lsn(2));
+}
