@@ -70,7 +70,8 @@ async fn serve_request(shared: &Shared, link: &mut Link) -> Result<()> {
     else {
         return Err(describe_unexpected("a request"));
     };
-    // Computes whose cluster files differ could otherwise form a cycle.
+    // Two computes whose cluster files differ in order could otherwise form a cycle. A longer one
+    // needs three different orders, and its members leave it as they would a stalled relay.
     if shared.tree.parents.contains(&name) {
         return Err(Error::Invalid(format!("{name:?} precedes this compute in its cluster file")));
     }

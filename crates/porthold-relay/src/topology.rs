@@ -18,7 +18,7 @@ pub struct TreePosition {
     pub level: u8,
     /// Its possible sources, best first, in groups of three. The first group is its parent and two
     /// fallbacks, one level up and each below a different root. Each later group is what it would
-    /// have if the earlier groups were removed. All precede it, so no choice among them forms a cycle.
+    /// have if the earlier groups were removed. All precede it, so members with one order form no cycle.
     pub parents: Vec<String>,
     /// Whether it is the parent or a fallback of another compute.
     pub is_relay: bool,

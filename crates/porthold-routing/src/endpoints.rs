@@ -17,7 +17,7 @@ const SLOW_MARGIN_SECONDS: f64 = 0.002;
 /// The weight of one sample in an endpoint's latency.
 const LATENCY_GAIN: f64 = 0.125;
 /// A latency with no newer sample is forgotten, so that a slow endpoint is tried again.
-const LATENCY_LIFETIME: Duration = Duration::from_secs(5);
+pub(crate) const LATENCY_LIFETIME: Duration = Duration::from_secs(5);
 /// A stall of 300 ms, plus the interval between two heartbeats.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// After this, a connection is replaced: TCP's own retransmission can take minutes.

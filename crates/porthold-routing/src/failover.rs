@@ -14,9 +14,6 @@ use crate::{EndpointSet, ErrorClass};
 /// The limit of one attempt, after which it is repeated on a new connection.
 pub const ATTEMPT_TIMEOUT: Duration = MAX_SILENCE_TIMEOUT;
 
-/// Endpoints, each with the time from the start of a call at which it is asked. Ascending by time.
-pub type AttemptPlan = Vec<(usize, Duration)>;
-
 /// An [`EndpointSet`] that the tasks of one client share.
 #[derive(Debug)]
 pub struct Failover {
@@ -59,7 +56,8 @@ impl Failover {
     }
 
     /// Runs `attempt` on the endpoints of `plan`, and returns the first success with its index.
-    /// The plan advances early while every endpoint so far has failed. Those are retried.
+    /// Each is asked at its time from the start, which must ascend, or earlier if all before it have
+    /// failed. Those are retried.
     ///
     /// # Errors
     ///
@@ -114,9 +112,25 @@ impl Failover {
         }
     }
 
-    /// As [`Self::race_plan`], on `indexes` in order. The nth alternative is asked after n² times
-    /// `hedge_delay`, or its [switch delay](EndpointSet::get_switch_delay) if that is longer. So
-    /// alternatives that were no faster are left alone for a while (invariant 14).
+    /// Plans attempts on `indexes` in order. The nth alternative is asked after n² times
+    /// `hedge_delay`, or its [switch delay](EndpointSet::get_switch_delay) if that is longer.
+    pub(crate) fn plan_attempts(
+        &self,
+        indexes: Vec<usize>,
+        hedge_delay: Duration,
+    ) -> Vec<(usize, Duration)> {
+        let (endpoints, now, mut offset) = (self.lock_endpoints(), Instant::now(), Duration::ZERO);
+        Vec::from_iter(indexes.into_iter().zip(0..).map(|(index, rank)| {
+            if rank > 0 {
+                let delay = endpoints.get_switch_delay(index, now).max(hedge_delay * rank * rank);
+                offset = delay.clamp(offset, ATTEMPT_TIMEOUT);
+            }
+            (index, offset)
+        }))
+    }
+
+    /// As [`Self::race_plan`], on `indexes` in order, with the first hedge after `hedge_delay`.
+    /// Alternatives that were no faster are then left alone for a while (invariant 14).
     ///
     /// # Errors
     ///
@@ -127,15 +141,7 @@ impl Failover {
         hedge_delay: Duration,
         attempt: impl Fn(usize) -> Attempt,
     ) -> Result<(usize, T)> {
-        let (started_at, mut offset) = (Instant::now(), Duration::ZERO);
-        let plan = AttemptPlan::from_iter(indexes.into_iter().zip(0..).map(|(index, rank)| {
-            if rank > 0 {
-                let switch_delay = self.lock_endpoints().get_switch_delay(index, started_at);
-                offset =
-                    offset.max(hedge_delay * rank * rank).max(switch_delay).min(ATTEMPT_TIMEOUT);
-            }
-            (index, offset)
-        }));
+        let (started_at, plan) = (Instant::now(), self.plan_attempts(indexes, hedge_delay));
         let (winner, value) = self.race_plan(&plan, attempt).await?;
         let (now, elapsed) = (Instant::now(), started_at.elapsed());
         for (index, _) in plan.into_iter().filter(|it| it.0 != winner && it.1 < elapsed) {

@@ -23,7 +23,7 @@ pub use dispatcher::{Counters, Dispatcher};
 pub use driver::{Deliver, Driver};
 pub use endpoints::{EndpointSet, Liveness};
 pub use error_class::ErrorClass;
-pub use failover::{ATTEMPT_TIMEOUT, AttemptPlan, Failover};
+pub use failover::{ATTEMPT_TIMEOUT, Failover};
 pub use page_requests::{ChangeRead, Completion, Fetch};
 pub use request::{Request, RequestOptions};
 pub use router::MAX_ENDPOINTS;

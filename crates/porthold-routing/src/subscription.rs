@@ -2,8 +2,8 @@
 //!
 //! A source is overdue if it lacks what the log had one check ago. That never ends it, since the
 //! cause may be the log, or the subscriber's own link. It starts a trial: an alternative is read
-//! beside it for a few checks, and replaces it only by being faster. A preferred source returns by
-//! the same trial, unless it is slower. See `journal/stream-failover.md`.
+//! beside it briefly, and replaces it only by being faster. A preferred source returns by
+//! the same trial, if it keeps up. See `journal/stream-failover.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +14,16 @@ use futures::{FutureExt, StreamExt};
 use porthold_core::{Error, Lsn, Result};
 use tokio::time::{Instant, timeout};
 
+use crate::endpoints::LATENCY_LIFETIME;
 use crate::failover::describe_silence;
 use crate::{ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Failover, Liveness};
 
 /// With no source, the time that the first candidate has before the second is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
-/// The checks in a trial.
-const TRIAL_CHECK_COUNT: u32 = 3;
+/// A trial ends this long after its first bytes, plus the time in which it catches up.
+const TRIAL_DURATION: Duration = Duration::from_millis(200);
+/// Multiplies the lag that a trial did not end, since trials add to an overload (invariant 14).
+const LOSS_FACTOR: u32 = 4;
 /// Stretches the backoff of a failed endpoint, to about a second, while there is another source.
 const TRIAL_BACKOFF_FACTOR: u32 = 5;
 
@@ -66,20 +69,38 @@ struct Source<S: Sources> {
     stream: ProgressStream<S::Batch>,
     start_lsn: Lsn,
     received_lsn: Lsn,
-    check_count: u32,
+    /// On trial: how far it was behind the source at the last check, and when the trial ends.
+    deficit_bytes: u64,
+    trial_end: Instant,
 }
 
 impl<S: Sources> Source<S> {
     async fn open(sources: &S, index: usize, start_lsn: Lsn) -> Result<Self> {
+        let trial_end = Instant::now() + TRIAL_DURATION;
         let (handle, stream) = sources.open_source(index, start_lsn).await?;
-        Ok(Self { index, handle, stream, start_lsn, received_lsn: start_lsn, check_count: 0 })
+        Ok(Self {
+            index,
+            handle,
+            stream,
+            start_lsn,
+            received_lsn: start_lsn,
+            deficit_bytes: 0,
+            trial_end,
+        })
     }
 
     /// Cancel safe.
     async fn read_progress(&mut self) -> (usize, Result<Progress<S::Batch>>) {
         let describe_end = || Err(Error::Unavailable("the subscription ended".into()));
         let progress = self.stream.next().await.unwrap_or_else(describe_end);
-        (self.index, progress.inspect(|(lsn, _)| self.received_lsn = *lsn))
+        if let Ok((lsn, _)) = progress {
+            // A trial counts from the first bytes.
+            if self.received_lsn == self.start_lsn && lsn > self.start_lsn {
+                self.trial_end = Instant::now() + TRIAL_DURATION;
+            }
+            self.received_lsn = lsn;
+        }
+        (self.index, progress)
     }
 }
 
@@ -88,9 +109,11 @@ pub struct Subscription<S: Sources> {
     sources: Arc<S>,
     failover: Arc<Failover>,
     position: Lsn,
-    /// The position at the last check.
+    /// The position and the time of the last check.
     checked_lsn: Lsn,
+    checked_at: Instant,
     current: Option<Source<S>>,
+    selected_at: Instant,
     /// The source on trial.
     alternative: Option<Source<S>>,
     openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
@@ -118,7 +141,9 @@ impl<S: Sources> Subscription<S> {
             failover: Arc::new(failover),
             position,
             checked_lsn: position,
+            checked_at: now,
             current: None,
+            selected_at: now,
             alternative: None,
             openings: FuturesUnordered::new(),
             trial_times,
@@ -189,7 +214,8 @@ impl<S: Sources> Subscription<S> {
         let (sources, position) = (&*self.sources, self.position);
         let (indexes, attempt) =
             (self.rank_candidates(Duration::MAX), |index| Source::open(sources, index, position));
-        let (_, source) = self.failover.race_endpoints(indexes, HEDGE_DELAY, attempt).await?;
+        let plan = self.failover.plan_attempts(indexes, HEDGE_DELAY);
+        let (_, source) = self.failover.race_plan(&plan, attempt).await?;
         self.set_source(Some(source));
         Ok(())
     }
@@ -197,6 +223,7 @@ impl<S: Sources> Subscription<S> {
     fn set_source(&mut self, source: Option<Source<S>>) {
         self.sources.select_source(source.as_ref().map(|source| &source.handle));
         (self.timely_at, self.overdue_count) = (Instant::now(), 0);
+        self.selected_at = self.timely_at;
         if let Some(source) = &source {
             self.failover.lock_endpoints().record_progress(source.index, self.timely_at);
         }
@@ -233,7 +260,8 @@ impl<S: Sources> Subscription<S> {
             _ => {}
         }
         self.trial_lag = self.trial_lag.max(now - self.timely_at);
-        match self.judge_trial() {
+        let interval = now - std::mem::replace(&mut self.checked_at, now);
+        match self.judge_trial(now, interval) {
             Some(true) => return self.finish_trial(true),
             Some(false) => self.finish_trial(false),
             None => {}
@@ -280,31 +308,52 @@ impl<S: Sources> Subscription<S> {
             _ if self.current.as_ref().is_some_and(|current| current.index == index) => {}
             Err(error) => self.close_source(index, &error),
             Ok(_) if self.alternative.is_some() => self.record_loss(index),
-            Ok(source) => self.alternative = Some(source),
+            // A slow handshake shows a congested path, where a second stream would only add to the lag.
+            Ok(source)
+                if now > source.trial_end + self.get_start_allowance(now)
+                    && self.position > source.start_lsn =>
+            {
+                if self.overdue_count > 0 {
+                    self.record_loss(index);
+                } else {
+                    self.trial_times[index] =
+                        Some(now + LATENCY_LIFETIME.min(now - self.selected_at));
+                }
+            }
+            Ok(source) => {
+                self.alternative = Some(Source { trial_end: now + TRIAL_DURATION, ..source })
+            }
         }
         Ok(())
     }
 
+    /// Returns the extra time that an alternative has to connect, or to receive a large record.
+    fn get_start_allowance(&self, now: Instant) -> Duration {
+        (now - self.timely_at) / 4
+    }
+
     /// At a check, returns whether the alternative has won, or `None` if no trial has ended.
-    fn judge_trial(&mut self) -> Option<bool> {
+    fn judge_trial(&mut self, now: Instant, interval: Duration) -> Option<bool> {
+        let allowance = self.get_start_allowance(now);
         let (current, alternative) = (self.current.as_ref()?, self.alternative.as_mut()?);
-        alternative.check_count += 1;
-        let count_bytes =
-            |it: &Source<S>| it.received_lsn.0.saturating_sub(alternative.start_lsn.0);
-        let is_faster = |source: &Source<S>, other: &Source<S>| {
-            other.received_lsn < self.due_lsn
-                && (source.received_lsn >= self.due_lsn
-                    || count_bytes(source) / 2 > count_bytes(other))
-        };
-        if is_faster(alternative, current) {
-            return Some(true);
+        let [current_bytes, alternative_bytes, due_bytes] =
+            [current.received_lsn, alternative.received_lsn, self.due_lsn]
+                .map(|lsn| lsn.0.saturating_sub(alternative.start_lsn.0));
+        let deficit_bytes = current_bytes.saturating_sub(alternative_bytes);
+        if deficit_bytes < std::mem::replace(&mut alternative.deficit_bytes, deficit_bytes) {
+            alternative.trial_end += interval;
         }
-        // An alternative may show no progress within a large record, so a stall extends the trial.
-        let extension = if count_bytes(current) == 0 { self.overdue_count / 4 } else { 0 };
+        if now < alternative.trial_end + allowance * u32::from(alternative_bytes == 0) {
+            return None;
+        }
         let endpoints = self.failover.lock_endpoints();
-        (alternative.check_count >= TRIAL_CHECK_COUNT.max(extension)).then(|| {
-            endpoints.get_preference(alternative.index) < endpoints.get_preference(current.index)
-                && !is_faster(current, alternative)
+        Some(if current_bytes < due_bytes {
+            // It has twice the rate, or half of the lag.
+            alternative_bytes > (2 * current_bytes).min(current_bytes.midpoint(due_bytes))
+        } else {
+            alternative_bytes >= due_bytes
+                && endpoints.get_preference(alternative.index)
+                    < endpoints.get_preference(current.index)
         })
     }
 
@@ -322,8 +371,9 @@ impl<S: Sources> Subscription<S> {
         self.set_source(Some(alternative));
     }
 
-    /// The loser is tried again once the lag has doubled, or its latency is forgotten.
+    /// The loser is tried again once the lag is twice the latency recorded here, or that is forgotten.
     fn record_loss(&self, index: usize) {
-        self.failover.lock_endpoints().set_latency(index, self.trial_lag, Instant::now());
+        let factor = if self.overdue_count > 0 { LOSS_FACTOR } else { 1 };
+        self.failover.lock_endpoints().set_latency(index, factor * self.trial_lag, Instant::now());
     }
 }

@@ -93,6 +93,19 @@ async fn fleet_leaves_the_log_after_starting_from_the_leaves() {
     assert!(fleet.verify_members(&[]).await < MAX_AGE);
 }
 
+/// A relay asks the log before it accepts a child, which is slow in a mass restart.
+#[tokio::test(start_paused = true)]
+async fn fleet_leaves_the_log_after_slow_handshakes_at_its_start() {
+    let fleet = Fleet::new(40);
+    (0..fleet.size).for_each(|index| fleet.start_member(index));
+    for (delay, duration) in [(SECOND / 2, SECOND), (SECOND / 1000, 2 * SECOND)] {
+        fleet.list_members().iter().for_each(|it| it.log.gates().status.replies.set_delay(delay));
+        fleet.write_commits(duration).await;
+    }
+    assert_eq!(fleet.count_log_subscribers(), 3);
+    fleet.verify_members(&[]).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_next_level_reads_the_log_when_no_root_receives_it() {
     let fleet = Fleet::start(100).await;
