@@ -92,9 +92,9 @@ async fn ask_seed(address: &str, options: &ClientOptions) -> Result<Vec<NodeAddr
 /// Refreshes the members periodically, and looks for the primary whenever a commit asks for that.
 pub(super) async fn run_discovery(shared: Arc<Shared>) {
     loop {
-        let is_search = timeout(REFRESH_INTERVAL, shared.primary_requests.notified()).await.is_ok();
+        let _ = timeout(REFRESH_INTERVAL, shared.primary_requests.notified()).await;
         if let Some(members) = fetch_members(&shared).await {
-            apply_members(&shared, members, is_search);
+            apply_members(&shared, members);
         }
         sleep(SEARCH_INTERVAL).await;
         let state = shared.state.lock();
@@ -116,8 +116,8 @@ async fn fetch_members(shared: &Shared) -> Option<Vec<Member>> {
     parse_members(tag_and_body.nth(1)?)
 }
 
-/// A node's knowledge may be stale, so it replaces a reachable primary only if `is_search`.
-fn apply_members(shared: &Arc<Shared>, members: Vec<Member>, is_search: bool) {
+/// A node's knowledge may be stale, so only a reachable node replaces a reachable primary.
+fn apply_members(shared: &Arc<Shared>, members: Vec<Member>) {
     let discovers_nodes = shared.options.discovers_nodes;
     let mut state = shared.state.lock();
     let earlier_primary_index = state.find_reachable_primary();
@@ -135,9 +135,7 @@ fn apply_members(shared: &Arc<Shared>, members: Vec<Member>, is_search: bool) {
                 index
             }
         };
-        if is_primary
-            && (earlier_primary_index.is_none() || is_search && state.nodes[index].is_reachable)
-        {
+        if is_primary && (earlier_primary_index.is_none() || state.nodes[index].is_reachable) {
             state.primary_index = Some(index);
         }
     }

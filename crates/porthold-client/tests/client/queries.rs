@@ -111,6 +111,15 @@ async fn balances_over_ready_replicas_and_uses_the_primary_last() {
 }
 
 #[tokio::test]
+async fn a_client_that_never_commits_leaves_a_promoted_replica() {
+    let mut cluster = MockCluster::start(2).await;
+    let client = cluster.connect_client().await;
+    cluster.lock_state().primary_index = 1;
+    wait_until(|| client.get_primary_index() == Some(1)).await;
+    assert_eq!(find_query_node(&mut cluster, &client).await, 0);
+}
+
+#[tokio::test]
 async fn a_reply_after_a_timeout_or_a_cancellation_reaches_no_other_call() {
     let mut cluster = MockCluster::start(1).await;
     let (client, session) = (cluster.connect_client().await, Session::default());

@@ -43,8 +43,11 @@ async fn runs_the_example_every_operation_and_the_largest_read() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn shared_sessions_count_each_commit_once_through_a_failover() {
-    let workspace = Workspace::start_cluster("--replicas 2");
-    let seeds = [workspace.get_address("replica-1", "address")];
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().display();
+    let workspace =
+        Workspace::start_cluster(&format!("--replicas 2 --set unix_socket_directory={path}"));
+    let seeds = [format!("{path}/replica-1.sock")];
     let client = Client::connect(&seeds, create_options()).await.unwrap();
     let (stop_sender, stop_receiver) = tokio::sync::watch::channel(false);
     let spawn_session = |page| {
@@ -76,4 +79,6 @@ async fn shared_sessions_count_each_commit_once_through_a_failover() {
     }
     stop_sender.send(true).unwrap();
     join_all(sessions).await.into_iter().for_each(Result::unwrap);
+    let primary = client.list_nodes().into_iter().find(|node| node.is_primary).unwrap();
+    assert_eq!(primary.node.address, seeds[0]);
 }
