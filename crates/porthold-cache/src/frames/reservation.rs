@@ -29,3 +29,33 @@ impl ReservedFrame {
         self.is_filled = true;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use porthold_core::{Lsn, PageId, PageImage, PatchRedo};
+
+    use super::super::FramePool;
+    use crate::CacheConfig;
+    use crate::eviction::Placement;
+
+    #[test]
+    fn filled_frame_survives_a_release_and_is_installed_only_below_the_limit() {
+        for (final_bytes, expected) in [(0, None), (1 << 20, Some(vec![7; 1 << 16]))] {
+            let config = CacheConfig {
+                page_size: 1 << 16,
+                capacity_bytes: 1 << 20,
+                ..CacheConfig::default()
+            };
+            let (mut pool, mut placement) = (FramePool::new(&config).unwrap(), Placement::Ordinary);
+            let (page, lsn, bytes) = (PageId(1), Lsn(0), vec![7; 1 << 16].into());
+            let image = PageImage { page, page_lsn: lsn, through_lsn: lsn, bytes };
+            let mut frame = pool.reserve_frame_for(page, &mut placement).unwrap();
+            frame.fill(pool.table(), &image.bytes);
+            pool.set_capacity(0).unwrap();
+            pool.release_frames(0..1);
+            pool.set_capacity(final_bytes).unwrap();
+            pool.install(frame, &image, [], &PatchRedo, placement).unwrap();
+            assert!(pool.table().pin(page, lsn).map(|guard| guard.to_vec()) == expected);
+        }
+    }
+}

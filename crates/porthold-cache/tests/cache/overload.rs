@@ -191,3 +191,15 @@ async fn counts_the_misses_of_refused_and_cancelled_reads() {
     let counts = ["cache_reads_total", "cache_misses_total"].map(|name| fixture.get_metric(name));
     assert_eq!(counts, [2000 * (admitted_count + 1); 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_that_is_refused_a_wait_sends_none_of_its_fetches() {
+    let fixture = &Fixture::new(CacheConfig { roll_forward: false, ..create_config(64) });
+    fixture.pages.set_applied_limit(Lsn(0));
+    fixture.write_value(7, 1);
+    let mut waiting_read = read_first_bytes(fixture, [7; 32], Priority::Demand).boxed();
+    tokio::time::timeout(Duration::from_millis(100), &mut waiting_read).await.unwrap_err();
+    let result = read_first_bytes(fixture, [100, 7], Priority::Demand).await;
+    assert!(matches!(result, Err(Error::Overloaded { .. })), "{result:?}");
+    assert_eq!((fixture.get_fetch_count(), fixture.get_metric("cache_loads_in_progress")), (1, 1));
+}

@@ -1,7 +1,12 @@
 //! Misses while the page service lags (promise P4).
 
-use porthold_cache::{CacheConfig, LastWrittenKind, ReadSource};
-use porthold_core::{Error, Lsn, PageId};
+use std::sync::Arc;
+
+use porthold_cache::{Cache, CacheConfig, CacheServices, LastWrittenKind, ReadSource};
+use porthold_core::{
+    ChangeSink, Error, LogIndex, Lsn, PageChanges, PageChangesRequest, PageId, PageRecord,
+    PatchRedo,
+};
 use porthold_memory::LogOptions;
 
 use crate::fixture::{Fixture, create_config, wait_until_idle};
@@ -136,4 +141,36 @@ async fn hot_page_past_the_step_limit_is_exact() {
     assert_eq!(fixture.read_value(7, first_lsn).await, Ok((1, first_lsn)));
     assert_eq!(fixture.read_value(7, last_lsn).await, Ok((10_000, last_lsn)));
     assert_eq!(fixture.get_log_read_count(), 2);
+}
+
+/// A log whose reply to the sink has a record above the interval that it states.
+struct InvalidLog;
+
+impl LogIndex for InvalidLog {
+    fn start_page_changes(
+        &self,
+        PageChangesRequest { page, after_lsn, through_lsn, .. }: PageChangesRequest,
+        sink: &Arc<dyn ChangeSink>,
+        tag: u64,
+    ) -> bool {
+        let records = vec![PageRecord { lsn: Lsn(through_lsn.0 + 1), record: None }];
+        let changes = PageChanges { page, after_lsn, through_lsn, records };
+        sink.complete_reads(&mut [(tag, Ok(changes))].into_iter());
+        true
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_records_are_dropped_and_the_miss_waits_for_the_page_service() {
+    let (old, write_lsn) = create_lagging_fixture(create_config(64));
+    let (pages, lsn) = (Arc::new(old.pages.clone()), old.cache.visible_lsn());
+    let services =
+        CacheServices { pages, log: Some(Arc::new(InvalidLog)), redo: Arc::new(PatchRedo) };
+    let (cache, writer) = Cache::new(create_config(64), lsn, services).unwrap();
+    let fixture = Fixture { cache, writer: writer.into(), ..old };
+    let (result, ()) = tokio::join!(biased; fixture.read_value(7, lsn), async { fixture.pages.clear_applied_limit() });
+    assert_eq!(
+        (result, fixture.get_metric("cache_failed_log_reads_total")),
+        (Ok((2, write_lsn)), 1)
+    );
 }
