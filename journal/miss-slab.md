@@ -1,5 +1,7 @@
 # Misses in a slab
 
+`load-state-machine.md` replaced this design.
+
 ## Problem
 
 Each missing page cost a boxed shared future, a future in the page client, a wake-up, and two holds each of the state

@@ -75,6 +75,8 @@ With `roll_forward` or `log_page_reads` off, those misses wait for the page serv
 
 ## Misses wait for the sets
 
+This gate was later removed: see `load-state-machine.md`.
+
 While sets are loading, only `start_up_log_reads` misses read the log at once. The others wait, before they fetch anything, and
 look up their page again when the sets arrive. They are refused when half of their time is gone. Commits never wait, and
 prefetches always do.
