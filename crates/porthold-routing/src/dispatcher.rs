@@ -36,6 +36,8 @@ pub struct Counters {
     pub timeouts: u64,
     /// Requests that ended with [`Error::Overloaded`].
     pub overloads: u64,
+    /// How often late replies have closed a window.
+    pub drains: u64,
 }
 
 struct Entry<R> {
@@ -233,7 +235,7 @@ impl<R: Request> Dispatcher<R> {
 
     /// Returns the totals so far.
     pub fn get_counters(&self) -> Counters {
-        self.counters
+        Counters { drains: self.router.count_drains(), ..self.counters }
     }
 
     /// Returns the number of requests that are unfinished or have an unanswered attempt.
@@ -341,9 +343,10 @@ impl<R: Request> Dispatcher<R> {
             {
                 self.router.raise_latency(attempt.endpoint, 2 * age, now);
                 let endpoint = self.entries[index].choose_endpoint(&self.router, now);
-                self.send_hedge(index, endpoint.filter(|_| !has_queue), now);
+                self.send_hedge(index, endpoint, now);
             }
-            self.schedule_check(index, now + hedge_delay.max(age).min(MAX_CHECK_INTERVAL));
+            let interval = if age < hedge_delay { hedge_delay - age } else { age };
+            self.schedule_check(index, now + interval.min(MAX_CHECK_INTERVAL));
         } else if has_queue || !self.try_send(index, now) {
             self.enqueue_entry(index);
             self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);

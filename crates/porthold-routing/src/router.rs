@@ -247,6 +247,10 @@ impl Router {
         self.endpoints.update_average(endpoint, latency.as_secs_f64(), now);
     }
 
+    pub fn count_drains(&self) -> u64 {
+        self.destinations.iter().flat_map(|it| &it.windows).map(|it| it.drain_count).sum()
+    }
+
     /// Returns why every endpoint refuses this client, if they all do.
     pub fn find_rejection(&self) -> Option<&Error> {
         let get_rejection = |endpoint| {

@@ -25,57 +25,91 @@ const TARGET_SECONDS: [f64; 3] = [0.15, 0.025, 0.008];
 const TARGET_BASE_SHARE: f64 = 0.25;
 /// The usual spread of the latency of a fetch.
 const JITTER_SECONDS: f64 = 0.004;
-/// A run of late replies counts once it has this length and duration.
-const MIN_LATE_COUNT: u32 = 3;
-const MIN_LATE_TIME: Duration = Duration::from_millis(20);
-/// A step is a jump by the target or more, to a run that stays within this ratio for a round trip.
-const MAX_STEP_RATIO: f64 = 1.15;
-/// A drain ends after sending for this long, which exceeds a cycle of a higher priority's window.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A run of replies counts once it has this length and duration.
+const MIN_RUN_COUNT: u32 = 3;
+const MIN_RUN_TIME: Duration = Duration::from_millis(20);
+/// A latency is stable while it stays within this share.
+const STABLE_SHARE: f64 = 0.15;
+/// A step is a jump by this much, to a latency that is stable for a round trip. It is the same for
+/// every priority, so that their bases agree.
+const MIN_STEP_SECONDS: f64 = 0.01;
+/// For this time after a drain only a large jump counts, since an oscillating queue has small ones.
+const DRAIN_MEMORY: Duration = Duration::from_secs(1);
+const LARGE_STEP_SECONDS: f64 = 0.15;
+/// A drain also ends once the latency has been stable for this time, or at the timeout.
+const STABLE_DRAIN_TIME: Duration = Duration::from_secs(1);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Consecutive late replies.
+/// Consecutive replies.
 #[derive(Debug)]
-struct LateRun {
+struct Run {
     start: Instant,
     count: u32,
+}
+
+impl Run {
+    /// Adds a reply, and returns whether the run counts.
+    fn extend(&mut self, now: Instant) -> bool {
+        self.count += 1;
+        self.count >= MIN_RUN_COUNT && now >= self.start + MIN_RUN_TIME
+    }
+}
+
+/// The replies since a jump in the latency.
+#[derive(Debug)]
+struct Step {
+    run: Run,
     min_seconds: f64,
     max_seconds: f64,
-    /// The replies a second when its drain started.
-    drain_rate: Option<f64>,
-    /// Of the attempts that were sent in the drain: the time of the first, and the lowest latency.
-    probes: Option<(Instant, f64)>,
+}
+
+#[derive(Debug)]
+enum Phase {
+    Timely,
+    Late(Run),
+    Draining {
+        /// The replies a second when it started.
+        rate: f64,
+        /// The send time and latency of the first attempt since then that all later ones match.
+        probes: Option<(Instant, f64)>,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) struct Window {
     pub in_flight: usize,
+    pub drain_count: u64,
     limit: f64,
     /// An attempt from before this says nothing about the current limit.
     lowered_at: Instant,
     doubling_resumes_at: Instant,
+    steps_resume_at: Instant,
     target_seconds: f64,
     base_seconds: f64,
     /// When the newest answered attempt was sent, and the moving average of how much older each was.
     newest_sent_at: Instant,
     reordering_seconds: f64,
-    /// The latency of the last timely reply.
-    timely_seconds: f64,
-    late_run: Option<LateRun>,
+    last_seconds: f64,
+    step: Option<Step>,
+    phase: Phase,
 }
 
 impl Window {
     pub fn new(priority: Priority, now: Instant) -> Self {
         Self {
             in_flight: 0,
+            drain_count: 0,
             limit: IDLE_LIMIT,
             lowered_at: now,
             doubling_resumes_at: now,
+            steps_resume_at: now,
             target_seconds: TARGET_SECONDS[priority as usize],
             base_seconds: 0.0,
             newest_sent_at: now,
             reordering_seconds: 0.0,
-            timely_seconds: 0.0,
-            late_run: None,
+            last_seconds: 0.0,
+            step: None,
+            phase: Phase::Timely,
         }
     }
 
@@ -91,6 +125,7 @@ impl Window {
         // It falls slowly, because a small limit hides reordering.
         let difference = seconds - ordered_seconds - self.reordering_seconds;
         self.reordering_seconds += difference / if difference > 0.0 { 4.0 } else { 32.0 };
+        self.detect_step(sent_at, ordered_seconds, now);
         self.base_seconds = self.base_seconds.min(seconds);
         let delay_seconds = ordered_seconds - self.base_seconds - self.get_spread_seconds();
         let delay_ratio =
@@ -98,8 +133,7 @@ impl Window {
         if delay_ratio > 1.0 {
             return self.record_late_reply(sent_at, ordered_seconds, now);
         }
-        self.timely_seconds = ordered_seconds;
-        self.finish_run();
+        self.finish_drain(now);
         if self.limit < (2.0 * self.in_flight as f64).clamp(IDLE_LIMIT, MAX_LIMIT) {
             let gain =
                 f64::from(now >= self.doubling_resumes_at) * (1.0 - 0.75 * delay_ratio.max(0.0));
@@ -120,48 +154,66 @@ impl Window {
         JITTER_SECONDS.max(1.5 * self.reordering_seconds)
     }
 
-    fn record_late_reply(&mut self, sent_at: Instant, seconds: f64, now: Instant) {
+    fn detect_step(&mut self, sent_at: Instant, seconds: f64, now: Instant) {
         let spread_seconds = self.get_spread_seconds();
-        let first = LateRun {
-            start: now,
-            count: 0,
-            min_seconds: seconds,
-            max_seconds: seconds,
-            drain_rate: None,
-            probes: None,
-        };
-        let run = self.late_run.get_or_insert(first);
-        run.count += 1;
-        (run.min_seconds, run.max_seconds) =
-            (run.min_seconds.min(seconds), run.max_seconds.max(seconds));
-        if run.drain_rate.is_some() {
-            if sent_at >= self.lowered_at {
-                let (first_sent_at, min_seconds) = run.probes.get_or_insert((sent_at, seconds));
-                *min_seconds = min_seconds.min(seconds);
-                if sent_at >= *first_sent_at + DRAIN_TIMEOUT {
-                    self.base_seconds = *min_seconds;
-                    self.finish_run();
-                }
-            }
-        } else if run.count >= MIN_LATE_COUNT && now >= run.start + MIN_LATE_TIME {
-            let is_step = run.min_seconds >= self.timely_seconds + self.target_seconds
-                && run.max_seconds <= run.min_seconds * MAX_STEP_RATIO + spread_seconds;
-            if !is_step {
-                let rate = f64::from(run.count - 1) / (now - run.start).as_secs_f64();
-                run.drain_rate = Some(rate);
-                self.lower_limit(rate * spread_seconds, now);
-            } else if sent_at >= run.start + MIN_LATE_TIME {
-                (self.base_seconds, self.timely_seconds) = (run.min_seconds, seconds);
-                self.finish_run();
+        let jump_seconds = seconds - std::mem::replace(&mut self.last_seconds, seconds);
+        if jump_seconds >= MIN_STEP_SECONDS
+            && self.step.is_none()
+            && matches!(self.phase, Phase::Timely)
+            && (now >= self.steps_resume_at || jump_seconds >= LARGE_STEP_SECONDS)
+        {
+            self.step = Some(Step {
+                run: Run { start: now, count: 0 },
+                min_seconds: seconds,
+                max_seconds: seconds,
+            });
+        }
+        let Some(step) = &mut self.step else { return };
+        (step.min_seconds, step.max_seconds) =
+            (step.min_seconds.min(seconds), step.max_seconds.max(seconds));
+        if step.run.extend(now) {
+            if step.max_seconds > step.min_seconds * (1.0 + STABLE_SHARE) + spread_seconds {
+                self.step = None;
+            } else if sent_at >= step.run.start + MIN_RUN_TIME {
+                (self.base_seconds, self.step) = (step.min_seconds, None);
             }
         }
     }
 
-    /// After a drain, the limit resumes at what the delivery rate needs with half of the queue.
-    fn finish_run(&mut self) {
-        if let Some(LateRun { drain_rate: Some(rate), .. }) = self.late_run.take() {
-            let seconds = self.base_seconds.max(self.timely_seconds / 2.0);
-            self.limit = (self.limit + rate * seconds).min(MAX_LIMIT);
+    fn record_late_reply(&mut self, sent_at: Instant, seconds: f64, now: Instant) {
+        let spread_seconds = self.get_spread_seconds();
+        match &mut self.phase {
+            Phase::Timely => self.phase = Phase::Late(Run { start: now, count: 1 }),
+            Phase::Late(run) => {
+                if run.extend(now) && self.step.is_none() {
+                    let rate = f64::from(run.count - 1) / (now - run.start).as_secs_f64();
+                    self.phase = Phase::Draining { rate, probes: None };
+                    self.drain_count += 1;
+                    self.lower_limit(rate * spread_seconds, now);
+                }
+            }
+            Phase::Draining { probes, .. } if sent_at >= self.lowered_at => {
+                probes.take_if(|(_, first_seconds)| {
+                    (seconds - *first_seconds).abs()
+                        > STABLE_SHARE * *first_seconds + spread_seconds
+                });
+                let (first_sent_at, _) = *probes.get_or_insert((sent_at, seconds));
+                if sent_at
+                    >= (first_sent_at + STABLE_DRAIN_TIME).min(self.lowered_at + DRAIN_TIMEOUT)
+                {
+                    self.base_seconds = seconds;
+                    self.finish_drain(now);
+                }
+            }
+            Phase::Draining { .. } => {}
+        }
+    }
+
+    /// The limit resumes at what the delivery rate needs with half of the queue.
+    fn finish_drain(&mut self, now: Instant) {
+        if let Phase::Draining { rate, .. } = std::mem::replace(&mut self.phase, Phase::Timely) {
+            self.limit = (self.limit + rate * self.last_seconds / 2.0).min(MAX_LIMIT);
+            self.steps_resume_at = now + DRAIN_MEMORY;
         }
     }
 

@@ -158,6 +158,7 @@ impl<R: WireRequest> ReadClient<R> {
                 ("retries_total", counters.retries),
                 ("timeouts_total", counters.timeouts),
                 ("overloaded_total", counters.overloads),
+                ("drains_total", counters.drains),
                 ("in_flight", request_count.saturating_sub(queued_count) as u64),
                 ("queued", queued_count as u64),
                 ("serving_nodes", serving_count as u64),

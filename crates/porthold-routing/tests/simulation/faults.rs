@@ -99,7 +99,7 @@ fn hides_and_avoids_a_server_that_refuses_or_sends_invalid_replies() {
 
 #[test]
 fn resumed_server_delays_no_request_while_it_catches_up() {
-    let load = Load { need_age_seconds: 0.01, ..Load::new(Demand, 20_000.0) };
+    let load = Load { need_age_seconds: [0.01, 100.0], ..Load::new(Demand, 20_000.0) };
     let history = simulate(&[load], 2, 5.0, |server, time| match (server, time) {
         (0, 1.0..2.0) => PAUSED,
         (0, 2.0..4.0) => Conditions { lag_seconds: (4.0 - time) / 2.0, ..HEALTHY },
@@ -157,4 +157,26 @@ fn queue_forgets_the_requests_that_expire_behind_a_long_timeout() {
         dispatcher.handle_timeout(now);
     }
     assert_within!(dispatcher.count_queued(), 10..25);
+}
+
+#[test]
+fn broken_connections_free_their_slots() {
+    let history = simulate(&[Load::new(Demand, 10_000.0)], 1, 2.0, |_, time| match time {
+        0.5..0.7 => PAUSED,
+        0.7..0.8 => Conditions { is_down: true, ..HEALTHY },
+        _ => HEALTHY,
+    });
+    assert_eq!(history.count_failures(0.0), 0);
+}
+
+#[test]
+fn requests_that_wait_for_an_lsn_delay_no_other_and_move_to_the_server_that_catches_up() {
+    let load = Load { need_age_seconds: [0.0, 100.0], ..Load::new(Demand, 40_000.0) };
+    let history = simulate(&[load], 2, 2.0, |server, time| {
+        let is_stopped = time > 0.5 && (server == 0 || time < 1.0);
+        Conditions { lag_seconds: (time - 0.5) * f64::from(is_stopped), ..HEALTHY }
+    });
+    // More requests wait than the servers may hold, so some are refused.
+    assert_eq!(history.counters[0].timeouts, 0);
+    assert_within!(history.measure_goodput(Demand, 0.8..1.0) / 20_000.0, 0.98..);
 }

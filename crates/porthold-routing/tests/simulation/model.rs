@@ -32,6 +32,8 @@ pub struct Conditions {
     pub jitter_seconds: f64,
     pub lag_seconds: f64,
     pub is_paused: bool,
+    /// Whether its connections break, which loses their requests.
+    pub is_down: bool,
     /// What it answers: whether the reply is valid, or at once an error.
     pub reply: Result<bool>,
 }
@@ -44,6 +46,7 @@ pub const HEALTHY: Conditions = Conditions {
     jitter_seconds: 0.0,
     lag_seconds: 0.0,
     is_paused: false,
+    is_down: false,
     reply: Ok(true),
 };
 
@@ -59,8 +62,8 @@ pub struct Load {
     pub prefers_first_server: bool,
     /// Whether it cancels each request once it is sent.
     pub cancels_requests: bool,
-    /// How long ago the log reached the LSN that a request needs.
-    pub need_age_seconds: f64,
+    /// How long ago the log reached the LSN that a request needs. Requests alternate between the two.
+    pub need_age_seconds: [f64; 2],
 }
 
 impl Load {
@@ -74,7 +77,7 @@ impl Load {
             is_distant: false,
             prefers_first_server: false,
             cancels_requests: false,
-            need_age_seconds: 100.0,
+            need_age_seconds: [100.0; 2],
         }
     }
 }
@@ -229,7 +232,7 @@ pub fn simulate(
     let names = (0..server_count).map(|index| format!("server-{index}"));
     let create_client = |load: &Load| {
         let mut endpoints = EndpointSet::new(names.clone(), random.random());
-        endpoints.set_preference(1, load.prefers_first_server.into());
+        endpoints.set_preference(server_count - 1, load.prefers_first_server.into());
         Dispatcher::new(endpoints, origin)
     };
     let mut clients: Vec<Dispatcher<Read>> = loads.iter().map(create_client).collect();
@@ -241,6 +244,13 @@ pub fn simulate(
         let find_lsn = |age_seconds| Lsn(INITIAL_LSN + step - count_steps(age_seconds));
         for (index, server) in servers.iter_mut().enumerate() {
             let conditions = get_conditions(index, time);
+            if conditions.is_down {
+                *server = Server::default();
+                for client in &mut clients {
+                    client.handle_disconnect(index, &Error::Unavailable("closed".into()), now);
+                }
+                continue;
+            }
             let applied_lsn = find_lsn(conditions.lag_seconds);
             for client in clients.iter_mut().filter(|_| step % HEARTBEAT_STEPS == 0) {
                 if !conditions.is_paused {
@@ -264,7 +274,8 @@ pub fn simulate(
                     load.rates[priority as usize] * STEP_SECONDS * f64::from(time < seconds);
                 for _ in 0..(mean_count + random.random::<f64>()) as usize {
                     let affinity = load.has_affinity.then(|| random.random_range(0..1000));
-                    let (deadline, need_lsn) = (now + TIMEOUT, find_lsn(load.need_age_seconds));
+                    let (deadline, need_lsn) =
+                        (now + TIMEOUT, find_lsn(load.need_age_seconds[expected_count % 2]));
                     let read = Read {
                         options: RequestOptions { priority, deadline, need_lsn, affinity },
                         start_seconds: time,

@@ -40,7 +40,10 @@ fn queries_of_other_clients_yield_a_link_to_commits() {
         assert_within!(history.measure_goodput(Demand, 2.0..6.0) / (capacity - 2000.0), 0.9..);
         let failures = history.outcomes.iter().filter(|it| it.client == 0 && it.result.is_err());
         assert_within!(failures.map(|it| it.read.start_seconds).fold(0.0, f64::max), ..2.0);
-        assert_within!(history.measure_latency(0.9, |it| it.client == 0), ..0.15);
+        assert_within!(
+            history.measure_latency(1.0, |it| it.client == 0 && it.end_seconds > 3.0),
+            ..0.15
+        );
     }
 }
 
@@ -165,6 +168,67 @@ fn throttled_processor_serves_commits_first() {
         assert_within!(
             (commit_goodput + history.measure_goodput(Demand, 3.0..8.0)) / 4000.0,
             0.75..
+        );
+    }
+}
+
+#[test]
+fn servers_that_became_slow_gradually_get_the_full_rate_and_are_protected_afterwards() {
+    let history = simulate(&create_fleet(2000.0, 2, 10_000.0), 2, 9.0, |_, time| match time {
+        ..5.0 => Conditions { delay_seconds: (time - 0.5).clamp(0.0, 0.2), ..HEALTHY },
+        5.0..6.0 => HEALTHY,
+        _ => limit_links(6000.0),
+    });
+    assert_within!(history.measure_goodput(Demand, 4.0..5.0) / 10_000.0, 0.97..);
+    assert_within!(
+        history.measure_latency(0.9, |it| it.client == 0 && it.end_seconds > 7.0),
+        ..0.1
+    );
+}
+
+#[test]
+fn slow_server_takes_the_excess_load_only_if_it_answers_in_time() {
+    for (delay_seconds, expected_rate, max_share) in [(0.15, 8000.0, 1.0), (2.0, 4000.0, 0.01)] {
+        let history = simulate(&[Load::new(Demand, 8000.0)], 2, 8.0, |server, _| match server {
+            0 => Conditions { delay_seconds, ..HEALTHY },
+            _ => Conditions { link_replies_per_second: 4000.0, ..HEALTHY },
+        });
+        assert_within!(history.measure_goodput(Demand, 3.0..8.0) / expected_rate, 0.95..);
+        assert_within!(history.measure_share(0, 3.0..8.0), ..max_share);
+    }
+}
+
+#[test]
+fn link_to_distant_servers_carries_commits_first() {
+    for (delay_seconds, replica_count) in [(0.02, 1), (0.02, 8), (0.1, 1), (0.1, 8)] {
+        let history =
+            simulate(&create_fleet(1000.0, replica_count, 12_000.0), 2, 10.0, |_, time| {
+                Conditions {
+                    delay_seconds,
+                    ..if time < 1.0 { HEALTHY } else { limit_links(6000.0) }
+                }
+            });
+        assert_within!(history.measure_goodput(Commit, 3.0..10.0) / 1000.0, 0.95..);
+        assert_within!(history.measure_goodput(Demand, 3.0..10.0) / 5000.0, 0.7..);
+    }
+}
+
+#[test]
+fn replies_with_a_heavy_tail_do_not_hide_a_queue() {
+    for replica_count in [1, 8] {
+        let history =
+            simulate(&create_fleet(2000.0, replica_count, 12_000.0), 2, 8.0, |_, time| {
+                Conditions {
+                    delay_seconds: 0.1
+                        * f64::from(((time * 5000.0).round() as u64).is_multiple_of(20)),
+                    ..limit_links(6000.0)
+                }
+            });
+        assert_within!(history.measure_goodput(Commit, 2.0..8.0) / 2000.0, 0.8..);
+        assert_within!(history.measure_goodput(Demand, 2.0..8.0) / 4000.0, 0.8..);
+        assert_within!(
+            history.measure_latency(0.9, |it| it.client == 0 && it.end_seconds > 2.0),
+            ..0.15
         );
     }
 }
