@@ -150,15 +150,10 @@ async fn run_node(
     start_segment_threads(shared);
     index::start_indexing(shared);
     let progress = service::publish_page_read_progress(shared, page_reads);
-    let peer_addresses = shared.peers.values().map(|peer| peer.address.clone()).collect();
-    // Only a leader replicates.
-    let is_leader = || shared.get_leader_id() == shared.id;
-    let pacing = shared.transport.pace_egress(peer_addresses, is_leader);
     tokio::try_join!(
         consensus::run_driver(shared, disk, restore_gap),
         progress,
         service::wake_subscribers(shared),
-        pacing.map(Ok)
     )
     .map(drop)
 }

@@ -14,7 +14,6 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
-use crate::egress::Pacer;
 use crate::server::establish_permit;
 use crate::{ConnectionPermit, Stream};
 
@@ -60,8 +59,6 @@ pub struct PeerStream {
     isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
     permit: Option<Arc<ConnectionPermit>>,
-    /// Limits the writes of a bulk connection.
-    pub(crate) pacer: Option<Pacer>,
 }
 
 impl PeerStream {
@@ -70,7 +67,7 @@ impl PeerStream {
         isolation: Arc<Isolation>,
         permit: Option<Arc<ConnectionPermit>>,
     ) -> Self {
-        Self { stream, first_byte: None, isolation, healed: None, pacer: None, permit }
+        Self { stream, first_byte: None, isolation, healed: None, permit }
     }
 
     /// Returns the next byte, and keeps it in `first_byte`.
@@ -115,23 +112,6 @@ impl PeerStream {
             Stream::Tls(stream) => stream.get_mut().0,
         };
         socket.move_to_current_runtime()
-    }
-
-    /// Calls `write` with how many of `length` bytes the pacer allows.
-    fn poll_paced_write(
-        &mut self,
-        context: &mut Context<'_>,
-        length: usize,
-        write: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>, usize) -> Poll<io::Result<usize>>,
-    ) -> Poll<io::Result<usize>> {
-        let allowed_length = match &mut self.pacer {
-            Some(pacer) => ready!(pacer.poll_allowance(context, length)),
-            None => length,
-        };
-        let stream = ready!(self.poll_stream(context))?;
-        let written_length = ready!(write(stream, context, allowed_length))?;
-        self.pacer.iter_mut().for_each(|pacer| pacer.record_write(written_length));
-        Poll::Ready(Ok(written_length))
     }
 
     fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {
@@ -180,9 +160,7 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.get_mut().poll_paced_write(context, bytes.len(), |stream, context, length| {
-            stream.poll_write(context, &bytes[..length])
-        })
+        ready!(self.get_mut().poll_stream(context))?.poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -190,18 +168,7 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let total_length = slices.iter().map(|slice| slice.len()).sum();
-        self.get_mut().poll_paced_write(context, total_length, |stream, context, mut length| {
-            if length == total_length {
-                return stream.poll_write_vectored(context, slices);
-            }
-            let prefix = slices.iter().map(|slice| {
-                let allowed = &slice[..slice.len().min(length)];
-                length -= allowed.len();
-                IoSlice::new(allowed)
-            });
-            stream.poll_write_vectored(context, &Vec::from_iter(prefix))
-        })
+        ready!(self.get_mut().poll_stream(context))?.poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -1,10 +1,10 @@
 //! Connections between Porthold's processes: worker threads, listeners, TLS and authentication.
 
+mod clock;
 mod contact;
 mod credentials;
 mod delay;
 mod descriptors;
-mod egress;
 mod framed;
 mod handshake;
 mod isolation;
@@ -22,7 +22,6 @@ pub use contact::{IsolationCause, LastContact};
 pub use credentials::{Access, Credentials};
 pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
-pub use egress::TrafficClass;
 pub use framed::{FramedConnection, FramedService, HttpConnection, describe_connection_error};
 pub use isolation::PeerStream;
 pub use listener::{
@@ -34,5 +33,5 @@ pub use socket::Socket;
 pub use stream::{Stream, configure_socket, convert_unix_stream};
 pub use timer::{LazyTimer, Timer};
 pub use traffic::{Traffic, TrafficGuard, measure_traffic};
-pub use transport::{Channel, KEEPALIVE_TIMEOUT, Transport};
+pub use transport::{Channel, KEEPALIVE_TIMEOUT, TrafficClass, Transport};
 pub use workers::{Workers, run_blocking};

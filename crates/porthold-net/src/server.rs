@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::Duration;
 
 use futures::stream::{Stream, StreamExt};
@@ -16,7 +16,7 @@ use tonic::service::{InterceptorLayer, Routes};
 use tonic::transport::Server;
 use tonic::{Request, Status};
 
-use crate::egress::{ClockService, EgressBudget, Pacer};
+use crate::clock::ClockService;
 use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::isolation::PeerStream;
 use crate::negotiation::negotiate_version;
@@ -35,7 +35,7 @@ const MAX_UNACCEPTED_RESETS: usize = 1024;
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
 /// The time for the TLS and HTTP/2 handshakes and the first authenticated call.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
-/// What the kernel may queue for a paced connection. It is sent whatever the limit.
+/// What the kernel may queue for a log's reader. It is sent even after the reader has moved on.
 const MAX_UNSENT_BULK_BYTES: u32 = 128 << 10;
 /// Marks a call from a node. It counts only together with the read-write token.
 pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
@@ -45,7 +45,6 @@ pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
 pub(crate) struct ServerPort {
     pub budget: DescriptorBudget,
     connections: ConnectionTable,
-    pub egress: Arc<EgressBudget>,
     pub has_urgent_priority: bool,
 }
 
@@ -54,12 +53,7 @@ impl ServerPort {
     pub(crate) fn new(budget: DescriptorBudget) -> Self {
         let capacity = budget.port_connections;
         let limits = ConnectionLimits::new(capacity).limit_clients(capacity / 2);
-        Self {
-            budget,
-            connections: ConnectionTable::new(limits),
-            egress: Arc::default(),
-            has_urgent_priority: false,
-        }
+        Self { budget, connections: ConnectionTable::new(limits), has_urgent_priority: false }
     }
 }
 
@@ -85,7 +79,6 @@ impl Transport {
     /// Adds the measurements of the port that [`Self::serve`] serves.
     pub fn collect_port_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
         self.port.connections.collect_metrics("port", metrics);
-        self.port.egress.collect_metrics(metrics);
     }
 
     /// Serves `routes` and any `framed` service on `listener`, to callers with either token, until
@@ -195,20 +188,14 @@ impl Transport {
         let peer = stream.describe_client();
         negotiate_version(&mut stream, &peer).await?;
         let first_byte = stream.read_u8().await?;
-        let marked_class = TrafficClass::from_marker(first_byte);
-        stream.first_byte = marked_class.is_none().then_some(first_byte);
-        let class = marked_class.unwrap_or_default();
-        let turn_duration = match class {
-            TrafficClass::Background => Pacer::BACKGROUND_TURN,
-            _ if class == TrafficClass::Urgent || !self.port.has_urgent_priority => {
-                return Ok((stream, class));
-            }
-            _ if first_byte == FRAMED_MARKER => Pacer::READ_TURN,
-            _ => Pacer::STANDARD_TURN,
-        };
-        stream.limit_unsent_bytes(MAX_UNSENT_BULK_BYTES)?;
-        stream.pacer = Some(Pacer::new(self.port.egress, turn_duration));
-        Ok((stream, class))
+        if first_byte == TrafficClass::Urgent as u8 {
+            return Ok((stream, TrafficClass::Urgent));
+        }
+        stream.first_byte = Some(first_byte);
+        if self.port.has_urgent_priority {
+            stream.limit_unsent_bytes(MAX_UNSENT_BULK_BYTES)?;
+        }
+        Ok((stream, TrafficClass::Standard))
     }
 }
 

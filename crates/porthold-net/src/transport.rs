@@ -19,7 +19,7 @@ use tonic::{Request, Status};
 use crate::isolation::{Isolation, PeerStream};
 use crate::negotiation::negotiate_version;
 use crate::server::{NODE_CALL_HEADER, ServerPort};
-use crate::{Credentials, DescriptorBudget, TrafficClass, Workers};
+use crate::{Credentials, DescriptorBudget, Workers};
 
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -51,6 +51,17 @@ impl Interceptor for Authorization {
     }
 }
 
+/// The priority that a client asks for on a gRPC connection.
+///
+/// Unless it is `Standard`, the client sends the discriminant before the HTTP/2 preface.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    /// Appends and Raft, which the reserved worker serves if the node has one.
+    Urgent = 1,
+    /// Subscriptions, page sets and every other call.
+    Standard = 2,
+}
+
 /// Opens and accepts every gRPC connection of one process. Clones share their state.
 #[derive(Clone, Debug, Default)]
 pub struct Transport {
@@ -80,7 +91,7 @@ impl Transport {
     }
 
     /// Makes [`Self::serve`] put [`TrafficClass::Urgent`] first: the first of several workers serves
-    /// nothing else, and [`Self::pace_egress`] limits every other connection.
+    /// nothing else.
     pub fn with_urgent_priority(mut self) -> Self {
         self.port.has_urgent_priority = true;
         self

@@ -100,10 +100,6 @@ async fn start_page_node(
     let log_contact = Arc::<LastContact>::default();
     let checker = check_log_contact(shared.clone(), log_contact.clone());
     tasks.spawn(async { match checker.await {} });
-    // Fetches are not paced, so a rebuild of another copy gets the part of the link that they leave.
-    let (pacing, peer_addresses) =
-        (transport.clone(), shared.list_peers().map(|peer| peer.address.clone()).collect());
-    tasks.spawn(async move { match pacing.pace_egress(peer_addresses, || true).await {} });
     tasks.spawn(async move {
         let outcome = transport.serve(listener, routes, Some(reads)).await;
         tracing::error!(?outcome, "the gRPC server stopped");
