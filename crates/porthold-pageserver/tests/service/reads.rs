@@ -126,16 +126,15 @@ async fn refuses_waiters_past_the_bound_and_still_serves_other_reads() {
 }
 
 #[tokio::test]
-async fn refuses_reads_past_its_capacity_but_not_a_commit() {
+async fn queues_reads_past_its_capacity_behind_a_later_commit() {
     let service = Service::start(|spec| spec.injection.fetch_rate_limit = Some(2000)).await;
-    let requests = (0..3000).map(|page| {
+    let requests = (0..3000).map(async |page| {
         let priority = if page == 2000 { Priority::Commit } else { Priority::Demand };
-        service.client.get_page(PageRequest { priority, ..create_request(page, Lsn(0), Lsn(0)) })
+        let request = PageRequest { priority, ..create_request(page, Lsn(0), Lsn(0)) };
+        service.client.get_page(request).await.unwrap();
+        priority
     });
-    let outcomes = futures::future::join_all(requests).await;
-    assert!(outcomes[2000].is_ok());
-    assert!(
-        outcomes.iter().all(|outcome| matches!(outcome, Ok(_) | Err(Error::Overloaded { .. })))
-    );
-    assert!(outcomes.iter().any(Result::is_err));
+    let priorities: Vec<_> = FuturesUnordered::from_iter(requests).collect().await;
+    let commit_index = priorities.iter().position(|priority| *priority == Priority::Commit);
+    assert!(commit_index.unwrap() < 1500, "commit_index={commit_index:?}");
 }

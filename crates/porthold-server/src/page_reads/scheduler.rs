@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::{Error, Result};
+use porthold_core::Result;
 use porthold_protocol::page_reads::{ReadReply, ReadRequest, ReplyMessage};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -21,7 +21,6 @@ use super::server::Shared;
 /// Reads between two yields, so that a burst delays no reply that is due by more than about 0.5 ms.
 const READS_PER_TURN: usize = 48;
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_micros(500);
-pub(super) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 
 /// The finished reads of one connection.
 pub(super) struct ReplyQueue {
@@ -38,6 +37,15 @@ pub(super) struct Job {
 }
 
 impl Job {
+    fn join_queue(self, queue: &mut FairQueue<Self>) {
+        queue.push(self.replies.client, self.request.priority, self.request.deadline, self);
+    }
+
+    fn report_timeout(self, shared: &Shared) {
+        let error = shared.report_timeout(&self.request);
+        self.finish(Err(error));
+    }
+
     fn finish(self, outcome: Result<ReadReply>) {
         let waker = {
             let (replies, waker) = &mut *self.replies.state.lock();
@@ -77,13 +85,9 @@ impl WorkerQueue {
         Self { jobs: Mutex::new(FairQueue::new()), has_jobs: Notify::new() }
     }
 
-    /// Reads that have waited for an LSN arrive together, however light the load. The limits on
-    /// waiters have admitted them already, so the worker refuses none.
-    pub fn push_jobs(&self, jobs: impl Iterator<Item = Job>, have_waited: bool, now: Instant) {
+    pub fn push_jobs(&self, jobs: impl Iterator<Item = Job>) {
         let mut queue = self.jobs.lock();
-        for job in jobs {
-            queue.push_item(job.replies.client, job.request.priority, job, !have_waited, now);
-        }
+        jobs.for_each(|job| job.join_queue(&mut queue));
         drop(queue);
         self.has_jobs.notify_one();
     }
@@ -93,7 +97,7 @@ impl WorkerQueue {
         let mut is_storage_busy = false;
         loop {
             let now = Instant::now();
-            self.jobs.lock().remove_overdue(now, |job| job.finish(Err(OVERLOADED)));
+            self.jobs.lock().remove_expired(now, |job| job.report_timeout(&shared));
             let pop_job = || self.jobs.lock().pop(|_| true);
             for job in std::iter::from_fn(pop_job).take(READS_PER_TURN) {
                 let outcome =
@@ -101,8 +105,7 @@ impl WorkerQueue {
                 match outcome {
                     Some(outcome) => job.finish(outcome),
                     None => {
-                        let (client, priority) = (job.replies.client, job.request.priority);
-                        shared.storage.lock().jobs.push(client, priority, job, now);
+                        job.join_queue(&mut shared.storage.lock().jobs);
                         is_storage_busy = true;
                     }
                 }
@@ -133,7 +136,7 @@ fn try_read(shared: &Shared, job: &Job, now: Instant) -> Option<Result<ReadReply
 
 /// Starts the reads that storage has capacity for. Returns whether it stopped at the turn's end.
 fn start_storage_reads(shared: &Arc<Shared>, now: Instant) -> bool {
-    shared.storage.lock().jobs.remove_overdue(now, |job| job.finish(Err(OVERLOADED)));
+    shared.storage.lock().jobs.remove_expired(now, |job| job.report_timeout(shared));
     for _ in 0..READS_PER_TURN {
         let Some(job) = shared.storage.lock().take_job(false) else { return false };
         if let Some(outcome) = shared.is_rate_limited.then(|| try_read(shared, &job, now)).flatten()

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use futures::{SinkExt, StreamExt};
-use porthold_core::{Error, Lsn, Priority, Result};
+use porthold_core::{Error, Lsn, Result};
 use porthold_net::{DelayQueue, FramedConnection, LazyTimer, describe_connection_error};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
@@ -22,7 +22,7 @@ use porthold_protocol::page_reads::{
 };
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use super::scheduler::{Job, OVERLOADED, ReplyQueue, WorkerQueue};
+use super::scheduler::{Job, ReplyQueue, WorkerQueue};
 use super::server::Shared;
 
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
@@ -35,9 +35,7 @@ const MAX_WAITERS: usize = 131_072;
 const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
 /// With this many, refusals included, the session stops reading.
 const MAX_BACKLOG: usize = 65_536;
-/// Once replies have waited this long for the link, only commits' requests are admitted. Otherwise
-/// the link would carry nothing but replies that are too late.
-const MAX_LINK_WAIT: Duration = Duration::from_millis(50);
+const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 /// A client that has sent a request within this many heartbeat intervals hears of all progress.
 const ACTIVE_INTERVALS: u32 = 100;
 
@@ -54,8 +52,8 @@ pub(super) struct Session {
     /// Resolves once the node has applied this LSN, or has stopped serving.
     lsn_wait: Option<(Lsn, BoxFuture<'static, ()>)>,
     delayed: DelayQueue<ReplyMessage>,
-    /// The replies that wait for a frame, each with the time from which it has.
-    ready: VecDeque<(Instant, ReplyMessage)>,
+    /// The replies that wait for a frame.
+    ready: VecDeque<ReplyMessage>,
     ready_bytes: usize,
     unanswered_count: usize,
     /// The last request header and when it arrived, until it is echoed.
@@ -150,20 +148,16 @@ impl Session {
             (Some((header.clock_micros, now)), header.batch_interval);
         self.unheard_ticks = 0;
         let progress = self.shared.gate.get_progress();
-        let is_congested = !self.connection.write_buffer().is_empty()
-            && self.ready.front().is_some_and(|(since, _)| now - *since > MAX_LINK_WAIT);
         while !frame.is_empty() {
             let (id, request) = ReadRequest::decode(&mut frame, now)?;
             (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
-            if self.unanswered_count > MAX_UNANSWERED
-                || (is_congested && request.priority != Priority::Commit)
-            {
+            if self.unanswered_count > MAX_UNANSWERED {
                 self.refuse(id, &request, OVERLOADED);
             } else {
                 self.start_read(id, request, progress);
             }
         }
-        self.submit_jobs(false, now);
+        self.submit_jobs();
         Ok(())
     }
 
@@ -185,22 +179,19 @@ impl Session {
         }
     }
 
-    fn submit_jobs(&mut self, have_waited: bool, now: Instant) {
+    fn submit_jobs(&mut self) {
         if !self.jobs.is_empty() {
-            self.worker.push_jobs(self.jobs.drain(..), have_waited, now);
+            self.worker.push_jobs(self.jobs.drain(..));
         }
     }
 
     fn refuse(&mut self, id: u64, request: &ReadRequest, error: Error) {
-        self.push_ready(
-            ReplyMessage { id, page: request.page, outcome: Err(error) },
-            Instant::now(),
-        );
+        self.push_ready(ReplyMessage { id, page: request.page, outcome: Err(error) });
     }
 
-    fn push_ready(&mut self, reply: ReplyMessage, now: Instant) {
+    fn push_ready(&mut self, reply: ReplyMessage) {
         self.ready_bytes += measure_reply(&reply);
-        self.ready.push_back((now, reply));
+        self.ready.push_back(reply);
     }
 
     /// Starts the reads whose LSN has been applied, and waits for the lowest LSN of the others.
@@ -223,7 +214,7 @@ impl Session {
                 self.shared.waiter_count.fetch_sub(1, Relaxed);
                 self.start_read(id, request, progress);
             }
-            self.submit_jobs(true, Instant::now());
+            self.submit_jobs();
         }
         self.lsn_wait = None;
     }
@@ -258,10 +249,9 @@ impl Session {
             std::mem::swap(finished, &mut replies);
             waker.get_or_insert_with(|| context.waker().clone());
         }
-        let now = Instant::now();
         for reply in replies.drain(..) {
             if reply.outcome.is_err() || self.shared.delay.is_zero() {
-                self.push_ready(reply, now);
+                self.push_ready(reply);
             } else {
                 self.delayed.push(reply);
             }
@@ -271,7 +261,7 @@ impl Session {
 
     fn release_delayed(&mut self, now: Instant) {
         while let Some(reply) = self.delayed.pop_due(now.into_std()) {
-            self.push_ready(reply, now);
+            self.push_ready(reply);
         }
     }
 
@@ -307,7 +297,7 @@ impl Session {
         ReplyHeader { echo_micros: self.unechoed.take().and_then(echo), progress }.encode(output);
         let mut served_count = 0;
         while output.len() - offset < 2 * FULL_FRAME_BYTES
-            && let Some((_, reply)) = self.ready.pop_front()
+            && let Some(reply) = self.ready.pop_front()
         {
             self.ready_bytes -= measure_reply(&reply);
             self.unanswered_count -= 1;
