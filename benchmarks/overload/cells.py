@@ -68,13 +68,22 @@ CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
     "primary-link": Cell([limit_link("primary", 4)]),
-    "primary-cpu": Cell([limit_cpu("primary", 0.12)]),
+    "primary-cpu": Cell([limit_cpu("primary", 0.3)], rates=Rates(12_000, 450, 300)),
     "log-link": Cell([limit_link("log-*", 2)]),
     "log-cpu": Cell([limit_cpu("log-*", 0.05)]),
     "page-link": Cell([limit_link("page-*", 9)]),
-    "page-cpu": Cell([limit_cpu("page-*", 0.05)]),
+    "page-cpu": Cell([limit_cpu("page-*", 0.1)], rates=Rates(4000, 900, 2400)),
     "replica-link": Cell([limit_link("replica-*", 6)], min_commit_share=0.99),
-    "replica-cpu": Cell([limit_cpu("replica-*", 0.06)], min_commit_share=0.99),
+    "replica-cpu": Cell(
+        [limit_cpu("replica-*", 0.25)],
+        Topology(replica_count=1),
+        Rates(2000, 3000, 2000),
+        min_commit_share=0.99,
+    ),
+    # The kernel enforces a quota once a tick, so these are stalls of about 100 ms in a row.
+    "primary-cpu-tight": Cell([limit_cpu("primary", 0.12)]),
+    "page-cpu-tight": Cell([limit_cpu("page-*", 0.05)]),
+    "replica-cpu-tight": Cell([limit_cpu("replica-*", 0.06)], min_commit_share=0.99),
     # The replicas' links are slower than the log.
     "replica-starved": Cell([limit_link("replica-*", 0.8)], min_commit_share=0.99),
     "shards-page-link": Cell([limit_link("page-*", 3)], Topology(shard_count=3)),
