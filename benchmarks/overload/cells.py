@@ -67,7 +67,7 @@ del LONG_STALL_PATTERNS["log"]
 CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
-    "primary-link": Cell([limit_link("primary", 4)]),
+    "primary-link": Cell([limit_link("primary", 4.8)]),
     "primary-cpu": Cell([limit_cpu("primary", 0.3)], rates=Rates(12_000, 450, 300)),
     "log-link": Cell([limit_link("log-*", 2)]),
     "log-cpu": Cell([limit_cpu("log-*", 0.05)]),

@@ -117,14 +117,13 @@ impl AppendQueue {
         self.get_bytes_in_flight() >= self.max_bytes
     }
 
-    /// Returns whether a record that is due at `deadline` may join the queue.
-    pub fn can_admit(&self, deadline: Deadline) -> bool {
-        !self.is_full() && self.estimate_wait().can_meet(deadline)
-    }
-
-    pub fn estimate_wait(&self) -> LogWait {
+    pub fn estimate_wait(&self, is_subscriber_behind: bool) -> LogWait {
         let oldest_queued_at = self.batches.front().map(|batch| batch.queued_at);
-        self.estimator.estimate_wait(self.get_bytes_in_flight(), oldest_queued_at)
+        self.estimator.estimate_wait(
+            self.get_bytes_in_flight(),
+            oldest_queued_at,
+            is_subscriber_behind,
+        )
     }
 
     /// Returns whether the number of unacknowledged appends allows another.

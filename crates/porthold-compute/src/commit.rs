@@ -34,7 +34,10 @@ impl Compute {
     /// [`Error::Unknown`] leaves the outcome open, and resending the same id settles it. After any
     /// other error, this attempt did not commit. After [`Error::Conflict`], no attempt does.
     pub async fn commit(&self, transaction: Transaction, deadline: Deadline) -> Result<Lsn> {
-        let queued = Attempt::prepare(&self.shared, transaction, None, deadline).await?.queue()?;
+        let is_admitted = self.shared.can_admit(deadline);
+        let queued = Attempt::prepare(&self.shared, transaction, None, is_admitted, deadline)
+            .await?
+            .queue()?;
         queued.wait().await
     }
 
@@ -53,7 +56,8 @@ impl Compute {
         transaction: Transaction,
         deadline: Deadline,
     ) -> Result<PendingCommit> {
-        Attempt::prepare(&self.shared, transaction, None, deadline).await?.sequence()
+        let is_admitted = self.shared.can_admit(deadline);
+        Attempt::prepare(&self.shared, transaction, None, is_admitted, deadline).await?.sequence()
     }
 }
 
@@ -99,10 +103,13 @@ pub(crate) struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     /// Validates `transaction` and copies the slices that it reads. No lock is held during a miss,
     /// and no page has to stay cached afterwards. A commit of a chain names the chain's epoch.
+    ///
+    /// Unless `is_admitted`, it fetches nothing, and only finds an earlier attempt (invariant 14).
     pub async fn prepare(
         shared: &'a Arc<Shared>,
         transaction: Transaction,
         chain_epoch: Option<Epoch>,
+        is_admitted: bool,
         deadline: Deadline,
     ) -> Result<Self> {
         let transaction = CheckedTransaction::new(transaction, shared.config.page_count)?;
@@ -130,20 +137,18 @@ impl<'a> Attempt<'a> {
             // Boxing the rare path keeps a commit's future small.
             let ids = attempt.commit.transaction.lookup_ids.clone();
             let search = search_log(shared, &ids, search_lsn, deadline);
-            let (search, read) = Box::pin(join(search, attempt.read_slices(&slices))).await;
+            let (search, read) =
+                Box::pin(join(search, attempt.read_slices(&slices, is_admitted))).await;
             attempt.commit.read_error =
                 search.map(|search| attempt.commit.search = search).and(read).err();
         } else {
-            attempt.commit.read_error = attempt.read_slices(&slices).await.err();
+            attempt.commit.read_error = attempt.read_slices(&slices, is_admitted).await.err();
         }
         Ok(attempt)
     }
 
-    /// Fetches nothing for a commit that the log cannot take in time (invariant 14).
-    async fn read_slices(&mut self, slices: &[Slice]) -> Result<()> {
-        if !(self.commit.has_capacity
-            || self.readers.shared.log_wait.load().can_meet(self.commit.deadline))
-        {
+    async fn read_slices(&mut self, slices: &[Slice], is_admitted: bool) -> Result<()> {
+        if !is_admitted {
             return Err(OVERLOADED);
         }
         if slices.is_empty() {

@@ -16,6 +16,7 @@ use crate::{Compute, PendingCommit, Transaction};
 #[derive(Debug, Default)]
 pub struct CommitOrder {
     last: Option<Predecessor>,
+    is_next_admitted: bool,
 }
 
 /// Closes once a commit and all before it have left the order. A commit that leaves early sends
@@ -98,7 +99,7 @@ impl CommitChain {
             return Err(Error::Invalid("an earlier commit of the chain failed".into()));
         }
         self.wait_for_capacity(deadline).await?;
-        let attempt = Attempt::prepare(&self.shared, transaction, Some(self.epoch), deadline);
+        let attempt = Attempt::prepare(&self.shared, transaction, Some(self.epoch), true, deadline);
         let pending = attempt.await?.sequence()?;
         if pending.get_lsn().is_none() {
             return Err(pending.wait().await.expect_err("a rejected commit fails"));
@@ -110,7 +111,8 @@ impl CommitChain {
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
             let queue = &sequencer.queue;
-            Ok((!queue.can_admit(deadline)).then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
+            Ok((!sequencer.can_admit(deadline))
+                .then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {
             if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {
                 return Err(self.shared.create_timeout_error("log", oldest.lsn));
@@ -137,6 +139,14 @@ impl Compute {
         })
     }
 
+    /// Returns whether the log's queue is short enough for `deadline`. If so, the next
+    /// [`Self::commit_after`] with `order` is not refused for that wait. If not, a pipeline can wait
+    /// for its earlier commits.
+    pub fn try_admit_next(&self, order: &mut CommitOrder, deadline: Deadline) -> bool {
+        order.is_next_admitted = self.shared.can_admit(deadline);
+        order.is_next_admitted
+    }
+
     /// Like [`Self::commit`], but evaluates `transaction` only after every earlier one passed with
     /// `order` was evaluated, failed or dropped. Page fetches and log round trips still overlap.
     ///
@@ -151,9 +161,11 @@ impl Compute {
         let predecessor = order.last.replace(Predecessor(receiver));
         let mut turn = Turn { predecessor, successor: Some(sender) };
         let shared = self.shared.clone();
+        let is_admitted = std::mem::take(&mut order.is_next_admitted) || shared.can_admit(deadline);
         async move {
             let queued = {
-                let attempt = Attempt::prepare(&shared, transaction, None, deadline).await?;
+                let attempt =
+                    Attempt::prepare(&shared, transaction, None, is_admitted, deadline).await?;
                 if timeout_at(deadline, turn.wait_for_predecessors()).await.is_err() {
                     return Err(shared.create_timeout_error("earlier-commit", Lsn(0)));
                 }

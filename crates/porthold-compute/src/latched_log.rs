@@ -122,6 +122,10 @@ impl LogWriter for LatchedWriter {
         self.inner.get_archive_start_lsn()
     }
 
+    fn is_subscriber_behind(&self) -> bool {
+        self.inner.is_subscriber_behind()
+    }
+
     fn is_id_budget_full(&self) -> bool {
         self.inner.is_id_budget_full()
     }

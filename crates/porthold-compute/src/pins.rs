@@ -100,7 +100,7 @@ impl Compute {
     ) -> Result<T> {
         let (pending, result) = self.shared.run_sequenced(None, |sequencer| {
             // An overloaded log still takes these records: removing a pin is what frees space.
-            if !sequencer.queue.can_admit(deadline) {
+            if !sequencer.can_admit(deadline) {
                 return Err(OVERLOADED);
             }
             if expire_pins(sequencer, self.shared.get_unix_ms()) {

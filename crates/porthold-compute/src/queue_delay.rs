@@ -13,6 +13,10 @@ const WAIT_BOUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration:
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(60);
 /// The time constant of the estimate of the log's rate. A stall of 300 ms lowers it by a quarter.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
+/// While a subscriber lags, a mean wait of this share of the bound shows that the log is the cause.
+const CONGESTED_SHARE: f64 = 1.0 / 6.0;
+/// The bound then shrinks to this share, so that the queues of the log's own links and CPUs drain.
+const YIELDING_SHARE: f64 = 1.0 / 16.0;
 
 /// The wait for the log, as of the last evaluation of commits.
 #[derive(Clone, Copy, Default)]
@@ -40,7 +44,8 @@ impl LogWait {
 /// Measures the rate at which the log acknowledges bytes while it has any to acknowledge.
 #[derive(Default)]
 pub(crate) struct WaitEstimator {
-    /// Both decay with `RATE_WINDOW`.
+    /// These three decay with `RATE_WINDOW`.
+    waited_byte_seconds: f64,
     bytes: f64,
     busy_seconds: f64,
     acknowledged_at: Option<Instant>,
@@ -55,6 +60,8 @@ impl WaitEstimator {
         let busy_since =
             self.acknowledged_at.replace(now).map_or(queued_at, |at| at.max(queued_at));
         let decay = (-(now - busy_since).div_duration_f64(RATE_WINDOW)).exp();
+        self.waited_byte_seconds =
+            self.waited_byte_seconds * decay + bytes as f64 * (now - queued_at).as_secs_f64();
         self.bytes = self.bytes * decay + bytes as f64;
         self.busy_seconds = self.busy_seconds * decay + (now - busy_since).as_secs_f64();
         self.min_latency = Some(self.min_latency.unwrap_or(Duration::MAX).min(now - queued_at));
@@ -66,14 +73,23 @@ impl WaitEstimator {
         }
     }
 
-    pub fn estimate_wait(&self, queued_bytes: usize, oldest_queued_at: Option<Instant>) -> LogWait {
+    pub fn estimate_wait(
+        &self,
+        queued_bytes: usize,
+        oldest_queued_at: Option<Instant>,
+        is_subscriber_behind: bool,
+    ) -> LogWait {
+        let divide_by_bytes = |value: f64| Duration::from_secs_f64(value / self.bytes.max(1.0));
+        let min_latency = self.min_latency.unwrap_or_default();
         let min_timeout = self.min_timeout.map_or(Duration::MAX, |(timeout, _)| timeout);
-        let seconds = queued_bytes as f64 * self.busy_seconds / self.bytes.max(1.0);
-        LogWait {
-            oldest_queued_at,
-            expected_wait: Duration::from_secs_f64(seconds),
-            max_wait: self.min_latency.unwrap_or_default()
-                + (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1),
+        let mut bound = (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1);
+        if is_subscriber_behind
+            && divide_by_bytes(self.waited_byte_seconds)
+                > min_latency + bound.mul_f64(CONGESTED_SHARE)
+        {
+            bound = bound.mul_f64(YIELDING_SHARE);
         }
+        let expected_wait = divide_by_bytes(queued_bytes as f64 * self.busy_seconds);
+        LogWait { oldest_queued_at, expected_wait, max_wait: min_latency + bound }
     }
 }

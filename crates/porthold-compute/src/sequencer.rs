@@ -20,6 +20,7 @@ use crate::commit_ids::CommitIdTable;
 use crate::inbox::{PageList, Reply, Request};
 use crate::metrics::Counters;
 use crate::pins::PinTimer;
+use crate::queue_delay::LogWait;
 use crate::transaction::{CheckedTransaction, Operation};
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
@@ -234,6 +235,15 @@ impl Sequencer {
     /// Returns `through_lsn`, or 0 if the log keeps no undated id at or below it.
     fn filter_search_lsn(&self, through_lsn: Lsn) -> Lsn {
         if through_lsn > self.writer.get_archive_start_lsn() { through_lsn } else { Lsn(0) }
+    }
+
+    pub fn estimate_log_wait(&self) -> LogWait {
+        self.queue.estimate_wait(self.writer.is_subscriber_behind())
+    }
+
+    /// Returns whether a record that is due at `deadline` may join the queue.
+    pub fn can_admit(&self, deadline: Deadline) -> bool {
+        !self.queue.is_full() && self.estimate_log_wait().can_meet(deadline)
     }
 
     pub fn get_overlay_page_count(&self) -> usize {

@@ -48,7 +48,7 @@ pub(crate) struct Shared {
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
     /// Mirrors [`Sequencer::get_search_lsn`].
     pub id_search_lsn: CachePadded<AtomicU64>,
-    /// Mirrors [`AppendQueue::estimate_wait`](crate::append_queue::AppendQueue::estimate_wait).
+    /// Mirrors [`Sequencer::estimate_log_wait`].
     pub log_wait: CachePadded<AtomicCell<LogWait>>,
     pub inbox: CachePadded<Mutex<Inbox>>,
     /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
@@ -113,6 +113,11 @@ impl Shared {
         }
     }
 
+    /// Returns whether the log is expected to take a new commit well before `deadline`.
+    pub fn can_admit(&self, deadline: Instant) -> bool {
+        self.log_wait.load().can_meet(deadline)
+    }
+
     /// Locks the sequencer, if there is one, and executes the requests in the inbox.
     pub fn lock_sequencer(&self) -> Option<MappedMutexGuard<'_, Sequencer>> {
         let mut sequencer = MutexGuard::try_map(self.sequencer.lock(), Option::as_mut).ok()?;
@@ -124,7 +129,7 @@ impl Shared {
     }
 
     fn update_mirrors(&self, sequencer: &Sequencer) {
-        self.log_wait.store(sequencer.queue.estimate_wait());
+        self.log_wait.store(sequencer.estimate_log_wait());
         let Lsn(search_lsn) = sequencer.get_search_lsn();
         // Every commit reads this, and it changes only if ids are undated.
         if self.id_search_lsn.load(Ordering::Relaxed) != search_lsn {

@@ -371,6 +371,12 @@ pub trait LogWriter: Send + Sync + 'static {
         Lsn(0)
     }
 
+    /// Returns whether a subscriber lags. While one does and appends are slow too, the log cannot
+    /// feed its subscribers, and the primary admits fewer commits.
+    fn is_subscriber_behind(&self) -> bool {
+        false
+    }
+
     /// Returns whether the log has no space for more undated ids.
     fn is_id_budget_full(&self) -> bool {
         false

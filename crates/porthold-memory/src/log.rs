@@ -78,6 +78,7 @@ pub(crate) struct LogState {
     pub writer: Option<WriterIdentity>,
     pub is_writer_active: bool,
     pub is_overloaded: bool,
+    pub is_subscriber_behind: bool,
     pub is_id_budget_full: bool,
     pub unix_seconds: Option<u64>,
     pub lineage: Lineage,
@@ -344,6 +345,11 @@ impl MemoryLog {
     /// Sets what [`LogWriter::is_overloaded`](porthold_core::LogWriter::is_overloaded) returns.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.state.modify(|state| state.is_overloaded = is_overloaded);
+    }
+
+    /// Sets what [`LogWriter::is_subscriber_behind`](porthold_core::LogWriter::is_subscriber_behind) returns.
+    pub fn set_subscriber_behind(&self, is_behind: bool) {
+        self.state.modify(|state| state.is_subscriber_behind = is_behind);
     }
 
     /// Sets what [`LogWriter::is_id_budget_full`](porthold_core::LogWriter::is_id_budget_full) returns.

@@ -260,6 +260,10 @@ impl LogWriter for Writer {
         self.log.get_archive_start_lsn()
     }
 
+    fn is_subscriber_behind(&self) -> bool {
+        self.log.state.lock().is_subscriber_behind
+    }
+
     fn is_id_budget_full(&self) -> bool {
         self.log.is_id_budget_full()
     }

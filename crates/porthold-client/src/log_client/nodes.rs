@@ -1,7 +1,7 @@
 //! Connections to the log nodes, and the choice among them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +39,8 @@ pub(super) struct Nodes {
     pub is_serving: AtomicBool,
     pub subscription_bytes: AtomicU64,
     pub subscription_connects: AtomicU64,
+    /// The position of the newest subscription to every record, while that lasts.
+    pub subscribed_lsn: Mutex<Weak<AtomicU64>>,
     pub page_set_bytes: AtomicU64,
     pub commit_id_bytes: AtomicU64,
     pub lineage_bytes: AtomicU64,
@@ -81,6 +83,7 @@ impl Nodes {
             down_shards: Mutex::default(),
             is_serving: false.into(),
             subscription_bytes: AtomicU64::new(0),
+            subscribed_lsn: Mutex::default(),
             subscription_connects: AtomicU64::new(0),
             page_set_bytes: AtomicU64::new(0),
             commit_id_bytes: AtomicU64::new(0),

@@ -1,6 +1,7 @@
 //! Status reads. Concurrent calls share one round trip to the leader.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use porthold_core::{Epoch, Error, LogStatus, Lsn, Record, Result, Retention, WriterIdentity};
@@ -54,8 +55,10 @@ async fn query_route(
         nodes.leader_routes.lock_endpoints().record_latency(route.index, latency, Instant::now());
     };
     if let Some(mut connection) = idle {
+        let position = nodes.subscribed_lsn.lock().upgrade();
+        let after_lsn = position.map_or(0, |lsn| lsn.load(Ordering::Relaxed));
         // If the stream has closed, the read reports why.
-        connection.requests.try_send(LogRequest::default()).ok();
+        connection.requests.try_send(LogRequest { after_lsn, ..LogRequest::default() }).ok();
         let (reply, _) =
             connection.replies.read_packet(ATTEMPT_TIMEOUT).await.map_err(describe_lost_stream)?;
         record_latency(sent_at.elapsed());

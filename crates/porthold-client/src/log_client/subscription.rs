@@ -21,12 +21,15 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
-    stream_intervals(nodes, None, start_lsn).map(|packet| {
+    let position = Arc::new(AtomicU64::new(start_lsn.0));
+    *nodes.subscribed_lsn.lock() = Arc::downgrade(&position);
+    stream_intervals(nodes, None, start_lsn).map(move |packet| {
         let (start_lsn, (LogInterval { after_lsn, through_lsn, .. }, bytes)) = packet?;
         if through_lsn - after_lsn != count_skipped_lsns(&bytes) + bytes.len() as u64 {
             let length = bytes.len();
             return Err(Error::Corrupt(format!("({after_lsn}, {through_lsn}] has {length} bytes")));
         }
+        position.store(through_lsn, Ordering::Relaxed);
         Ok(LogBatch { start_lsn, bytes: bytes.slice((start_lsn.0 - after_lsn) as usize..) })
     })
 }

@@ -48,6 +48,7 @@ struct Append {
 #[derive(Default)]
 struct Limits {
     is_overloaded: AtomicBool,
+    is_subscriber_behind: AtomicBool,
     is_id_budget_full: AtomicBool,
     unix_seconds: AtomicU64,
     archive_start_lsn: AtomicU64,
@@ -215,6 +216,10 @@ impl LogWriter for Writer {
 
     fn get_archive_start_lsn(&self) -> Lsn {
         Lsn(self.limits.archive_start_lsn.load(Ordering::Relaxed))
+    }
+
+    fn is_subscriber_behind(&self) -> bool {
+        self.limits.is_subscriber_behind.load(Ordering::Relaxed)
     }
 
     fn is_id_budget_full(&self) -> bool {
@@ -428,6 +433,9 @@ impl Pipeline {
         self.limits
             .archive_start_lsn
             .fetch_max(acknowledgement.archive_start_lsn, Ordering::Relaxed);
+        self.limits
+            .is_subscriber_behind
+            .store(acknowledgement.is_subscriber_behind, Ordering::Relaxed);
         self.limits.is_id_budget_full.store(acknowledgement.is_id_budget_full, Ordering::Relaxed);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
         while self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn).is_some() {

@@ -115,6 +115,10 @@ impl<'a> Session<'a> {
                 self.admit_new_work(timeout)
             })?;
         let deadline = self.get_arrival_time() + timeout;
+        // A pipeline waits for its earlier commits instead of being refused for their queue.
+        if !(self.can_reply() || compute.try_admit_next(&mut self.state.commit_order, deadline)) {
+            return Ok(Admission::Deferred);
+        }
         self.counters.increment(Counter::Commits);
         if self.tag.is_some() {
             let commit = compute.commit(transaction, deadline);

@@ -86,3 +86,29 @@ async fn sheds_the_backlog_of_one_connection_only_if_it_is_tagged() {
     assert_eq!(count_refusals(&server, "PAGE.READ MIN 0 TIMEOUT 250 1 0 0", 30_000).await, 0);
     assert!(count_refusals(&server, "TAG 1 PAGE.READ MIN 0 TIMEOUT 250 1 0 0", 60_000).await > 0);
 }
+
+#[tokio::test]
+async fn pipeline_of_commits_waits_for_a_log_that_cannot_feed_its_subscribers() {
+    let server = Server::start_primary().await;
+    let mut client = server.connect().await;
+    client.call("TXN.COMMIT first TIMEOUT 60000 WRITE 1 0 a").await.into_integer();
+    server.log.set_subscriber_behind(true);
+    let appends = &server.log.gates().append.requests;
+    appends.hold_all();
+    // The first round raises the mean wait, so the second one exceeds the smaller bound.
+    for round in 0..2 {
+        client
+            .send(&format!("TXN.COMMIT a{round} TIMEOUT 60000 WRITE 1 0 {}", "a".repeat(8000)))
+            .await;
+        let append = appends.wait_for_held().await;
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        client.send(&format!("TXN.COMMIT b{round} TIMEOUT 60000 WRITE 1 0 b")).await;
+        if round == 1 {
+            let reply = server.connect().await.call("TXN.COMMIT c TIMEOUT 60000 WRITE 1 0 c").await;
+            assert_eq!(reply, Value::Error("OVERLOADED retry_after_ms=20".into()));
+        }
+        append.release();
+        appends.wait_for_held().await.release();
+        assert!(client.receive().await.into_integer() < client.receive().await.into_integer());
+    }
+}

@@ -135,3 +135,34 @@ async fn refused_commit_fetches_no_page() {
     };
     tokio::join!(offer_commits(&primary, 6 * timeout, timeout), probe);
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_slow_down_only_while_a_subscriber_lags_and_appends_are_slow() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let (log, delay_ms) = (primary.log.clone(), Arc::new(AtomicU64::new(1)));
+    log.gates().append.replies.hold_all();
+    let append_delay_ms = delay_ms.clone();
+    tokio::spawn(async move {
+        loop {
+            let append = log.gates().append.replies.wait_for_held().await;
+            let delay = Duration::from_millis(append_delay_ms.load(Ordering::Relaxed));
+            tokio::spawn(async move {
+                sleep(delay).await;
+                append.release();
+            });
+        }
+    });
+    let timeout = Duration::from_secs(1);
+    let phases =
+        [(true, 1, 100..=100), (false, 200, 100..=100), (true, 200, 5..=50), (true, 1, 95..=100)];
+    for (is_behind, append_ms, expected) in phases {
+        primary.log.set_subscriber_behind(is_behind);
+        delay_ms.store(append_ms, Ordering::Relaxed);
+        let (successes, _) = offer_commits(&primary, 5 * timeout, timeout).await;
+        assert!(
+            expected.contains(&successes),
+            "is_behind={is_behind} append_ms={append_ms}: successes={successes}%"
+        );
+    }
+}

@@ -12,6 +12,7 @@ mod replies;
 mod shard_cache;
 mod shard_liveness;
 mod subscribe;
+mod subscriber_lag;
 mod write;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use porthold_protocol::wire::{
     LogDurableReport, LogEmpty, LogFragment, LogRequest, LogShardRequest, LogState, LogStatusReply,
     decode_status, encode_status,
 };
+use tokio::time::Instant;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -44,6 +46,7 @@ use crate::shared::Shared;
 
 struct LogService {
     shared: Arc<Shared>,
+    subscriber_lag: Arc<subscriber_lag::SubscriberLag>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
     report_forwarder: forward::ReportForwarder,
@@ -52,6 +55,7 @@ struct LogService {
 pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
     let service = LogService {
         shared: shared.clone(),
+        subscriber_lag: Arc::default(),
         presence: Arc::default(),
         shards: Arc::default(),
         report_forwarder: Default::default(),
@@ -126,7 +130,7 @@ impl Log for LogService {
                 |mut stub, request| async move { stub.read_status(request).await },
             );
         }
-        let shards = self.shards.clone();
+        let (shards, lag) = (self.shards.clone(), self.subscriber_lag.clone());
         let is_trusted = forward::is_trusted(&request);
         let (mut requests, presence) = (request.into_inner(), self.presence.clone());
         let first_request = requests.message().await?.unwrap_or_default();
@@ -134,6 +138,8 @@ impl Log for LogService {
         spawn_handler(&self.shared, |shared, replies| async move {
             let mut sent_epochs = SentEpochs::new(&observation);
             let mut view = observation.read_first_view(&shared).await?;
+            // The oldest end that the client may not have received yet.
+            let (mut due_lsn, mut due_at) = (view.committed.end_lsn, Instant::now());
             loop {
                 let writer_state = presence.get_writer_state(&view)?;
                 let reply = LogStatusReply {
@@ -149,10 +155,14 @@ impl Log for LogService {
                     retention_ms: shared.cluster.settings.retention.as_millis() as u64,
                 };
                 replies.send(reply, Bytes::new()).await?;
-                if requests.message().await.map_err(decode_status)?.is_none() {
+                let Some(request) = requests.message().await.map_err(decode_status)? else {
                     return Ok(());
-                }
+                };
+                lag.record_position(request.after_lsn, due_lsn, due_at);
                 view = shared.read_verified_view().await?;
+                if !(1..due_lsn).contains(&request.after_lsn) {
+                    (due_lsn, due_at) = (view.committed.end_lsn, Instant::now());
+                }
             }
         })
     }
@@ -167,9 +177,9 @@ impl Log for LogService {
                 |mut stub, request| async move { stub.write(request).await },
             );
         }
-        let presence = self.presence.clone();
+        let (presence, lag) = (self.presence.clone(), self.subscriber_lag.clone());
         spawn_handler(&self.shared, |shared, replies| {
-            write::serve_writer(shared, presence, request, replies)
+            write::serve_writer(shared, presence, lag, request, replies)
         })
     }
 

@@ -19,6 +19,7 @@ use super::forward::is_forwarded;
 use super::history::SentEpochs;
 use super::presence::{StreamGuard, WriterPresence, WriterState};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use super::subscriber_lag::SubscriberLag;
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
@@ -38,6 +39,7 @@ struct Session {
 pub(super) async fn serve_writer(
     shared: Arc<Shared>,
     presence: Arc<WriterPresence>,
+    lag: Arc<SubscriberLag>,
     request: Request<Streaming<LogFragment>>,
     replies: Replies,
 ) -> Result<()> {
@@ -65,7 +67,7 @@ pub(super) async fn serve_writer(
     let guard = presence.add_stream((session.term, session.epoch), is_forwarded, &report_loss);
     tokio::select! {
         outcome = receive_appends(&shared, session, packets, &guard) => outcome,
-        outcome = send_acknowledgements(&shared, session, lineage, views, &guard, &replies) => outcome,
+        outcome = send_acknowledgements(&shared, session, lineage, views, &guard, &lag, &replies) => outcome,
     }
 }
 
@@ -160,6 +162,7 @@ async fn send_acknowledgements(
     mut lineage: Option<LogLineage>,
     mut views: watch::Receiver<View>,
     guard: &StreamGuard<'_>,
+    lag: &SubscriberLag,
     replies: &Replies,
 ) -> Result<()> {
     loop {
@@ -185,6 +188,7 @@ async fn send_acknowledgements(
             unix_seconds: shared.options.wall_clock.get_unix_ms() / 1000,
             archive_start_lsn: get_archive_start_lsn(shared.get_storage()?),
             is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
+            is_subscriber_behind: lag.is_any_behind(),
             lineage: lineage.take(),
         };
         replies.send(acknowledgement, Bytes::new()).await?;

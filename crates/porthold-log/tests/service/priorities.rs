@@ -82,3 +82,29 @@ async fn status_reads_keep_their_connection_on_a_slow_link() {
     let connection_count = count_connections() - earlier_count;
     assert!(connection_count < 3 * READ_COUNT, "opened {connection_count} connections");
 }
+
+#[tokio::test]
+async fn writer_learns_of_a_subscriber_that_is_behind_until_it_catches_up_or_leaves() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let log = cluster.connect("replica-0");
+    let wait_for_flag = async |history: &History, is_behind: bool| {
+        let deadline = create_deadline();
+        while history.writer.is_subscriber_behind() != is_behind {
+            assert!(Instant::now() < deadline, "is_subscriber_behind is not {is_behind}");
+            log.read_status(deadline).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let mut stream = log.subscribe(Lsn(0));
+    stream.try_next().await.unwrap();
+    history.write_commits(10).await;
+    wait_for_flag(&history, true).await;
+    let end_lsn = log.read_status(create_deadline()).await.unwrap().end_lsn;
+    while stream.try_next().await.unwrap().unwrap().end_lsn() < end_lsn {}
+    wait_for_flag(&history, false).await;
+    history.write_commits(10).await;
+    wait_for_flag(&history, true).await;
+    drop(stream);
+    wait_for_flag(&history, false).await;
+}
