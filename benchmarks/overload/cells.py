@@ -27,6 +27,8 @@ class Cell:
     load_factor: float = 1
     # Filler that puts the page service behind, so that misses read the log.
     lag_size: str = ""
+    # Lets the page service apply the filler before the faults.
+    is_lag_healed: bool = False
     # The share of the offered commits that must succeed, whatever the ideal.
     min_commit_share: float = 0
     # If set, no request may fail from this second of the faults on. It replaces the ideals.
@@ -68,7 +70,7 @@ CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
     "primary-link": Cell([limit_link("primary", 4.8)]),
-    "primary-cpu": Cell([limit_cpu("primary", 0.3)], rates=Rates(12_000, 450, 300)),
+    "primary-cpu": Cell([limit_cpu("primary", 0.25)], rates=Rates(10_000, 450, 300)),
     "log-link": Cell([limit_link("log-*", 2)]),
     "log-cpu": Cell([limit_cpu("log-*", 0.05)]),
     "page-link": Cell([limit_link("page-*", 9)]),
@@ -135,14 +137,17 @@ CELLS = {
         f"{role}-long-stalls": Cell([Fault(pattern, stall_seconds=(0.25, 0.3))], grace_seconds=0)
         for role, pattern in LONG_STALL_PATTERNS.items()
     },
-    # A node copies its data over links that have half of their capacity to spare.
+    # A node copies its data over links that have capacity to spare.
     "rebuild-log": Cell(
-        [limit_link("log-*", 14), select_busiest(Fault("followers", is_wiped=True))],
+        [limit_link("log-*", 10), select_busiest(Fault("followers", is_wiped=True))],
         lag_size="64MiB",
         grace_seconds=1,
     ),
     "rebuild-page": Cell(
-        [limit_link("page-*", 70), Fault("page-0", is_wiped=True)], grace_seconds=1
+        [limit_link("page-*", 50), Fault("page-0", is_wiped=True)],
+        lag_size="128MiB",
+        is_lag_healed=True,
+        grace_seconds=1,
     ),
     "mass-restart": Cell(
         [Fault("replica-*", is_wiped=True)],

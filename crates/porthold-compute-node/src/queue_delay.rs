@@ -3,9 +3,10 @@
 
 use std::time::Instant;
 
-/// A request needs a timeout of this many times its delay. A query of four steps waits for about
-/// six rounds, and should end within half of its timeout.
-const TIMEOUT_FACTOR: f32 = 16.0;
+/// New work is refused unless its timeout is this many times its delay. A commit waits for three
+/// rounds, and a query of four steps for five or six, which should take half of the timeout.
+pub(crate) const COMMIT_DELAY_FACTOR: f32 = 6.0;
+pub(crate) const QUERY_DELAY_FACTOR: f32 = 10.0;
 /// The standing wait doubles or halves in this time at the fastest, and never falls below the
 /// minimum. So a stall of 300 ms raises it to 8 ms, and 600 ms of overload to 64 ms.
 const DOUBLING_SECONDS: f32 = 0.1;
@@ -64,7 +65,7 @@ impl RoundTimer {
         if wait > standing {
             standing = wait.min(standing * compute_growth((now - self.started_at).as_secs_f32()));
         }
-        Arrival { time, min_timeout_seconds: TIMEOUT_FACTOR * (wait * standing).sqrt() }
+        Arrival { time, delay_seconds: (wait * standing).sqrt() }
     }
 }
 
@@ -73,8 +74,8 @@ impl RoundTimer {
 pub(crate) struct Arrival {
     /// The start of their timeouts.
     pub(crate) time: Instant,
-    /// New work with a shorter timeout is refused.
-    pub(crate) min_timeout_seconds: f32,
+    /// The expected wait in each round.
+    pub(crate) delay_seconds: f32,
 }
 
 /// The tagged requests that one connection's turns have left in its input buffer.
@@ -110,7 +111,7 @@ impl Backlog {
         let own = self.timer.record_arrival(self.timer.started_at, now);
         Arrival {
             time: arrival.time.min(own.time),
-            min_timeout_seconds: arrival.min_timeout_seconds.max(own.min_timeout_seconds),
+            delay_seconds: arrival.delay_seconds.max(own.delay_seconds),
         }
     }
 }
@@ -140,8 +141,9 @@ mod tests {
             }
             let running_cost = REQUEST_COST.mul_f32(0.95) * std::mem::take(&mut running_count);
             for _ in 0..new_count {
-                running_count +=
-                    u32::from(timer.record_arrival(now, now).min_timeout_seconds <= 1.0);
+                running_count += u32::from(
+                    timer.record_arrival(now, now).delay_seconds * QUERY_DELAY_FACTOR <= 1.0,
+                );
                 now += REQUEST_COST / 20 + running_cost / new_count;
             }
             now = now.max(timer.started_at + running_cost.max(REQUEST_COST));

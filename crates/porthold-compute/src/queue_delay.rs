@@ -24,6 +24,8 @@ pub(crate) struct LogWait {
     /// `None` if the queue is empty.
     oldest_queued_at: Option<Instant>,
     expected_wait: Duration,
+    /// Of recent records, beyond the shortest latency.
+    mean_wait: Duration,
     max_wait: Duration,
 }
 
@@ -35,8 +37,8 @@ impl LogWait {
             let now = Instant::now();
             let budget = ((deadline - now) / 2).min(self.max_wait);
             // A lightly loaded log shows only a lower bound on its rate, so the estimate counts
-            // for nothing until a record has waited for most of the budget.
-            self.expected_wait <= budget || now - queued_at <= budget * 3 / 4
+            // for nothing until the oldest record, or the recent ones, have used most of the budget.
+            self.expected_wait <= budget || now - queued_at + self.mean_wait <= budget * 3 / 4
         })
     }
 }
@@ -83,13 +85,11 @@ impl WaitEstimator {
         let min_latency = self.min_latency.unwrap_or_default();
         let min_timeout = self.min_timeout.map_or(Duration::MAX, |(timeout, _)| timeout);
         let mut bound = (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1);
-        if is_subscriber_behind
-            && divide_by_bytes(self.waited_byte_seconds)
-                > min_latency + bound.mul_f64(CONGESTED_SHARE)
-        {
+        let mean_wait = divide_by_bytes(self.waited_byte_seconds).saturating_sub(min_latency);
+        if is_subscriber_behind && mean_wait > bound.mul_f64(CONGESTED_SHARE) {
             bound = bound.mul_f64(YIELDING_SHARE);
         }
         let expected_wait = divide_by_bytes(queued_bytes as f64 * self.busy_seconds);
-        LogWait { oldest_queued_at, expected_wait, max_wait: min_latency + bound }
+        LogWait { oldest_queued_at, expected_wait, mean_wait, max_wait: min_latency + bound }
     }
 }

@@ -17,6 +17,7 @@ use crate::control::ControlCommand;
 use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
 use crate::metrics::Counter;
 use crate::port::PortState;
+use crate::queue_delay::{COMMIT_DELAY_FACTOR, QUERY_DELAY_FACTOR};
 use crate::read::{ReadProgress, ReadRequest};
 
 /// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
@@ -37,7 +38,7 @@ impl<'a> Session<'a> {
         request.parse(arguments, self.port.compute.config().page_count)?;
         // An `AT` read usually continues a query, whose earlier steps a refusal would waste.
         if !matches!(request.position, Position::At(_)) {
-            self.admit_new_work(request.timeout)?;
+            self.admit_new_work(request.timeout, QUERY_DELAY_FACTOR)?;
         }
         let reply_bytes = request.estimate_reply_bytes();
         if !self.reserve_for_command(reply_bytes, output)? {
@@ -112,7 +113,7 @@ impl<'a> Session<'a> {
         let compute = &self.port.compute;
         let (transaction, timeout) =
             parse_commit(arguments, compute.config().page_count, |timeout| {
-                self.admit_new_work(timeout)
+                self.admit_new_work(timeout, COMMIT_DELAY_FACTOR)
             })?;
         let deadline = self.get_arrival_time() + timeout;
         // A pipeline waits for its earlier commits instead of being refused for their queue.

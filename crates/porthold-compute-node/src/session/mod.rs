@@ -136,7 +136,7 @@ impl<'a> Session<'a> {
             tagged: FuturesUnordered::new(),
             running_class: Class::Other,
             tag: None,
-            arrivals: [Arrival { time: Instant::now(), min_timeout_seconds: 0.0 }; 2],
+            arrivals: [Arrival { time: Instant::now(), delay_seconds: 0.0 }; 2],
             confirmation: None,
             memory: SessionMemory::new(port),
         }
@@ -182,9 +182,9 @@ impl<'a> Session<'a> {
 
     /// Refuses a commit or a query's first step that this worker cannot finish within `timeout`.
     #[inline]
-    fn admit_new_work(&self, timeout: Duration) -> Result<()> {
+    fn admit_new_work(&self, timeout: Duration, delay_factor: f32) -> Result<()> {
         let arrival = &self.arrivals[usize::from(self.tag.is_some())];
-        if timeout.max(MIN_SHED_TIMEOUT).as_secs_f32() < arrival.min_timeout_seconds {
+        if timeout.max(MIN_SHED_TIMEOUT).as_secs_f32() < delay_factor * arrival.delay_seconds {
             self.counters.increment(Counter::ShedCommands);
             return Err(WORKER_OVERLOADED);
         }
