@@ -33,3 +33,7 @@ A second wrong guess: a fixed cap of 500 ms. On a busy machine, commits with a 6
 48 runs, whenever one fsync took half a second, to protect commits with short timeouts that did not exist. The cap is now half of
 the shortest timeout of the last minute, between 0.5 and 5 s. The price: the first payment after a minute of nothing but an
 import can find a queue of 5 s, and is refused until that drains.
+
+## Later
+
+[admission.md](admission.md) says which of these rules were changed or deleted, and why.

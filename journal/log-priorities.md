@@ -71,3 +71,7 @@ Not measured: a mass restart, a paced rebuild of a page node, and a capped disk.
 | `per_page_reads_use_the_leader_only_without_a_follower` | The leader served 200 of 600 reads |
 | `status_reads_keep_their_connection_on_a_slow_link` | 36 connections for 6 reads |
 | `reserves_the_first_worker_for_urgent_connections`, and those of `egress` | They use new interfaces |
+
+## Later
+
+[admission.md](admission.md) says which of these rules were changed or deleted, and why.

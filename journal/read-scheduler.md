@@ -54,3 +54,7 @@ Refusing is too expensive. After a mass restart under a lag built by the payment
 - A cold cache asks for the hot pages first, whose chains of records are the longest.
 
 The leader served only 1,900 a second meanwhile.
+
+## Later
+
+[admission.md](admission.md) says which of these rules were changed or deleted, and why.

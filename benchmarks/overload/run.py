@@ -86,7 +86,7 @@ def format_scenario(cell: Cell, schedule: Schedule) -> str:
     if cell.lag_size:
         text += f'[[fault]]\nat = "{LAG_START}s"\naction = "lag"\nbytes = "{cell.lag_size}"\n'
     if cell.is_lag_healed:
-        text += f'[[fault]]\nat = "{LAG_START}s"\naction = "lag"\nbytes = 0\n'
+        text += f'[[fault]]\nat = "{LAG_START}s"\naction = "lag"\nbytes = "0B"\n'
     return text
 
 

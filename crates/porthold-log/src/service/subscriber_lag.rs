@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A subscriber is behind if it lacks an end that it was told this long ago.
-const MAX_LAG: Duration = Duration::from_millis(150);
+const MAX_LAG: Duration = Duration::from_millis(350);
 /// How long that counts. It spans two periodic status requests on a congested link.
 const REPORT_LIFETIME: Duration = Duration::from_millis(600);
 
