@@ -145,7 +145,7 @@ CELLS = {
     ),
     "rebuild-page": Cell(
         [limit_link("page-*", 50), Fault("page-0", is_wiped=True)],
-        lag_size="128MiB",
+        lag_size="64MiB",
         is_lag_healed=True,
         grace_seconds=1,
     ),

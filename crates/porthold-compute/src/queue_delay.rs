@@ -15,8 +15,8 @@ const TIMEOUT_MEMORY: Duration = Duration::from_secs(60);
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// While a subscriber lags, a mean wait of this share of the bound shows that the log is the cause.
 const CONGESTED_SHARE: f64 = 1.0 / 6.0;
-/// The bound then shrinks to this share, so that the queues of the log's own links and CPUs drain.
-const YIELDING_SHARE: f64 = 1.0 / 16.0;
+/// The bound is then this share of the mean wait, so the commit rate falls until that is over.
+const YIELDING_SHARE: f64 = 0.6;
 
 /// The wait for the log, as of the last evaluation of commits.
 #[derive(Clone, Copy, Default)]
@@ -38,7 +38,8 @@ impl LogWait {
             let budget = ((deadline - now) / 2).min(self.max_wait);
             // A lightly loaded log shows only a lower bound on its rate, so the estimate counts
             // for nothing until the oldest record, or the recent ones, have used most of the budget.
-            self.expected_wait <= budget || now - queued_at + self.mean_wait <= budget * 3 / 4
+            let grace = (budget * 3 / 4).saturating_sub(self.mean_wait).max(budget / 4);
+            self.expected_wait <= budget || now - queued_at <= grace
         })
     }
 }
@@ -87,7 +88,7 @@ impl WaitEstimator {
         let mut bound = (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1);
         let mean_wait = divide_by_bytes(self.waited_byte_seconds).saturating_sub(min_latency);
         if is_subscriber_behind && mean_wait > bound.mul_f64(CONGESTED_SHARE) {
-            bound = bound.mul_f64(YIELDING_SHARE);
+            bound = mean_wait.mul_f64(YIELDING_SHARE);
         }
         let expected_wait = divide_by_bytes(queued_bytes as f64 * self.busy_seconds);
         LogWait { oldest_queued_at, expected_wait, mean_wait, max_wait: min_latency + bound }

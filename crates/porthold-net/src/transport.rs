@@ -22,6 +22,8 @@ use crate::server::{NODE_CALL_HEADER, ServerPort};
 use crate::{Credentials, DescriptorBudget, Workers};
 
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
+/// It allows about 200 MB/s at a round trip of 2 ms, and queues for 4 ms at 1 Gbit/s.
+const BACKGROUND_WINDOW_BYTES: u32 = 512 << 10;
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A connection that has received nothing for this long sends an HTTP/2 ping.
@@ -53,13 +55,15 @@ impl Interceptor for Authorization {
 
 /// The priority that a client asks for on a gRPC connection.
 ///
-/// Unless it is `Standard`, the client sends the discriminant before the HTTP/2 preface.
+/// If it is `Urgent`, the client sends the discriminant before the HTTP/2 preface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
     /// Appends and Raft, which the reserved worker serves if the node has one.
     Urgent = 1,
     /// Subscriptions, page sets and every other call.
     Standard = 2,
+    /// Rebuilds, whose small window keeps them from filling the queue of a link.
+    Background = 3,
 }
 
 /// Opens and accepts every gRPC connection of one process. Clones share their state.
@@ -149,7 +153,7 @@ impl Transport {
             let (transport, address) = (transport.clone(), address.clone());
             async move {
                 let mut stream = transport.connect_peer(&address, CONNECT_TIMEOUT).await?;
-                if class != TrafficClass::Standard {
+                if class == TrafficClass::Urgent {
                     stream.write_u8(class as u8).await?;
                 }
                 io::Result::Ok(TokioIo::new(stream))
@@ -160,7 +164,10 @@ impl Transport {
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .keep_alive_while_idle(true)
             .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(4 * WINDOW_BYTES)
+            .initial_connection_window_size(match class {
+                TrafficClass::Background => BACKGROUND_WINDOW_BYTES,
+                _ => 4 * WINDOW_BYTES,
+            })
             .max_frame_size(MAX_FRAME_BYTES)
             .connect_with_connector_lazy(connector);
         let header = self.credentials.get_token().map(|token| {

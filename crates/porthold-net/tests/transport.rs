@@ -97,7 +97,7 @@ async fn reserves_the_first_worker_for_urgent_connections() {
     let workers = Workers::start("test", 3, &[]).unwrap();
     let (address, _) =
         start_server(Transport::default().with_workers(workers).with_urgent_priority()).await;
-    for class in [TrafficClass::Standard, TrafficClass::Urgent] {
+    for class in [TrafficClass::Standard, TrafficClass::Urgent, TrafficClass::Background] {
         for _ in 0..4 {
             let channel = Transport::default().connect_as(class, &address).unwrap();
             call_until_success(&channel).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use porthold_core::{Error, Lsn, Result};
-use porthold_net::Transport;
+use porthold_net::{TrafficClass, Transport};
 use porthold_protocol::wire::run_transfer_client::RunTransferClient;
 use porthold_protocol::wire::run_transfer_server::RunTransfer;
 use porthold_protocol::wire::{CopyRunsRequest, RunChunk, decode_status, encode_status};
@@ -64,7 +64,8 @@ pub(crate) async fn copy_runs(
     min_durable_lsn: Lsn,
 ) -> Result<()> {
     let describe_silence = |_| Error::Unavailable(format!("{address} is silent"));
-    let mut client = RunTransferClient::new(transport.connect(address)?);
+    let mut client =
+        RunTransferClient::new(transport.connect_as(TrafficClass::Background, address)?);
     let request = CopyRunsRequest { min_durable_lsn: min_durable_lsn.0 };
     let response = tokio::time::timeout(CHUNK_TIMEOUT, client.copy_runs(request)).await;
     let mut chunks = response.map_err(describe_silence)?.map_err(decode_status)?.into_inner();

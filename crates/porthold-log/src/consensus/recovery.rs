@@ -20,6 +20,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
 use porthold_net::Channel;
+use porthold_net::TrafficClass;
 use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_summary::TermEnd;
@@ -113,8 +114,10 @@ async fn try_recover(
     let reports = shared.list_reports();
     let own = summarize_log(shared)?;
     let answers = try_join_all(shared.peers.values().map(|peer| async {
-        let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?)
-            .max_decoding_message_size(MAX_SUMMARY_BYTES);
+        let mut stub = LogPeerClient::new(
+            shared.transport.connect_as(TrafficClass::Background, &peer.address)?,
+        )
+        .max_decoding_message_size(MAX_SUMMARY_BYTES);
         let summary = call(stub.get_summary(create_request(shared))).await;
         let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
         Ok::<_, Error>((stub, summary.map_err(describe)?))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_net::require_write_access;
+use porthold_net::{TrafficClass, require_write_access};
 use porthold_protocol::log_codec::{PacketReader, check_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_peer_server::LogPeer;
@@ -134,7 +134,8 @@ async fn complete_snapshot(
     else {
         return Ok(None);
     };
-    let mut stub = LogPeerClient::new(shared.transport.connect(&peer.address)?);
+    let mut stub =
+        LogPeerClient::new(shared.transport.connect_as(TrafficClass::Background, &peer.address)?);
     let snapshot = fetch_snapshot(shared, &mut stub).await?;
     *offered = snapshot.checkpoint.clone().unwrap_or_default();
     if offered.term > message.term {
