@@ -235,6 +235,7 @@ impl<'a> Connection<'a> {
             self.waker.wake_by_ref();
         }
         self.was_idle = is_drained && !self.may_have_request && !can_receive;
+        self.session.is_deep_pipeline &= !self.was_idle;
         Ok(true)
     }
 

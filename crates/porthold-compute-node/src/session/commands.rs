@@ -116,8 +116,11 @@ impl<'a> Session<'a> {
                 self.admit_new_work(timeout, COMMIT_DELAY_FACTOR)
             })?;
         let deadline = self.get_arrival_time() + timeout;
-        // A pipeline waits for its earlier commits instead of being refused for their queue.
-        if !(self.can_reply() || compute.try_admit_next(&mut self.state.commit_order, deadline)) {
+        // A bulk load waits for its earlier commits instead of being refused for their queue. For
+        // other clients the wait would only turn a refusal into a late reply.
+        if self.is_deep_pipeline
+            && !(self.can_reply() || compute.try_admit_next(&mut self.state.commit_order, deadline))
+        {
             return Ok(Admission::Deferred);
         }
         self.counters.increment(Counter::Commits);

@@ -122,6 +122,8 @@ pub(crate) struct Session<'a> {
     tag: Option<u64>,
     /// Of this turn's untagged requests, and of its tagged ones.
     arrivals: [Arrival; 2],
+    /// Whether commits have waited at the limit of running ones since the input was last drained.
+    pub(crate) is_deep_pipeline: bool,
     confirmation: Option<Confirmation>,
     pub(crate) memory: SessionMemory<'a>,
 }
@@ -137,6 +139,7 @@ impl<'a> Session<'a> {
             running_class: Class::Other,
             tag: None,
             arrivals: [Arrival { time: Instant::now(), delay_seconds: 0.0 }; 2],
+            is_deep_pipeline: false,
             confirmation: None,
             memory: SessionMemory::new(port),
         }
@@ -217,6 +220,7 @@ impl<'a> Session<'a> {
         };
         let running_class = if tag.is_some() { Class::Tagged } else { class };
         if !self.is_idle() && !self.try_overlap(running_class) {
+            self.is_deep_pipeline |= [running_class, self.running_class] == [Class::Commit; 2];
             return Admission::Deferred;
         }
         (self.running_class, self.tag) = (running_class, tag);

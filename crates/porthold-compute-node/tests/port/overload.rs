@@ -95,20 +95,28 @@ async fn pipeline_of_commits_waits_for_a_log_that_cannot_feed_its_subscribers() 
     server.log.set_subscriber_behind(true);
     let appends = &server.log.gates().append.requests;
     appends.hold_all();
-    // The first round raises the mean wait, so the second one exceeds the smaller bound.
-    for round in 0..2 {
-        client
-            .send(&format!("TXN.COMMIT a{round} TIMEOUT 60000 WRITE 1 0 {}", "a".repeat(8000)))
-            .await;
-        let append = appends.wait_for_held().await;
-        tokio::time::sleep(Duration::from_millis(1500)).await;
-        client.send(&format!("TXN.COMMIT b{round} TIMEOUT 60000 WRITE 1 0 b")).await;
-        if round == 1 {
-            let reply = server.connect().await.call("TXN.COMMIT c TIMEOUT 60000 WRITE 1 0 c").await;
-            assert_eq!(reply, Value::Error("OVERLOADED retry_after_ms=20".into()));
+    let release_slowly = async {
+        let mut other_client = server.connect().await;
+        for index in 0.. {
+            let append = appends.wait_for_held().await;
+            if server.get_metric("port_overloaded_errors_total") < 2 {
+                other_client
+                    .send(&format!("TAG 1 TXN.COMMIT b{index} TIMEOUT 60000 WRITE 2 0 b"))
+                    .await;
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+            append.release();
         }
-        append.release();
-        appends.wait_for_held().await.release();
-        assert!(client.receive().await.into_integer() < client.receive().await.into_integer());
+    };
+    let commit_all = async {
+        let lines =
+            (0..8000).map(|index| format!("TXN.COMMIT a{index} TIMEOUT 60000 WRITE 1 0 a\n"));
+        client.send(&String::from_iter(lines)).await;
+        client.receive_many(8000).await.into_iter().map(Value::into_integer).is_sorted()
+    };
+    tokio::select! {
+        () = release_slowly => unreachable!(),
+        is_sorted = commit_all => assert!(is_sorted),
     }
+    assert!(server.get_metric("port_overloaded_errors_total") > 0, "the other client is refused");
 }
