@@ -19,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::call::{describe_no_reply, put_tag};
 use super::handshake::Handshake;
+use super::rotation::{MAX_CONNECTIONS, Rotation};
 use super::socket::{RETAINED_BYTES, Socket};
 use super::state::{Caller, Response, Shared, State};
 
@@ -28,7 +29,6 @@ pub(super) const TARGET_BATCH_REQUESTS: usize = 32;
 const BUSY_TICK_REQUESTS: usize = 1000;
 /// With this many unanswered requests, a link that is not busy also uses all of a node's workers.
 const MIN_PARALLEL_REQUESTS: usize = 16;
-const MAX_CONNECTIONS: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the node's own `TIMEOUT` arrive, which names the cause and proves that a commit did not run.
 const REPLY_GRACE: Duration = Duration::from_millis(50);
@@ -87,8 +87,7 @@ struct Link<'a> {
     index: usize,
     window: Arc<Semaphore>,
     sockets: Vec<Socket>,
-    /// The socket that took the last batch.
-    socket_index: usize,
+    rotation: Rotation,
     /// One for each of the node's workers. A link with little load opens only one.
     max_socket_count: usize,
     opening_streams: Option<BoxFuture<'a, Vec<Stream>>>,
@@ -125,7 +124,7 @@ impl<'a> Link<'a> {
             index,
             window,
             sockets: vec![Socket::new(handshake.connection.into_stream())],
-            socket_index: 0,
+            rotation: Rotation::default(),
             max_socket_count: handshake.worker_count.min(MAX_CONNECTIONS),
             opening_streams: None,
             batch_sent_at: now,
@@ -168,9 +167,10 @@ impl<'a> Link<'a> {
         }
         self.send_batch(context, now)?;
         let (mut result, mut has_input) = (Ok(()), false);
-        for socket in &mut self.sockets {
+        for (index, socket) in self.sockets.iter_mut().enumerate() {
             let poll = socket.poll_input(context, &mut self.spans, &mut self.responses);
             if let Poll::Ready(socket_result) = poll {
+                self.rotation.record_input(index, now);
                 (result, has_input) = (result.and(socket_result), true);
             }
         }
@@ -180,14 +180,6 @@ impl<'a> Link<'a> {
             context.waker().wake_by_ref();
         }
         result
-    }
-
-    /// Returns the buffer of the next socket that has written all its output, and selects that socket.
-    fn select_output(&mut self) -> Option<&mut Vec<u8>> {
-        let count = self.sockets.len();
-        let mut indexes = (self.socket_index + 1..count).chain(0..=self.socket_index);
-        self.socket_index = indexes.find(|&it| self.sockets[it].get_free_output().is_some())?;
-        self.sockets[self.socket_index].get_free_output()
     }
 
     /// Writes the node's batch. A busy link holds a small one for `max_batch_delay` after the last,
@@ -212,7 +204,12 @@ impl<'a> Link<'a> {
         {
             return Ok(());
         }
-        let Some(output) = self.select_output() else { return Ok(()) };
+        let (count, sockets) = (self.sockets.len(), &mut self.sockets);
+        let is_writable = |index: usize| sockets[index].get_free_output().is_some();
+        let index = self.rotation.select_connection(count, now, is_writable);
+        let Some(output) = index.and_then(|index| sockets[index].get_free_output()) else {
+            return Ok(());
+        };
         std::mem::swap(output, &mut node.batch);
         node.sent_request_count += node.batch_request_count as u64;
         node.sent_batch_count += 1;
@@ -220,7 +217,7 @@ impl<'a> Link<'a> {
         statistics.batch_count += 1;
         drop(guard);
         self.batch_sent_at = now;
-        let _ = self.sockets[self.socket_index].poll_output(context)?;
+        let _ = self.sockets[self.rotation.index].poll_output(context)?;
         Ok(())
     }
 
@@ -305,7 +302,7 @@ impl<'a> Link<'a> {
         let mut ping = Vec::new();
         put_tag(&mut ping, PING_TAG, 1);
         ping.put_bulk(b"PING");
-        self.sockets[self.socket_index].append_output(&ping);
+        self.sockets[self.rotation.index].append_output(&ping);
         (self.ping_sent_at, self.is_ping_unanswered) = (now, true);
     }
 }

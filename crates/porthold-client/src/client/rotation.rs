@@ -1,0 +1,76 @@
+//! Chooses which of a node's connections takes the next batch. See `journal/tagged-requests.md`.
+//!
+//! Each is served by one worker, and the workers differ in spare time. A connection keeps its turn
+//! while it answers sooner than the average, so a busier worker gets fewer batches.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+pub(super) const MAX_CONNECTIONS: usize = 16;
+/// A batch of misses has no prompt reply, and must not dominate the average.
+const MAX_SAMPLE: Duration = Duration::from_millis(2);
+const AVERAGED_SAMPLES: u32 = 32;
+
+#[derive(Default)]
+pub(super) struct Rotation {
+    /// The connection that took the last batch.
+    pub index: usize,
+    /// Its last delay in this turn, from a write to the next input.
+    last_delay: Duration,
+    mean_delay: Duration,
+    /// Each connection's oldest write that no input has followed.
+    written_at: [Option<Instant>; MAX_CONNECTIONS],
+}
+
+impl Rotation {
+    /// Returns which of `count` connections is written at `now`, unless none `is_writable`.
+    pub fn select_connection(
+        &mut self,
+        count: usize,
+        now: Instant,
+        mut is_writable: impl FnMut(usize) -> bool,
+    ) -> Option<usize> {
+        let wait = self.written_at[self.index].map_or(Duration::ZERO, |time| now - time);
+        let is_slow = wait.max(self.last_delay) > self.mean_delay;
+        let first = self.index + usize::from(is_slow);
+        let index = (first..count).chain(0..first).find(|&index| is_writable(index))?;
+        if std::mem::replace(&mut self.index, index) != index {
+            self.last_delay = Duration::ZERO;
+        }
+        self.written_at[index].get_or_insert(now);
+        Some(index)
+    }
+
+    /// Records input that connection `index` had by `now`.
+    pub fn record_input(&mut self, index: usize, now: Instant) {
+        let Some(written_at) = self.written_at[index].take_if(|time| *time < now) else { return };
+        let delay = (now - written_at).min(MAX_SAMPLE);
+        self.mean_delay = (self.mean_delay * (AVERAGED_SAMPLES - 1) + delay) / AVERAGED_SAMPLES;
+        if index == self.index {
+            self.last_delay = delay;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gives_a_slow_connection_fewer_batches_and_a_blocked_one_none() {
+        let (mut rotation, mut now) = (Rotation::default(), Instant::now());
+        let mut batch_counts = [0; 4];
+        for batch_number in 0..10_000 {
+            let previous_index = rotation.index;
+            let index = rotation.select_connection(4, now, |index| index != 3).unwrap();
+            assert!(batch_number == 0 || (previous_index, index) != (0, 0), "batch {batch_number}");
+            batch_counts[index] += 1;
+            now += Duration::from_micros([300, 100, 100][index] + batch_number * 37 % 200);
+            rotation.record_input(index, now);
+        }
+        let [slow, first, second, blocked] = batch_counts;
+        assert!(slow > 0 && slow < first.min(second) && blocked == 0, "{batch_counts:?}");
+        assert_eq!(rotation.select_connection(4, now, |_| false), None);
+    }
+}
