@@ -18,7 +18,7 @@ use crate::model::Miss;
 pub const TICK: Duration = Duration::from_millis(1);
 pub const TICKS_PER_SECOND: usize = 1000;
 /// The share of a query's 1 s that a replica gives to the log.
-const READ_TIMEOUT: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The results of the requests that were scheduled in one period.
 #[derive(Clone, Default)]
@@ -67,6 +67,8 @@ async fn run_ticks<F: Future<Output = porthold_core::Result<bool>> + 'static>(
                 let outcome = request.await;
                 let results = &mut seconds.borrow_mut()[index / TICKS_PER_SECOND];
                 match outcome {
+                    // The request's own deadline excludes the time by which this thread was late.
+                    Ok(true) if due.elapsed() > TIMEOUT => results.failed_count += 1,
                     Ok(true) => results.latencies.push(due.elapsed()),
                     Ok(false) => results.wrong_count += 1,
                     Err(error) => {
@@ -121,7 +123,7 @@ pub async fn run_reads(
     }
     let send_miss = |&miss: &Miss| {
         let log = clients.get(miss.replica_index.checked_sub(replica_indexes.start)?)?.clone();
-        let request = create_request(miss.page, miss.through_lsn, Instant::now() + READ_TIMEOUT);
+        let request = create_request(miss.page, miss.through_lsn, Instant::now() + TIMEOUT);
         Some(async move { Ok(miss.is_answered_by(&log.read_page_changes(request).await?)) })
     };
     run_ticks(start, ticks.map(|misses| misses.iter().filter_map(send_miss))).await
