@@ -67,7 +67,8 @@ impl FragmentPolicy {
         );
         let miss_count =
             1 + if *slot >> COUNT_BITS == tag { *slot % CONGESTED_HOT_MISS_COUNT } else { 0 };
-        *slot = tag << COUNT_BITS | miss_count.min(CONGESTED_HOT_MISS_COUNT - 1);
+        // The count wraps, so that a whole fetch that fails is not repeated by each later miss.
+        *slot = tag << COUNT_BITS | (miss_count % CONGESTED_HOT_MISS_COUNT);
         miss_count
     }
 }

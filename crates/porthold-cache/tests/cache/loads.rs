@@ -361,10 +361,14 @@ async fn commit_fetches_only_hot_pages_whole_while_fetches_queue() {
     let (fixture, service) = &create_fixture_with(create_config(64), true);
     let is_fetched_whole = |page| {
         assert_eq!(read_bytes(fixture, [page], 0, Priority::Commit).now_or_never(), None);
-        service.take_started::<1>()[0].range.is_none()
+        let [fetch] = service.take_started();
+        fetch.deliver_result(Err(Error::Unavailable("the link is congested".into())));
+        fetch.range.is_none()
     };
     assert!(is_fetched_whole(4));
     *service.expected_wait.lock() = Duration::from_millis(1);
+    assert_eq!((1..100).find(|_| is_fetched_whole(8)), Some(32));
+    // That fetch failed, and the next one costs as many fragments again.
     assert_eq!((1..100).find(|_| is_fetched_whole(8)), Some(32));
 }
 
