@@ -1,6 +1,6 @@
 //! Folded changes to pages: the primary's overlay, and the working set of one commit.
 
-use porthold_core::{PageId, PageRange, Patch, PatchView};
+use porthold_core::{PAGE_SIZE, PageId, PageRange, Patch, PatchView};
 use rangemap::RangeMap;
 use rustc_hash::FxHashMap;
 
@@ -8,10 +8,16 @@ use rustc_hash::FxHashMap;
 const MAX_SPARE_ENTRIES: usize = 4096;
 /// The capacity that [`ChangeSet::clear`] keeps: that of a hash table with 32 buckets.
 const CLEARED_CAPACITY: usize = 28;
+/// An overlay's patch of this length is split into regions. A hot page's entry is never retired, so
+/// it grows to hundreds of runs, which every read and write would scan.
+const MAX_UNSPLIT_BYTES: usize = 512;
+const REGION_BYTES: usize = 256;
 
 /// Every change to one page since its entry was created.
 pub(crate) struct PageEntry {
-    pub patch: Patch,
+    patch: Patch,
+    /// Empty, or the runs of each `REGION_BYTES` of the page, in which case `patch` has none.
+    regions: Box<[Patch]>,
     /// The version of the last change, or 0.
     pub version: u64,
     /// The number of reads of the page by commits that are not sequenced yet.
@@ -19,12 +25,52 @@ pub(crate) struct PageEntry {
 }
 
 impl PageEntry {
+    /// Applies the changes to `slice`, which holds the page's bytes from `offset`.
+    pub fn apply_to_slice(&self, offset: usize, slice: &mut [u8]) {
+        self.patch.view().apply_to_slice(offset, slice);
+        let end_index = (offset + slice.len()).div_ceil(REGION_BYTES);
+        for region in self.regions.iter().take(end_index).skip(offset / REGION_BYTES) {
+            region.view().apply_to_slice(offset, slice);
+        }
+    }
+
+    fn fold_patch(&mut self, newer: PatchView<'_>) {
+        if newer.is_zeroing() {
+            self.zero_page();
+        }
+        if self.patch.view().as_bytes().len() >= MAX_UNSPLIT_BYTES {
+            self.regions = vec![Patch::default(); PAGE_SIZE / REGION_BYTES].into();
+            let older = std::mem::take(&mut self.patch);
+            if older.view().is_zeroing() {
+                self.patch.zero_page();
+            }
+            self.write_regions(older.view());
+        }
+        if self.regions.is_empty() { self.patch.fold(newer) } else { self.write_regions(newer) }
+    }
+
+    fn write_regions(&mut self, patch: PatchView<'_>) {
+        for (mut offset, mut run) in patch.runs() {
+            while !run.is_empty() {
+                let (part, rest) =
+                    run.split_at(run.len().min(REGION_BYTES - offset % REGION_BYTES));
+                self.regions[offset / REGION_BYTES].write(offset, part);
+                (offset, run) = (offset + part.len(), rest);
+            }
+        }
+    }
+
+    fn zero_page(&mut self) {
+        self.patch.zero_page();
+        self.regions = Box::default();
+    }
+
     fn apply_discards(&mut self, page: PageId, discards: &RangeMap<u64, u64>) {
         if !discards.is_empty()
             && let Some(&version) = discards.get(&page.0)
             && version > self.version
         {
-            self.patch.zero_page();
+            self.zero_page();
             self.version = version;
         }
     }
@@ -51,6 +97,7 @@ impl ChangeSet {
     pub fn get_entry(&mut self, page: PageId) -> &mut PageEntry {
         let entry = self.entries.entry(page).or_insert_with(|| PageEntry {
             patch: self.spare_patches.pop().unwrap_or_default(),
+            regions: Box::default(),
             version: 0,
             reader_count: 0,
         });
@@ -58,15 +105,18 @@ impl ChangeSet {
         entry
     }
 
+    /// Adds a write to a working set, which takes no [`Self::add_patch`].
     pub fn add_write(&mut self, page: PageId, offset: usize, bytes: &[u8], version: u64) {
         let entry = self.get_entry(page);
+        assert!(entry.regions.is_empty(), "page={page} is an overlay's");
         entry.patch.write(offset, bytes);
         entry.version = version;
     }
 
+    /// Adds a commit's patch to an overlay.
     pub fn add_patch(&mut self, page: PageId, patch: PatchView<'_>, version: u64) {
         let entry = self.get_entry(page);
-        entry.patch.fold(patch);
+        entry.fold_patch(patch);
         entry.version = version;
     }
 
@@ -89,7 +139,7 @@ impl ChangeSet {
             .collect()
     }
 
-    /// Returns the patches that write bytes. Call [`Self::resolve_discards`] first.
+    /// Returns a working set's patches that write bytes. Call [`Self::resolve_discards`] first.
     pub fn list_patches(&self) -> impl Iterator<Item = (PageId, PatchView<'_>)> {
         let patches = self.entries.iter().map(|(&page, entry)| (page, entry.patch.view()));
         patches.filter(|(_, patch)| patch.runs().next().is_some())
@@ -157,5 +207,46 @@ fn recycle_patch(spare_patches: &mut Vec<Patch>, mut patch: Patch) {
     if spare_patches.len() < MAX_SPARE_ENTRIES {
         patch.clear();
         spare_patches.push(patch);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_hot_page_reads_as_its_image_across_splits_and_discards() {
+        let (page, base) = (PageId(3), [0xAB; PAGE_SIZE]);
+        let (mut overlay, mut expected) = (ChangeSet::default(), base);
+        let mut random = StdRng::seed_from_u64(1);
+        let mut choose_range = |max_length: usize| {
+            let start = random.random_range(0..PAGE_SIZE);
+            start..PAGE_SIZE.min(start + random.random_range(0..max_length))
+        };
+        let mut split_count = 0;
+        for version in 1..3000 {
+            let mut patch = Patch::default();
+            match version % 400 {
+                0 => patch.zero_page(),
+                200 => overlay.add_discard(PageRange { first: page, count: 1 }, version),
+                _ => {}
+            }
+            if version % 200 == 0 {
+                expected.fill(0);
+            }
+            let written = choose_range(if version % 50 == 0 { 1000 } else { 24 });
+            expected[written.clone()].fill(version as u8);
+            patch.write(written.start, &expected[written]);
+            overlay.add_patch(page, patch.view(), version);
+            for range in [choose_range(600), 0..PAGE_SIZE] {
+                let mut actual = base[range.clone()].to_vec();
+                overlay.get_entry(page).apply_to_slice(range.start, &mut actual);
+                assert!(actual == expected[range.clone()], "version={version} range={range:?}");
+            }
+            split_count += usize::from(!overlay.get_entry(page).regions.is_empty());
+        }
+        assert!(split_count > 1000, "split_count={split_count}");
     }
 }

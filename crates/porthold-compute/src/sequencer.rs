@@ -314,11 +314,11 @@ impl Sequencer {
                 if last_span.replace(span) != Some(span) {
                     current = base_bytes.split_off_mut(..length).expect("the slice was read");
                     let pending = self.overlay.get_entry(page);
-                    pending.patch.view().apply_to_slice(offset, current);
+                    pending.apply_to_slice(offset, current);
                     let base_lsn = *base_lsns.next().expect("the slice was read");
                     page_lsn = base_lsn.max(Lsn(pending.version));
                 }
-                self.working_set.get_entry(page).patch.view().apply_to_slice(offset, current);
+                self.working_set.get_entry(page).apply_to_slice(offset, current);
             }
             let get_number =
                 || i64::from_le_bytes((*current).try_into().expect("8 bytes were read"));
