@@ -57,6 +57,7 @@ pub(crate) async fn accept_clients(
         };
         let id = socket.permit.get_id();
         let (state, sender) = (port.loops.iter().zip(&senders))
+            .skip(port.find_first_accepting_loop())
             .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
             .expect("a port has a loop");
         state.connection_count.fetch_add(1, Ordering::Relaxed);

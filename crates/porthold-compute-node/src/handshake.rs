@@ -234,7 +234,7 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
             ("porthold_version", &VERSION),
             ("node", &config.identity.name),
             ("process_id", &std::process::id()),
-            ("workers", &port.loops.len()),
+            ("workers", &(port.loops.len() - port.find_first_accepting_loop())),
             ("page_size", &PAGE_SIZE),
             ("page_count", &config.page_count),
         ],

@@ -22,6 +22,8 @@ use crate::metrics::Counters;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
+/// With this many workers, a primary gives no new connection to the first.
+const MIN_WORKERS_FOR_DEDICATED_SEQUENCER: usize = 4;
 
 /// The part of an event loop that other threads see.
 #[derive(Debug, Default)]
@@ -51,6 +53,15 @@ pub(crate) struct PortState {
 impl PortState {
     pub(crate) fn check_health(&self) -> Health {
         self.health.check_health(&self.compute)
+    }
+
+    /// Returns the index of the first loop that takes new connections. A primary's first worker
+    /// runs the sequencer, and a connection that falls behind there is never idle enough to move.
+    pub(crate) fn find_first_accepting_loop(&self) -> usize {
+        usize::from(
+            self.loops.len() >= MIN_WORKERS_FOR_DEDICATED_SEQUENCER
+                && self.compute.get_status().is_primary,
+        )
     }
 
     pub(crate) fn count_connections(&self) -> usize {

@@ -33,3 +33,36 @@ async fn moved_connections_keep_their_identity_and_state() {
     }
     assert_eq!(server.get_metric("port_connections"), 8);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_primary_gives_no_new_connection_to_the_worker_of_its_sequencer() {
+    let server = Server::start_primary().await;
+    let mut clients = Vec::new();
+    for _ in 0..4 {
+        let mut client = server.connect().await;
+        assert!(client.call("INFO server").await.into_text().contains("\r\nworkers:3\r\n"));
+        clients.push(client);
+    }
+    let (_resume, resumed) = std::sync::mpsc::channel::<()>();
+    let (report_blocked, blocked) = tokio::sync::oneshot::channel();
+    server.workers.list_runtimes()[0].spawn(async move {
+        report_blocked.send(()).unwrap();
+        resumed.recv().ok();
+    });
+    blocked.await.unwrap();
+    let call_all = async {
+        for client in &mut clients {
+            client.call("CLIENT ID").await.into_integer();
+        }
+    };
+    // On a loaded machine, a preempted worker looks busy, and may move a connection to the first.
+    let wait_until_moved = async {
+        while server.get_metric("port_transferred_connections_total") == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        outcome = tokio::time::timeout(TEST_TIMEOUT, call_all) => outcome.unwrap(),
+        () = wait_until_moved => {}
+    }
+}
