@@ -11,7 +11,7 @@ use porthold_cache::CacheWriter;
 use porthold_core::{Error, LogWriter, Result};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
-use tokio::task::coop::consume_budget;
+use tokio::task::yield_now;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::append_queue::Batch;
@@ -168,7 +168,8 @@ async fn write_log(
                 is_log_stalled = false;
             }
             () = shared.driver_wakeup.notified() => {}
-            () = consume_budget(), if has_commits => {}
+            // The log writer and the client port share this thread, and commits may never pause.
+            () = yield_now(), if has_commits => {}
             () = sleep(IDLE_WAKEUP_DELAY), if defers_commits => is_log_stalled = true,
         }
     }
