@@ -72,6 +72,8 @@ With a task and a timer for each query, a saturated thread's profile was mostly 
 and tasks are reused. Below saturation that gained nothing (27.8 and 27.9 us a query, one run each), since half of the time is in system calls.
 The longer sleep in the table above gained 15%, and applies only above 60,000 commands/s a thread.
 
+At low rates little is batched: `dependent-misses` kept its one thread 79% busy with 50,000 commands/s. So the first three threads are sized as for `resp`.
+
 One run of 63 s at 200,000 queries/s (180,000 of them `hot`) beside 30,000 commits/s, on 8 load threads with 4,096 sessions:
 
 | Load threads | Requests a write to the replica | Peak memory of `bench` | History | Check of 12.6 million queries |

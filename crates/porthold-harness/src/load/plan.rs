@@ -21,6 +21,7 @@ use crate::trace::Trace;
 const COMMANDS_PER_THREAD: u64 = 24_000;
 /// The same through the client library. See `journal/client-library.md`.
 const CLIENT_COMMANDS_PER_THREAD: u64 = 85_000;
+const MAX_UNBATCHED_THREADS: u64 = 3;
 const MIN_SLEEP_US: u64 = 50;
 /// A thread above this many commands a second sleeps longer, which saves 15% of its CPU time.
 const BUSY_COMMANDS_PER_THREAD: u64 = 60_000;
@@ -165,10 +166,12 @@ impl LoadPlan {
         let max_threads = (std::thread::available_parallelism()?.get() / 2)
             .min(session_count / share.count)
             .min(connection_count / if is_split_by_replica { 1 } else { share.count });
-        let thread_count = workload.load_threads.map_or(
-            (peak_rate.div_ceil(commands_per_thread) as usize).min(max_threads).max(1),
-            usize::from,
-        );
+        // At low rates the client library batches little, so its first threads send no more.
+        let min_threads = peak_rate.div_ceil(COMMANDS_PER_THREAD).min(MAX_UNBATCHED_THREADS);
+        let required_threads = peak_rate.div_ceil(commands_per_thread).max(min_threads);
+        let thread_count = workload
+            .load_threads
+            .map_or((required_threads as usize).min(max_threads).max(1), usize::from);
         let thread_count = if cpus.is_empty() { thread_count } else { cpus.len() };
         let thread_count = thread_count.max(table_count);
         // With `primary_connections`, only the shares and threads that get one send commits.
