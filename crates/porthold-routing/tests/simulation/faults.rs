@@ -180,3 +180,13 @@ fn requests_that_wait_for_an_lsn_delay_no_other_and_move_to_the_server_that_catc
     assert_eq!(history.counters[0].timeouts, 0);
     assert_within!(history.measure_goodput(Demand, 0.8..1.0) / 20_000.0, 0.98..);
 }
+
+#[test]
+fn server_that_is_slightly_behind_gets_only_the_requests_that_it_can_answer() {
+    let load = Load { need_age_seconds: [0.02, 100.0], ..Load::new(Demand, 10_000.0) };
+    let history = simulate(&[load], 2, 2.0, |server, _| Conditions {
+        lag_seconds: 0.05 * server as f64,
+        ..HEALTHY
+    });
+    assert_within!(history.measure_latency(1.0, |_| true), ..0.006);
+}

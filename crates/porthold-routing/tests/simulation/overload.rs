@@ -115,10 +115,13 @@ fn cancelled_requests_keep_their_slots() {
 
 #[test]
 fn fleet_that_starts_into_overload_leaves_the_link_to_commits() {
-    let history =
-        simulate(&create_fleet(1000.0, 40, 40_000.0), 2, 10.0, |_, _| limit_links(4000.0));
-    assert_within!(history.measure_goodput(Commit, 2.0..10.0) / 1000.0, 0.95..);
-    assert_within!(history.measure_goodput(Demand, 2.0..10.0) / 3000.0, 0.9..);
+    for replica_count in [32, 40, 48, 56] {
+        let history = simulate(&create_fleet(1000.0, replica_count, 40_000.0), 2, 10.0, |_, _| {
+            limit_links(4000.0)
+        });
+        assert_within!(history.measure_goodput(Commit, 2.0..10.0) / 1000.0, 0.95..);
+        assert_within!(history.measure_goodput(Demand, 2.0..10.0) / 3000.0, 0.9..);
+    }
 }
 
 #[test]
@@ -215,7 +218,7 @@ fn link_to_distant_servers_carries_commits_first() {
 
 #[test]
 fn replies_with_a_heavy_tail_do_not_hide_a_queue() {
-    for replica_count in [1, 8] {
+    for replica_count in [1, 4, 6, 8] {
         let history =
             simulate(&create_fleet(2000.0, replica_count, 12_000.0), 2, 8.0, |_, time| {
                 Conditions {
