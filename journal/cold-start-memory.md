@@ -53,10 +53,24 @@ which refuse nothing early, a second series gave:
 
 | Variant | Failed queries | First worker waits for the `mmap` lock |
 |---|---|---|
-| The warm-up | 1,315, against 15,909 before | |
+| The warm-up | 1,315, against 15,909 in the run of 37,587 | |
 | A restart | 10,744 | 0% |
 | The threads yield after each 128 KiB (not kept) | 13,123 | 0% |
 | Shared memory deleted | 20,749 | 28% |
 
 Killing and starting 40 processes takes 0.8 s, in which 13,000 queries are scheduled. They need about 50,000 fetches that the page service has no room for within their timeout.
-So about 10,000 failures are this scenario's floor, unless the downtime shrinks.
+So I estimate that about 10,000 failures are this scenario's floor, unless the downtime shrinks.
+
+## Result
+
+One run each, on cfbc8ff with the plain queues and without the egress pacer. The natural lag is `examples/scenarios/mass-restart-natural-lag.toml`
+**scaled down** to 55 s of lag, about 0.6 GB.
+
+| | Failed queries in all | Slowest first answer | From 5 s on: failed, p99 | Failed commits |
+|---|---|---|---|---|
+| 23d1ca3 | 32,026 | 4.1 s | 541, 120 ms | 2,949 |
+| Now | 13,268 | 1.2 s | 0, **37 ms** | 0 |
+| Now, natural lag | 13,192 | 1.3 s | 0, **390 ms** | 0 |
+
+**The target of 25 ms is missed.** Reads that queue instead of failing take until the seventh second to drain: p99 is 183 ms in the sixth, and 18 to 29 ms in the next eight.
+Under natural lag the generator was up to 334 ms late until the ninth second, so that run cannot show the replicas' latency. Afterwards p99 was 27 to 51 ms.
