@@ -34,7 +34,7 @@ shard got the other shards' reads refused.
 | Start the next prefetch from the last one's completion | A service that replies at once would recurse 65,536 deep |
 
 The costs: an embedder's runtime must keep running, its futures are no longer dropped with their read, and a service with its own
-`start_fetch` gets no window from the cache. The code did not shrink either: the state that the futures kept implicitly is now written out.
+`start_fetch` gets no window from the cache. The code barely shrank, from 2,553 lines to 2,492: the state that the futures kept implicitly is now written out.
 
 ## Admission
 
@@ -77,6 +77,12 @@ latency, so a slow service is not taken for a congested one. That version (be474
 before the cap, and the third took 4 s to recover.
 
 With `--limit-factor 0.8` and `0.6`, the link cannot carry the commits even without whole pages, and only 11% and 8% succeeded.
+**That is not solved.** The guess that admission was too lenient was wrong: at a factor of 0.75, refusing at 1/2, 1/8 and 1/30 of the
+remaining time gave 9%, 10% and 4% (one run each, two of them with failures before the cap). Fetches that did not queue in the client took 500
+to 900 ms, probably because their few connections compete with every client's on a link that drops packets.
+
+Those runs also showed up to 400 whole fetches a second. A page's count stayed at its maximum, so after its whole fetch failed, each later
+miss sent another. The count now wraps (da1119d), which a test checks. Its effect on this cell was not measured.
 
 ## Deliberate breaks
 

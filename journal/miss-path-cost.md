@@ -58,6 +58,19 @@ NH step is one, and vectorizes. It detects a given change with probability 1 - 2
 The first keys came from SplitMix64, and a test of every single-bit change found equal sums: its outputs for inputs x and 2x are
 sometimes k and 2k, so two flipped bits cancelled. The keys now come from XXH3. The shared file's version is 3, so the first start after the upgrade is cold.
 
+## A real replica
+
+`payments` with `interface = "client"`, a 1 GiB cache, 80,000 queries/s (90,000 misses/s) and 10,000 commits/s, for 9 s on 16 cores.
+One run each, with 4 s of `perf record`, and no wrong answer. The cache's symbols include replay, and exclude `memmove`, the allocator and what
+the port inlines. The later build also has changes to the port and the page client.
+
+| Build | Replica CPU a query | Samples in the cache | For each miss |
+|---|---|---|---|
+| 2b79ab9, the slab | 29.0 us | 25.1% | 6.4 us |
+| With every row above | 27.8 us | 20.7% | 5.1 us |
+
+The checksum fell from 2.6% to 1.0%. The two functions that spin on the lock still have 5.9%.
+
 ## What remains
 
 - The one lock. Its holder still waits for the table of loads by page, the tail's head and the eviction queues, which other cores wrote last.
