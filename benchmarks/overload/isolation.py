@@ -71,6 +71,9 @@ def get_cgroup(name: str) -> Path:
 def create_cgroup(name: str, cleanup: ExitStack) -> None:
     get_cgroup(name).mkdir()
     cleanup.callback(get_cgroup(name).rmdir)
+    # A cgroup's weight replaces the inherited nice value, each step of which is a factor of 1.25.
+    file_name, default_weight = ("cpu.weight", 100) if IS_CGROUP_V2 else ("cpu.shares", 1024)
+    (get_cgroup(name) / file_name).write_text(f"{default_weight * 1.25 ** -os.nice(0):.0f}")
 
 
 def limit_cpu(name: str, cores: float, undo: ExitStack) -> None:
