@@ -79,6 +79,7 @@ used 0.6 core and no node counted over 14 drains, so the machine is the likely c
 
 At b4a6bcd the cache still had its own limit. Under `page-cpu` single connections stall for hundreds of milliseconds, and the reordering estimate then
 reaches 180 ms, which weakens the reads' target. A repeat of 12 cells at a load average of 86 was void: requests failed outside the faults, on faf9f36 too.
+A later one with the final rule, at 104, gave 100% and 52% for `page-link`, no failure for `slow-page-cpu`, and a void `page-long-stalls`.
 
 ## Cost
 
