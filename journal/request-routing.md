@@ -121,3 +121,4 @@ The 5 s timeout of a drain has no scenario.
 
 With `PORTHOLD_SEED` from 1 to 24 at dedb0b0, 11 seeds miss one bound each. In 8, requests fail when both servers get a large jitter with a delay (mostly 50 to 250 ms), which is
 taken for a queue. Three miss a share or a latency narrowly. A delay that grows gradually to under 150 ms is learned by reads and not by commits, so reads may then outlast commits; that was not run.
+The bound on commits' p90 over a whole run, which includes the overload's first second, was not in that sweep. In an earlier one, 5 of 12 seeds missed its 150 ms, at up to 191 ms.

@@ -99,13 +99,15 @@ fn hides_and_avoids_a_server_that_refuses_or_sends_invalid_replies() {
 
 #[test]
 fn resumed_server_delays_no_request_while_it_catches_up() {
-    let load = Load { need_age_seconds: [0.01, 100.0], ..Load::new(Demand, 20_000.0) };
-    let history = simulate(&[load], 2, 5.0, |server, time| match (server, time) {
-        (0, 1.0..2.0) => PAUSED,
-        (0, 2.0..4.0) => Conditions { lag_seconds: (4.0 - time) / 2.0, ..HEALTHY },
-        _ => HEALTHY,
-    });
-    assert_within!(history.measure_latency(1.0, |it| it.read.start_seconds > 2.0), ..0.006);
+    for need_age_seconds in [[0.01; 2], [0.01, 100.0]] {
+        let load = Load { need_age_seconds, ..Load::new(Demand, 20_000.0) };
+        let history = simulate(&[load], 2, 5.0, |server, time| match (server, time) {
+            (0, 1.0..2.0) => PAUSED,
+            (0, 2.0..4.0) => Conditions { lag_seconds: (4.0 - time) / 2.0, ..HEALTHY },
+            _ => HEALTHY,
+        });
+        assert_within!(history.measure_latency(1.0, |it| it.read.start_seconds > 2.0), ..0.006);
+    }
 }
 
 #[test]

@@ -38,6 +38,7 @@ fn queries_of_other_clients_yield_a_link_to_commits() {
             simulate_limit(&create_fleet(2000.0, replica_count, 18_000.0), limit_links(capacity));
         assert_within!(history.measure_goodput(Commit, 2.0..6.0) / 2000.0, 0.97..);
         assert_within!(history.measure_goodput(Demand, 2.0..6.0) / (capacity - 2000.0), 0.9..);
+        assert_within!(history.measure_latency(0.9, |it| it.client == 0), ..0.15);
         let failures = history.outcomes.iter().filter(|it| it.client == 0 && it.result.is_err());
         assert_within!(failures.map(|it| it.read.start_seconds).fold(0.0, f64::max), ..2.0);
         assert_within!(
