@@ -115,8 +115,21 @@ into regions of 256 bytes. A dense image would be faster still, but takes 9 KiB 
 With both, on machine A with 4 primary threads at 50,000 commits/s, p99 was 154 and 93 ms with no failure, against 308 and 906 ms with 4,402.
 They were not measured apart.
 
+At 100,000 the loaded machine gave no reliable comparison. These are all of the runs, of 15 s each. In the worst of either version the page nodes
+got 2.0 to 2.2 cores instead of 3.3, which suggests that other work held the CPUs.
+
+| Version | Connections | Commits/s within the timeout |
+|---|---|---|
+| Before | 8 | 87,491; 87,506 |
+| Before | 128 | 94,171; 56,269; 88,122 |
+| Both changes | 8 | 0 |
+| Both changes | 128 | 55,379; 98,960 |
+| Both, and the driver's yield | 128 | 74,210 |
+| Both, and the driver's yield | 16 | 99,990, with no failure, at a p99 of 135 ms |
+
 Not solved:
 
+- 100,000 commits/s is not confirmed on a quiet machine.
 - A promoted replica keeps the connections that its first worker had.
 - The sequencer's remaining time is cache misses on requests that other cores built, and applying the batch.
 - Four page nodes took 3.4 cores: 16% in context switches and wake-ups, 8% in memtable inserts and about 17% in building pages. No change was made to reads.
