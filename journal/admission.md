@@ -103,3 +103,45 @@ The weakness of the chosen rule: a replica that lags for its own reasons, beside
 Only rebuilds needed the pacer, and a small HTTP/2 window does that job with no loop. By arithmetic it limits a rebuild to about 200 MB/s at a round trip of 2 ms, and to 20 MB/s at 20 ms.
 The `Clock` call stays, because backups use it. `refuses_reads_past_its_capacity_but_not_a_commit` tested the early refusals, and became
 `queues_reads_past_its_capacity_behind_a_later_commit`.
+
+## The matrix
+
+Builds at or just before 28c3fbc, one run each unless noted. Percent of the offered load, and in parentheses of the measured ideal.
+A star means that faf9f36 was swept too. Over 100% is the sweep's resolution of a tenth of the load, or a backlog that the cell built up.
+
+| Cell | Commits | Queries | Misses | Verdict |
+|---|---|---|---|---|
+| `primary-link`, `log-cpu` | 100 | 100 | 100 | Pass, but these limits no longer bind |
+| `primary-cpu`* | 65 (105) | 100 | 100 | Pass |
+| `log-link`* | 47 (112) | 99 | 99 | Pass. The snapshot age peaked at 1.9 to 4.6 s in three runs |
+| `page-link` | 100 | 81 (99) | 52 (91) | Pass |
+| `shards-page-link` | 100 | 81 (98) | 53 (94) | Pass |
+| `page-cpu` | 98 | 67 (100) | 56 (100) | Pass |
+| `replica-link` | 100 | 73 (98) | 33 (**79**) | **Fail** |
+| `relays-replica-link` | 100 | 75 (98) | 37 (89) | Pass |
+| `replica-cpu` | 100 | 50 (99) | 47 (97) | Pass |
+| `replica-cpu-tight`* | 100 | 39 (**48**) | 17 (**24**) | **Fail** |
+| `replica-starved` | 100 | 16 | 8 | Commits pass. No sweep |
+| `late-log-replica-cpu` | 100 | 92 | 92 | Pass |
+| `lag-log-link` | 100 | 79 (100) | 72 (95) | Pass |
+| `lag-log-cpu` | 100 | 60 (100) | 45 (100) | Pass |
+| `load-3x-link`* | 47 (93) | 66 (100) | 42 (89) | Pass |
+| `load-3x-cpu` | 55 (106) | 55 (100) | 24 (100) | Pass |
+| Five slow nodes, eight stalls, `rebuild-log`, `mass-restart`, `primary-pause` | | | | Pass |
+| `rebuild-page` | | | | **Fail**: 3 queries |
+
+`primary-cpu-tight` and `page-cpu-tight` were not run on these builds. Three earlier runs failed while compilers competed with the nodes, whose cgroups did not yet
+have the benchmark's priority: `load-3x-link` (commits at 45% of the ideal), `page-link` (recovery) and `replica-cpu` (misses at 75%, and recovery).
+
+With `--shards 2 --replicas 4 --rate-factor 0.75 --limit-factor 0.6`, on which nothing was tuned, six of eight cells passed: `page-link`, `log-link`, `log-cpu`,
+`slow-page-link`, `slow-follower-link` and `page-long-stalls`. `replica-link` kept 64% of the ideal misses, and `primary-link` 29% of the ideal commits.
+
+Bounds of 15%, 35% and 60% of the mean wait gave 55, 46 and 45% of the commits in `log-link`, and 47, 52 and 54% in `load-3x-link`: no clear winner.
+In a loop by itself, the processor rule's arithmetic takes 5 ns a turn and 16 ns a round. The hit path was not compared end to end.
+
+## Not solved
+
+- A primary's link that the clients' requests nearly fill by themselves. A refused request has already used it.
+- A quota of 0.06 core. The process then stalls for about 100 ms again and again, and it seems that both the processor rule and the fetch windows take that for a queue.
+- Untagged clients that overload a compute through a few deep pipelines. By design they are not shed.
+- Added delay to one node is not in the matrix, because the kernel had no `netem`.
