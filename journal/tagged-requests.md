@@ -71,3 +71,15 @@ It won all six pairs, but in five of them the default's run had more stolen time
 ## Not measured alone
 
 Starting a read's fetches in the lookup that missed (c94499b), and the short paths of the parser (7e08906).
+
+## Full-size runs (6cd04ea)
+
+`porthold bench payments` and `payments-lag`, unshortened, alternating with faf9f36. Query p99 in ms, in the order run:
+
+| | faf9f36 | 6cd04ea |
+|---|---|---|
+| `resp`, 40,000/s | 7.81, 8.01, 7.20 | 7.36, 7.13, 7.57 |
+| `client`, 150,000/s | | 7.57, 7.60, 7.45 |
+| `client`, 150,000/s, 2 GiB behind | | 8.60, 16.18, 8.15 |
+
+An earlier commit, db9227c, lost all three `resp` pairs: 8.26, 8.36 and 7.36 against 7.63, 7.70 and 7.15. I did not isolate the cause.
