@@ -55,7 +55,7 @@ and `mutate.py` still caught 51 of 51 mutations.
 
 ## Runs
 
-One 32-core AMD EPYC machine at a load average of 50 to 100, data in memory, an optimized build without LTO, and `bench` on 8 cores.
+One 32-core AMD EPYC machine under other load (averages up to 100), data in memory, an optimized build without LTO, and `bench` on 8 cores.
 So these runs say nothing about speed or fsync. With that check corrected, none had a violation or an overdue request, and none that checked for leaks had one.
 
 | Commit | Command | Commits | Reads or queries |
@@ -63,9 +63,10 @@ So these runs say nothing about speed or fsync. With that check corrected, none 
 | `be4740d` | `fleet.py --seed 1 --unmarked`, before the leak check | 120,318 | 747,823 |
 | `97e3333` | `fleet.py --seed 2` | 128,712 | 869,718 |
 | `92f8cd5` | `fleet.py --seed 4 --unmarked` | 115,583 | 723,875 |
+| `8fefdd0` | `fleet.py --seed 5` | 124,346 | 1,051,533 |
 | Each of those | `tests/independent/run`, without its SQLite part's counts | 58,318 to 58,783 | 124,006 to 226,392 |
-| Each, with its seed | `porthold bench chaos --set workload.interface=client` | 1.74 to 1.98 million | 325,039 to 375,845 |
-| Each, with its seed | The same with `resp` | 1.40 to 1.89 million | 327,248 to 373,131 |
+| Each, with its seed | `porthold bench chaos --set workload.interface=client` | 1.74 to 2.10 million | 325,039 to 375,845 |
+| Each, with its seed | The same with `resp` | 1.40 to 1.95 million | 327,248 to 373,131 |
 | `658963f` | `porthold bench chaos-relays --seed 3` | 1,092,728 | 302,367 |
 
 A temporary script also ran for 40 s beside the recorder, on `be4740d` and, with TLS, on `658963f`. The page service was held back, and
