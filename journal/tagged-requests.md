@@ -83,3 +83,6 @@ Starting a read's fetches in the lookup that missed (c94499b), and the short pat
 | `client`, 150,000/s, 2 GiB behind | | 8.60, 16.18, 8.15 |
 
 An earlier commit, db9227c, lost all three `resp` pairs: 8.26, 8.36 and 7.36 against 7.63, 7.70 and 7.15. I did not isolate the cause.
+
+c8dcffc then gave 11.68 (1.7 cores stolen), 7.08 and 6.88 ms through `resp`. With `position = "latest"`, 120,000 queries/s did not hold, although
+the replica used only 2.8 cores. I suspect that the round trip to the log takes the mean latency past the 4.3 ms that 512 sessions allow.
