@@ -21,6 +21,8 @@ const STREAMED_BATCH_BYTES: u64 = 16 << 10;
 /// Consecutive records that share one append.
 pub(crate) struct Batch {
     queued_at: Instant,
+    /// The bytes in flight at `queued_at`.
+    preceding_bytes: u64,
     end_lsn: Lsn,
     /// The encoded records, until they are sent.
     pub bytes: Vec<u8>,
@@ -118,12 +120,11 @@ impl AppendQueue {
     }
 
     pub fn estimate_wait(&self, is_subscriber_behind: bool) -> LogWait {
-        let oldest_queued_at = self.batches.front().map(|batch| batch.queued_at);
-        self.estimator.estimate_wait(
-            self.get_bytes_in_flight(),
-            oldest_queued_at,
-            is_subscriber_behind,
-        )
+        let oldest = self.batches.front().map(|batch| {
+            let initial_bytes = batch.preceding_bytes + batch.end_lsn.0 - self.durable_lsn.0;
+            (batch.queued_at, self.get_bytes_in_flight() as f64 / initial_bytes as f64)
+        });
+        self.estimator.estimate_wait(oldest, is_subscriber_behind)
     }
 
     /// Returns whether the number of unacknowledged appends allows another.
@@ -147,6 +148,7 @@ impl AppendQueue {
         {
             self.batches.push_back(Batch {
                 queued_at: Instant::now(),
+                preceding_bytes: self.get_bytes_in_flight() as u64,
                 end_lsn: self.end_lsn,
                 bytes: Vec::with_capacity(2 * self.last_batch_bytes),
                 pages: Vec::with_capacity(self.last_batch_bytes.min(1 << 16) / 16),

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 const WAIT_BOUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 /// How long a timeout counts as recent.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(60);
-/// The time constant of the estimate of the log's rate. A stall of 300 ms lowers it by a quarter.
-const RATE_WINDOW: Duration = Duration::from_secs(1);
+/// The time constant of the mean wait.
+const MEAN_WINDOW: Duration = Duration::from_secs(1);
 /// While a subscriber lags, a mean wait of this share of the bound shows that the log is the cause.
 const CONGESTED_SHARE: f64 = 1.0 / 6.0;
 /// The bound is then this share of the mean wait, so the commit rate falls until that is over.
@@ -21,9 +21,9 @@ const YIELDING_SHARE: f64 = 0.6;
 /// The wait for the log, as of the last evaluation of commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LogWait {
-    /// `None` if the queue is empty.
-    oldest_queued_at: Option<Instant>,
-    expected_wait: Duration,
+    /// When the oldest record was queued, and the factor by which the queue has grown since then.
+    /// A new record is expected to wait for that multiple of its age. `None` if the queue is empty.
+    oldest: Option<(Instant, f64)>,
     /// Of recent records, beyond the shortest latency.
     mean_wait: Duration,
     max_wait: Duration,
@@ -33,24 +33,23 @@ impl LogWait {
     /// Returns whether a new record is expected to be durable in half of the time to `deadline`. Its
     /// own size does not count, so that a large commit cannot starve.
     pub fn can_meet(&self, deadline: Deadline) -> bool {
-        self.oldest_queued_at.is_none_or(|queued_at| {
+        self.oldest.is_none_or(|(queued_at, growth)| {
             let now = Instant::now();
             let budget = ((deadline - now) / 2).min(self.max_wait);
-            // A lightly loaded log shows only a lower bound on its rate, so the estimate counts
-            // for nothing until the oldest record, or the recent ones, have used most of the budget.
+            // A stall looks like unbounded growth, so the estimate counts for nothing until the
+            // oldest record, or the recent ones, have used most of the budget.
             let grace = (budget * 3 / 4).saturating_sub(self.mean_wait).max(budget / 4);
-            self.expected_wait <= budget || now - queued_at <= grace
+            (now - queued_at).mul_f64(growth) <= budget || now - queued_at <= grace
         })
     }
 }
 
-/// Measures the rate at which the log acknowledges bytes while it has any to acknowledge.
+/// Measures how long records wait for the log.
 #[derive(Default)]
 pub(crate) struct WaitEstimator {
-    /// These three decay with `RATE_WINDOW`.
+    /// These two decay with `MEAN_WINDOW`.
     waited_byte_seconds: f64,
     bytes: f64,
-    busy_seconds: f64,
     acknowledged_at: Option<Instant>,
     /// The shortest time that a batch has taken, which no refusal can shorten.
     min_latency: Option<Duration>,
@@ -60,13 +59,11 @@ pub(crate) struct WaitEstimator {
 
 impl WaitEstimator {
     pub fn record_acknowledgement(&mut self, bytes: u64, queued_at: Instant, now: Instant) {
-        let busy_since =
-            self.acknowledged_at.replace(now).map_or(queued_at, |at| at.max(queued_at));
-        let decay = (-(now - busy_since).div_duration_f64(RATE_WINDOW)).exp();
+        let elapsed = now - self.acknowledged_at.replace(now).unwrap_or(now);
+        let decay = (-elapsed.div_duration_f64(MEAN_WINDOW)).exp();
         self.waited_byte_seconds =
             self.waited_byte_seconds * decay + bytes as f64 * (now - queued_at).as_secs_f64();
         self.bytes = self.bytes * decay + bytes as f64;
-        self.busy_seconds = self.busy_seconds * decay + (now - busy_since).as_secs_f64();
         self.min_latency = Some(self.min_latency.unwrap_or(Duration::MAX).min(now - queued_at));
     }
 
@@ -78,19 +75,17 @@ impl WaitEstimator {
 
     pub fn estimate_wait(
         &self,
-        queued_bytes: usize,
-        oldest_queued_at: Option<Instant>,
+        oldest: Option<(Instant, f64)>,
         is_subscriber_behind: bool,
     ) -> LogWait {
-        let divide_by_bytes = |value: f64| Duration::from_secs_f64(value / self.bytes.max(1.0));
         let min_latency = self.min_latency.unwrap_or_default();
         let min_timeout = self.min_timeout.map_or(Duration::MAX, |(timeout, _)| timeout);
         let mut bound = (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1);
-        let mean_wait = divide_by_bytes(self.waited_byte_seconds).saturating_sub(min_latency);
+        let mean_wait = Duration::from_secs_f64(self.waited_byte_seconds / self.bytes.max(1.0))
+            .saturating_sub(min_latency);
         if is_subscriber_behind && mean_wait > bound.mul_f64(CONGESTED_SHARE) {
             bound = mean_wait.mul_f64(YIELDING_SHARE);
         }
-        let expected_wait = divide_by_bytes(queued_bytes as f64 * self.busy_seconds);
-        LogWait { oldest_queued_at, expected_wait, mean_wait, max_wait: min_latency + bound }
+        LogWait { oldest, mean_wait, max_wait: min_latency + bound }
     }
 }

@@ -38,8 +38,10 @@ impl Congestion {
     }
 
     /// Returns whether fetches queue on the network or at the service, which precedes a full window.
-    pub(super) fn are_fetches_late(&self) -> bool {
-        self.latency_seconds > 2.0 * self.min_latency_seconds + LATE_SECONDS
+    /// A slow link delays the replies that would show it, so `pending_age`, of one in flight, counts too.
+    pub(super) fn are_fetches_late(&self, pending_age: Duration) -> bool {
+        self.latency_seconds.max(pending_age.as_secs_f64())
+            > 2.0 * self.min_latency_seconds + LATE_SECONDS
     }
 
     pub(crate) fn get_fetch_latency(&self) -> Duration {

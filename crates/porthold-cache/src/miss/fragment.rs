@@ -21,12 +21,20 @@ pub(crate) struct FragmentPolicy {
     rate: f64,
     tokens: f64,
     refilled_at: Instant,
+    /// One page that is being fetched whole, and since when.
+    pub(super) probe: Option<(PageId, Instant)>,
 }
 
 impl FragmentPolicy {
     pub(crate) fn new(whole_fetches_per_second: u32) -> Self {
         let rate = f64::from(whole_fetches_per_second);
-        Self { slots: Vec::new(), rate, tokens: rate * BURST_SECONDS, refilled_at: Instant::now() }
+        Self {
+            slots: Vec::new(),
+            rate,
+            tokens: rate * BURST_SECONDS,
+            refilled_at: Instant::now(),
+            probe: None,
+        }
     }
 
     /// Records a miss on `page`, and returns whether a fragment should serve it. While fetches are
@@ -52,6 +60,7 @@ impl FragmentPolicy {
             _ => self.tokens >= 1.0,
         };
         self.tokens = (self.tokens - f64::from(u8::from(is_whole))).max(0.0);
+        self.probe = self.probe.or(is_whole.then_some((page, now)));
         !is_whole
     }
 

@@ -134,7 +134,9 @@ impl Load {
         now: Instant,
     ) -> bool {
         let (CacheServices { pages, redo, .. }, page) = (&shared.services, self.plan.page);
-        let is_late = state.loads.congestion.are_fetches_late();
+        let probe = &mut state.fragments.probe;
+        probe.take_if(|(page, _)| !state.loads.is_loading(*page));
+        let is_late = state.loads.congestion.are_fetches_late(now - probe.map_or(now, |it| it.1));
         let is_congested =
             || is_late || !shared.images.estimate_wait(page, Priority::Demand).is_zero();
         let is_fragment = self.plan.options.priority == Priority::Commit
