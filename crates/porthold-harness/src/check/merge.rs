@@ -92,7 +92,7 @@ macro_rules! merge_fields {
 
 merge_fields!(Tally<DIGITS> { scheduled, verified, failed, over_limit, latency, successes, failures });
 merge_fields!(Group<DIGITS> { queries, classes, commits, snapshot_age, lateness });
-merge_fields!(ComputeTally { queries, failed_by_second });
+merge_fields!(ComputeTally { queries, failed_by_second, over_limit_by_second });
 
 impl Statistics {
     /// Encodes what checking queries has added.

@@ -95,7 +95,7 @@ impl<const DIGITS: u8> Tally<DIGITS> {
         self.scheduled += 1;
         self.verified += u64::from(is_verified);
         self.failed += u64::from(!is_verified);
-        self.over_limit += u64::from(!is_verified || timing.latency_us > limits.latency_us);
+        self.over_limit += u64::from(limits.is_exceeded(timing, is_verified));
         let penalty_us = if is_verified { 0 } else { limits.timeout_us.max(limits.latency_us + 1) };
         self.latency.record_duration(timing.latency_us.max(penalty_us));
         if is_verified {
@@ -111,6 +111,12 @@ impl<const DIGITS: u8> Tally<DIGITS> {
 struct Limits {
     latency_us: u64,
     timeout_us: u64,
+}
+
+impl Limits {
+    fn is_exceeded(self, timing: &Timing, is_verified: bool) -> bool {
+        !is_verified || timing.latency_us > self.latency_us
+    }
 }
 
 /// The requests that were scheduled in one interval.
@@ -159,6 +165,8 @@ pub struct ComputeTally {
     pub queries: Tally,
     /// The number of failed queries in each scheduled second that has any.
     pub failed_by_second: BTreeMap<u64, u64>,
+    /// The same for queries that failed or exceeded the latency limit.
+    pub over_limit_by_second: BTreeMap<u64, u64>,
 }
 
 /// A time in which commits were scheduled and none was acknowledged.
@@ -240,8 +248,12 @@ impl Statistics {
                 verdict.is_verified(timing),
             );
             tally.queries.add_request(timing, is_verified, settings.query_limits);
+            let second = timing.scheduled_us / 1_000_000;
             if !is_verified {
-                *tally.failed_by_second.entry(timing.scheduled_us / 1_000_000).or_default() += 1;
+                *tally.failed_by_second.entry(second).or_default() += 1;
+            }
+            if settings.query_limits.is_exceeded(timing, is_verified) {
+                *tally.over_limit_by_second.entry(second).or_default() += 1;
             }
         }
         if timing.failure.is_some() {

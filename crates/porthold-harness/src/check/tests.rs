@@ -368,4 +368,8 @@ fn merged_shares_give_the_findings_and_statistics_of_one_checker() {
         ])
     };
     assert_eq!(describe(&merged), describe(&expected));
+    for tally in merged.computes.values() {
+        assert_eq!(tally.failed_by_second.values().sum::<u64>(), tally.queries.failed);
+        assert_eq!(tally.over_limit_by_second.values().sum::<u64>(), tally.queries.over_limit);
+    }
 }
