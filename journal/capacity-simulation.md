@@ -24,10 +24,12 @@ which each late reply resets.
 ## The log's rate was remembered for too long
 
 The rate decayed only while the log was busy, with a time constant of 1 s so that a stall would not lower it much. After a drop it took seconds to fall, and commits were admitted only to time out.
-The queue itself has a better estimate: the oldest record has waited for its age behind the bytes that preceded it, so a new one will wait for that age times the factor by which the queue has grown.
-A stall was already covered by the grace. That removed a moving average.
+A stall was already covered by the grace, and each acknowledged batch is an average by itself: the log took all the bytes ahead of it during its wait.
 
-| The link carries, of the demand | By the rate: succeed, time out | By the queue's growth |
+| Commits that succeed, and that time out, when the link carries | 25% of the demand | 50% |
 |---|---|---|
-| 25% | 13.8%, 4.8% | 23.2%, 0.2% |
-| 50% | 42.9%, 4.7% | 48.9%, 0 |
+| The moving average | 13.8%, 4.8% | 42.9%, 4.7% |
+| The oldest record's age, times the queue's growth since then | 23.2%, 0.2% | 48.9%, 0 |
+| The last acknowledged batch's rate (chosen) | 23.9%, 0 | 49.9%, 0 |
+
+The second (dc5fd7c) also refuses a lone commit behind a long stall, such as a change of leader, which two tests caught.

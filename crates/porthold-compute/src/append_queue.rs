@@ -120,11 +120,12 @@ impl AppendQueue {
     }
 
     pub fn estimate_wait(&self, is_subscriber_behind: bool) -> LogWait {
-        let oldest = self.batches.front().map(|batch| {
-            let initial_bytes = batch.preceding_bytes + batch.end_lsn.0 - self.durable_lsn.0;
-            (batch.queued_at, self.get_bytes_in_flight() as f64 / initial_bytes as f64)
-        });
-        self.estimator.estimate_wait(oldest, is_subscriber_behind)
+        let oldest_queued_at = self.batches.front().map(|batch| batch.queued_at);
+        self.estimator.estimate_wait(
+            self.get_bytes_in_flight(),
+            oldest_queued_at,
+            is_subscriber_behind,
+        )
     }
 
     /// Returns whether the number of unacknowledged appends allows another.
@@ -194,7 +195,7 @@ impl AppendQueue {
         self.sent_count = self.sent_count.checked_sub(1).expect("the batch was sent");
         let batch = self.batches.pop_front().expect("a sent batch is queued");
         let bytes = batch.end_lsn.0 - self.durable_lsn.0;
-        self.estimator.record_acknowledgement(bytes, batch.queued_at, Instant::now());
+        self.estimator.record_acknowledgement(bytes, batch.preceding_bytes, batch.queued_at);
         self.durable_lsn = batch.end_lsn;
         batch
     }

@@ -21,9 +21,9 @@ const YIELDING_SHARE: f64 = 0.6;
 /// The wait for the log, as of the last evaluation of commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LogWait {
-    /// When the oldest record was queued, and the factor by which the queue has grown since then.
-    /// A new record is expected to wait for that multiple of its age. `None` if the queue is empty.
-    oldest: Option<(Instant, f64)>,
+    /// `None` if the queue is empty.
+    oldest_queued_at: Option<Instant>,
+    expected_wait: Duration,
     /// Of recent records, beyond the shortest latency.
     mean_wait: Duration,
     max_wait: Duration,
@@ -33,13 +33,13 @@ impl LogWait {
     /// Returns whether a new record is expected to be durable in half of the time to `deadline`. Its
     /// own size does not count, so that a large commit cannot starve.
     pub fn can_meet(&self, deadline: Deadline) -> bool {
-        self.oldest.is_none_or(|(queued_at, growth)| {
+        self.oldest_queued_at.is_none_or(|queued_at| {
             let now = Instant::now();
             let budget = ((deadline - now) / 2).min(self.max_wait);
-            // A stall looks like unbounded growth, so the estimate counts for nothing until the
-            // oldest record, or the recent ones, have used most of the budget.
+            // A lightly loaded log shows only a lower bound on its rate, so the estimate counts
+            // for nothing until the oldest record, or the recent ones, have used most of the budget.
             let grace = (budget * 3 / 4).saturating_sub(self.mean_wait).max(budget / 4);
-            (now - queued_at).mul_f64(growth) <= budget || now - queued_at <= grace
+            self.expected_wait <= budget || now - queued_at <= grace
         })
     }
 }
@@ -50,6 +50,8 @@ pub(crate) struct WaitEstimator {
     /// These two decay with `MEAN_WINDOW`.
     waited_byte_seconds: f64,
     bytes: f64,
+    /// The last acknowledged batch's wait, over the bytes that the log took in that time.
+    seconds_per_byte: f64,
     acknowledged_at: Option<Instant>,
     /// The shortest time that a batch has taken, which no refusal can shorten.
     min_latency: Option<Duration>,
@@ -58,12 +60,15 @@ pub(crate) struct WaitEstimator {
 }
 
 impl WaitEstimator {
-    pub fn record_acknowledgement(&mut self, bytes: u64, queued_at: Instant, now: Instant) {
+    /// Records a batch of `bytes` that was queued behind `preceding_bytes`.
+    pub fn record_acknowledgement(&mut self, bytes: u64, preceding_bytes: u64, queued_at: Instant) {
+        let now = Instant::now();
         let elapsed = now - self.acknowledged_at.replace(now).unwrap_or(now);
         let decay = (-elapsed.div_duration_f64(MEAN_WINDOW)).exp();
         self.waited_byte_seconds =
             self.waited_byte_seconds * decay + bytes as f64 * (now - queued_at).as_secs_f64();
         self.bytes = self.bytes * decay + bytes as f64;
+        self.seconds_per_byte = (now - queued_at).as_secs_f64() / (preceding_bytes + bytes) as f64;
         self.min_latency = Some(self.min_latency.unwrap_or(Duration::MAX).min(now - queued_at));
     }
 
@@ -75,7 +80,8 @@ impl WaitEstimator {
 
     pub fn estimate_wait(
         &self,
-        oldest: Option<(Instant, f64)>,
+        queued_bytes: usize,
+        oldest_queued_at: Option<Instant>,
         is_subscriber_behind: bool,
     ) -> LogWait {
         let min_latency = self.min_latency.unwrap_or_default();
@@ -86,6 +92,7 @@ impl WaitEstimator {
         if is_subscriber_behind && mean_wait > bound.mul_f64(CONGESTED_SHARE) {
             bound = mean_wait.mul_f64(YIELDING_SHARE);
         }
-        LogWait { oldest, mean_wait, max_wait: min_latency + bound }
+        let expected_wait = Duration::from_secs_f64(queued_bytes as f64 * self.seconds_per_byte);
+        LogWait { oldest_queued_at, expected_wait, mean_wait, max_wait: min_latency + bound }
     }
 }
