@@ -21,12 +21,14 @@ pub(super) struct FairQueue<T> {
     classes: [Class<T>; 3],
 }
 
-impl<T> FairQueue<T> {
-    pub fn new() -> Self {
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
         let create_class = |_| Class { queues: FxHashMap::default(), turns: VecDeque::new() };
         Self { classes: PRIORITIES.map(create_class) }
     }
+}
 
+impl<T> FairQueue<T> {
     pub fn is_empty(&self) -> bool {
         self.classes.iter().all(|class| class.turns.is_empty())
     }
@@ -82,7 +84,7 @@ mod tests {
         const STEP: Duration = Duration::from_millis(1);
         // Each client's items in a step. The resource takes 10.
         let clients = [(Prefetch, 5), (Demand, 20), (Demand, 6), (Demand, 1), (Commit, 3)];
-        let (mut queue, mut now) = (FairQueue::new(), Instant::now());
+        let (mut queue, mut now) = (FairQueue::default(), Instant::now());
         let (mut served_counts, mut expired_count) = ([0; 5], 0);
         for step in 0..1101 {
             if step < 1000 {

@@ -3,7 +3,6 @@
 mod cached_file;
 mod capacity;
 mod fair_queue;
-mod lsn_gate;
 mod scheduler;
 mod server;
 mod session;

@@ -4,14 +4,15 @@
 //! the data is not in memory. An injected rate only lowers the capacity of storage, and sends every
 //! read there.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::task::Waker;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::Result;
 use porthold_protocol::page_reads::{ReadReply, ReadRequest, ReplyMessage};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::capacity::Capacity;
@@ -22,23 +23,17 @@ use super::server::Shared;
 const READS_PER_TURN: usize = 48;
 const STORAGE_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 
-/// The finished reads of one connection.
-pub(super) struct ReplyQueue {
-    pub client: u64,
-    /// The replies, and the session to wake for the first.
-    pub state: Mutex<(Vec<ReplyMessage>, Option<Waker>)>,
-}
-
 /// A read whose `need_lsn` the node had applied.
 pub(super) struct Job {
     pub id: u64,
     pub request: ReadRequest,
-    pub replies: Arc<ReplyQueue>,
+    pub client: u64,
+    pub replies: mpsc::UnboundedSender<ReplyMessage>,
 }
 
 impl Job {
     fn join_queue(self, queue: &mut FairQueue<Self>) {
-        queue.push(self.replies.client, self.request.priority, self.request.deadline, self);
+        queue.push(self.client, self.request.priority, self.request.deadline, self);
     }
 
     fn report_timeout(self, shared: &Shared) {
@@ -47,12 +42,7 @@ impl Job {
     }
 
     fn finish(self, outcome: Result<ReadReply>) {
-        let waker = {
-            let (replies, waker) = &mut *self.replies.state.lock();
-            replies.push(ReplyMessage { id: self.id, page: self.request.page, outcome });
-            waker.take()
-        };
-        waker.into_iter().for_each(Waker::wake);
+        self.replies.send(ReplyMessage { id: self.id, page: self.request.page, outcome }).ok();
     }
 }
 
@@ -64,7 +54,7 @@ pub(super) struct StorageQueue {
 
 impl StorageQueue {
     pub fn new(reads_per_second: Option<f64>) -> Self {
-        Self { jobs: FairQueue::new(), capacity: Capacity::new(reads_per_second) }
+        Self { jobs: FairQueue::default(), capacity: Capacity::new(reads_per_second) }
     }
 
     /// Returns the next read that there is capacity for, after releasing that of a finished one.
@@ -75,20 +65,15 @@ impl StorageQueue {
 }
 
 /// The reads that wait for one worker.
+#[derive(Default)]
 pub(super) struct WorkerQueue {
     jobs: Mutex<FairQueue<Job>>,
     has_jobs: Notify,
 }
 
 impl WorkerQueue {
-    pub fn new() -> Self {
-        Self { jobs: Mutex::new(FairQueue::new()), has_jobs: Notify::new() }
-    }
-
-    pub fn push_jobs(&self, jobs: impl Iterator<Item = Job>) {
-        let mut queue = self.jobs.lock();
-        jobs.for_each(|job| job.join_queue(&mut queue));
-        drop(queue);
+    pub fn push_job(&self, job: Job) {
+        job.join_queue(&mut self.jobs.lock());
         self.has_jobs.notify_one();
     }
 
@@ -155,8 +140,13 @@ fn start_storage_reads(shared: &Arc<Shared>, now: Instant) -> bool {
 fn read_storage(shared: &Shared, first: Job) {
     let mut next = Some(first);
     while let Some(job) = next {
-        let outcome = shared.read_blocking(&job.request);
-        job.finish(outcome);
+        if job.request.deadline <= Instant::now() {
+            job.report_timeout(shared);
+        } else {
+            shared.counters.blocking.fetch_add(1, Relaxed);
+            let outcome = catch_unwind(AssertUnwindSafe(|| shared.handler.read(&job.request)));
+            job.finish(outcome.unwrap_or_else(|_| Err(shared.report_unavailable())));
+        }
         next = shared.storage.lock().take_job(true);
     }
 }

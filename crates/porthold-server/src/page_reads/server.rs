@@ -1,22 +1,24 @@
 //! A node's server of per-page reads: what its sessions and workers share.
 
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
-use porthold_core::{DatabaseId, Deadline, Error, Lsn, Result};
+use porthold_core::{DatabaseId, Error, Lsn};
 use porthold_net::{Delay, FramedService, Workers};
-use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
+use porthold_protocol::page_reads::{Progress, ReadRequest};
+use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ReadHandler;
-use super::lsn_gate::LsnGate;
 use super::scheduler::{StorageQueue, WorkerQueue};
 use super::session::Session;
+
+/// The requests of all clients that may wait for an LSN.
+const MAX_WAITERS: usize = 131_072;
 
 /// Serves a [`ReadHandler`] on framed connections. Clones share all state.
 #[derive(Clone)]
@@ -26,12 +28,11 @@ pub(super) struct Shared {
     node_name: String,
     database: DatabaseId,
     pub handler: Arc<dyn ReadHandler>,
-    pub gate: LsnGate,
+    pub progress: watch::Sender<Option<Progress>>,
     pub delay: Delay,
     pub storage: Mutex<StorageQueue>,
     pub is_rate_limited: bool,
-    /// The requests of all clients that wait for an LSN.
-    pub waiter_count: AtomicUsize,
+    pub waiter_permits: Arc<Semaphore>,
     pub counters: Counters,
 }
 
@@ -40,7 +41,7 @@ pub(super) struct Counters {
     pub sessions: AtomicU64,
     pub served: AtomicU64,
     pub frames: AtomicU64,
-    blocking: AtomicU64,
+    pub blocking: AtomicU64,
     overloaded: AtomicU64,
     expired: AtomicU64,
     failed: AtomicU64,
@@ -71,11 +72,11 @@ impl ReadServer {
             node_name: node_name.into(),
             database,
             handler,
-            gate: LsnGate::default(),
+            progress: watch::Sender::new(None),
             delay: Delay::new(delay),
             storage: Mutex::new(StorageQueue::new(reads_per_second)),
             is_rate_limited: reads_per_second.is_some(),
-            waiter_count: AtomicUsize::new(0),
+            waiter_permits: Arc::new(Semaphore::new(MAX_WAITERS)),
             counters: Counters::default(),
         }))
     }
@@ -83,7 +84,7 @@ impl ReadServer {
     /// Publishes the node's progress and wakes the requests that waited for it. With `None` the
     /// node refuses reads, and clients move to another.
     pub fn set_progress(&self, progress: Option<Progress>) {
-        self.0.gate.set_progress(progress);
+        self.0.progress.send_replace(progress);
     }
 
     /// Returns the service for the node's port. Its tasks end when its last clone is dropped.
@@ -91,23 +92,19 @@ impl ReadServer {
         let (shared, workers) = (self.0.clone(), Mutex::new(BTreeMap::new()));
         let handler = move |connection| {
             let start_worker = || {
-                let queue = Arc::new(WorkerQueue::new());
+                let queue = Arc::new(WorkerQueue::default());
                 (queue.clone(), AbortOnDropHandle::new(tokio::spawn(queue.run(shared.clone()))))
             };
-            let queue = workers
-                .lock()
-                .entry(Workers::get_current_index())
-                .or_insert_with(start_worker)
-                .0
-                .clone();
-            Box::pin(Session::new(shared.clone(), queue, connection).run()) as _
+            let mut workers = workers.lock();
+            let (queue, _) = workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
+            Box::pin(Session::new(shared.clone(), queue.clone(), connection).run()) as _
         };
         FramedService { database: self.0.database, handler: Arc::new(handler) }
     }
 
     /// Adds the server's measurements, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
-        let Shared { counters, waiter_count, delay, .. } = &*self.0;
+        let Shared { counters, waiter_permits, delay, .. } = &*self.0;
         for (name, value) in [
             ("served_total", counters.served.load(Relaxed)),
             ("frames_total", counters.frames.load(Relaxed)),
@@ -115,7 +112,7 @@ impl ReadServer {
             ("overloaded_total", counters.overloaded.load(Relaxed)),
             ("expired_total", counters.expired.load(Relaxed)),
             ("failed_total", counters.failed.load(Relaxed)),
-            ("lsn_waiters", waiter_count.load(Relaxed) as u64),
+            ("lsn_waiters", (MAX_WAITERS - waiter_permits.available_permits()) as u64),
         ] {
             metrics.insert(format!("{prefix}_{name}"), value as f64);
         }
@@ -124,21 +121,11 @@ impl ReadServer {
 }
 
 impl Shared {
-    /// Answers `request`, on a thread that may block.
-    pub fn read_blocking(&self, request: &ReadRequest) -> Result<ReadReply> {
-        if request.deadline <= Deadline::now() {
-            return Err(self.report_timeout(request));
-        }
-        self.counters.blocking.fetch_add(1, Relaxed);
-        let outcome = catch_unwind(AssertUnwindSafe(|| self.handler.read(request)));
-        outcome.unwrap_or_else(|_| Err(self.report_unavailable()))
-    }
-
     pub fn report_timeout(&self, request: &ReadRequest) -> Error {
         Error::Timeout {
             waiting_on: self.node_name.clone(),
             need_lsn: request.need_lsn,
-            have_lsn: self.gate.get_progress().map_or(Lsn(0), |progress| progress.applied_lsn),
+            have_lsn: self.progress.borrow().map_or(Lsn(0), |progress| progress.applied_lsn),
         }
     }
 

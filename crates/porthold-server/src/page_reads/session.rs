@@ -1,6 +1,7 @@
 //! The node's end of one client's connection: admits requests, holds those that wait for an LSN,
 //! and batches replies. A client that stops reading stops its own requests and no other's.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -11,7 +12,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt};
 use futures::{SinkExt, StreamExt};
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::{DelayQueue, FramedConnection, LazyTimer, describe_connection_error};
@@ -20,17 +20,18 @@ use porthold_protocol::page_reads::{
     HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, Progress, ReadRequest,
     ReplyHeader, ReplyMessage, RequestHeader,
 };
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio_stream::wrappers::WatchStream;
 
-use super::scheduler::{Job, ReplyQueue, WorkerQueue};
+use super::scheduler::{Job, WorkerQueue};
 use super::server::Shared;
 
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
 /// A frame of this size is sent without waiting for more. One of twice the size takes no further reply.
 const FULL_FRAME_BYTES: usize = 48 << 10;
-/// Requests that may wait for an LSN: of one client, and of all.
+/// The requests of one client that may wait for an LSN.
 const MAX_CLIENT_WAITERS: usize = 4096;
-const MAX_WAITERS: usize = 131_072;
 /// With this many requests unanswered, more are refused. Waiters cannot fill it.
 const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
 /// With this many, refusals included, the session stops reading.
@@ -43,14 +44,13 @@ pub(super) struct Session {
     shared: Arc<Shared>,
     worker: Arc<WorkerQueue>,
     connection: FramedConnection,
-    finished: Arc<ReplyQueue>,
-    /// Storage for the jobs of one frame, and for the replies taken from `finished`.
-    jobs: Vec<Job>,
-    taken_replies: Vec<ReplyMessage>,
+    client: u64,
+    reply_sender: mpsc::UnboundedSender<ReplyMessage>,
+    finished: mpsc::UnboundedReceiver<ReplyMessage>,
     /// The requests that wait for an LSN, by that LSN and their id.
-    waiters: BTreeMap<(Lsn, u64), ReadRequest>,
-    /// Resolves once the node has applied this LSN, or has stopped serving.
-    lsn_wait: Option<(Lsn, BoxFuture<'static, ()>)>,
+    waiters: BTreeMap<(Lsn, u64), (ReadRequest, OwnedSemaphorePermit)>,
+    /// Polled only while there are waiters, so that progress wakes no other session.
+    progress_changes: WatchStream<Option<Progress>>,
     delayed: DelayQueue<ReplyMessage>,
     /// The replies that wait for a frame.
     ready: VecDeque<ReplyMessage>,
@@ -85,15 +85,15 @@ impl Session {
         connection.get_ref().limit_unsent_bytes(2 * FULL_FRAME_BYTES as u32).ok();
         let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let client = shared.counters.sessions.fetch_add(1, Relaxed);
+        let (reply_sender, finished) = mpsc::unbounded_channel();
         Self {
             worker,
             connection,
-            finished: Arc::new(ReplyQueue { client, state: Default::default() }),
-            jobs: Vec::new(),
-            taken_replies: Vec::new(),
+            client: shared.counters.sessions.fetch_add(1, Relaxed),
+            reply_sender,
+            finished,
             waiters: BTreeMap::new(),
-            lsn_wait: None,
+            progress_changes: WatchStream::new(shared.progress.subscribe()),
             delayed: shared.delay.create_queue(),
             ready: Default::default(),
             ready_bytes: 0,
@@ -131,7 +131,6 @@ impl Session {
             self.handle_tick()?;
         }
         self.take_finished(context);
-        self.release_delayed(Instant::now());
         loop {
             ready!(self.connection.poll_flush_unpin(context)).map_err(describe_connection_error)?;
             if is_backlogged && self.unanswered_count < MAX_BACKLOG {
@@ -147,7 +146,7 @@ impl Session {
         (self.unechoed, self.batch_interval) =
             (Some((header.clock_micros, now)), header.batch_interval);
         self.unheard_ticks = 0;
-        let progress = self.shared.gate.get_progress();
+        let progress = *self.shared.progress.borrow();
         while !frame.is_empty() {
             let (id, request) = ReadRequest::decode(&mut frame, now)?;
             (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
@@ -157,31 +156,24 @@ impl Session {
                 self.start_read(id, request, progress);
             }
         }
-        self.submit_jobs();
         Ok(())
     }
 
-    /// `progress` is any recent value of the gate's.
+    /// `progress` is any recent value of the node's.
     fn start_read(&mut self, id: u64, request: ReadRequest, progress: Option<Progress>) {
         let Some(progress) = progress else {
             return self.refuse(id, &request, self.shared.report_unavailable());
         };
         if request.need_lsn <= progress.applied_lsn {
-            self.jobs.push(Job { id, request, replies: self.finished.clone() });
-        } else if self.waiters.len() >= MAX_CLIENT_WAITERS
-            || self.shared.waiter_count.load(Relaxed) >= MAX_WAITERS
+            let (client, replies) = (self.client, self.reply_sender.clone());
+            self.worker.push_job(Job { id, request, client, replies });
+        } else if self.waiters.len() < MAX_CLIENT_WAITERS
+            && let Entry::Vacant(entry) = self.waiters.entry((request.need_lsn, id))
+            && let Ok(permit) = self.shared.waiter_permits.clone().try_acquire_owned()
         {
-            self.refuse(id, &request, Error::Overloaded { retry_after_ms: 100 });
-        } else if let Some(repeated) = self.waiters.insert((request.need_lsn, id), request) {
-            self.refuse(id, &repeated, self.shared.report_timeout(&repeated));
+            entry.insert((request, permit));
         } else {
-            self.shared.waiter_count.fetch_add(1, Relaxed);
-        }
-    }
-
-    fn submit_jobs(&mut self) {
-        if !self.jobs.is_empty() {
-            self.worker.push_jobs(self.jobs.drain(..));
+            self.refuse(id, &request, Error::Overloaded { retry_after_ms: 100 });
         }
     }
 
@@ -194,29 +186,18 @@ impl Session {
         self.ready.push_back(reply);
     }
 
-    /// Starts the reads whose LSN has been applied, and waits for the lowest LSN of the others.
+    /// Starts the reads whose LSN has been applied, or refuses all if the node has stopped serving.
     fn release_waiters(&mut self, context: &mut Context<'_>) {
-        while let Some((&(need_lsn, _), _)) = self.waiters.first_key_value() {
-            self.lsn_wait.take_if(|(lsn, _)| *lsn != need_lsn);
-            let (_, wait) = self.lsn_wait.get_or_insert_with(|| {
-                let shared = self.shared.clone();
-                (need_lsn, async move { shared.gate.wait_for_lsn(need_lsn).await }.boxed())
-            });
-            if wait.poll_unpin(context).is_pending() {
-                return;
-            }
-            self.lsn_wait = None;
-            let progress = self.shared.gate.get_progress();
+        while !self.waiters.is_empty()
+            && let Poll::Ready(Some(progress)) = self.progress_changes.poll_next_unpin(context)
+        {
             while let Some(waiter) = self.waiters.first_entry()
                 && progress.is_none_or(|progress| progress.applied_lsn >= waiter.key().0)
             {
-                let ((_, id), request) = waiter.remove_entry();
-                self.shared.waiter_count.fetch_sub(1, Relaxed);
+                let ((_, id), (request, _)) = waiter.remove_entry();
                 self.start_read(id, request, progress);
             }
-            self.submit_jobs();
         }
-        self.lsn_wait = None;
     }
 
     fn handle_tick(&mut self) -> Result<()> {
@@ -228,12 +209,11 @@ impl Session {
         }
         let now = Instant::now();
         let expired: Vec<_> =
-            self.waiters.extract_if(.., |_, request| request.deadline <= now).collect();
-        self.shared.waiter_count.fetch_sub(expired.len(), Relaxed);
-        for ((_, id), request) in expired {
+            self.waiters.extract_if(.., |_, (request, _)| request.deadline <= now).collect();
+        for ((_, id), (request, _)) in expired {
             self.refuse(id, &request, self.shared.report_timeout(&request));
         }
-        let (progress, sent_progress) = (self.shared.gate.get_progress(), self.sent_progress);
+        let (progress, sent_progress) = (*self.shared.progress.borrow(), self.sent_progress);
         let has_news = progress != sent_progress && self.idle_ticks <= ACTIVE_INTERVALS;
         self.is_heartbeat_due |= progress.is_some() != sent_progress.is_some()
             || self.unsent_ticks
@@ -242,26 +222,13 @@ impl Session {
     }
 
     /// Refusals skip the injected delay, which stands for the time to read a page.
-    fn take_finished(&mut self, context: &Context<'_>) {
-        let mut replies = std::mem::take(&mut self.taken_replies);
-        {
-            let (finished, waker) = &mut *self.finished.state.lock();
-            std::mem::swap(finished, &mut replies);
-            waker.get_or_insert_with(|| context.waker().clone());
-        }
-        for reply in replies.drain(..) {
+    fn take_finished(&mut self, context: &mut Context<'_>) {
+        while let Poll::Ready(Some(reply)) = self.finished.poll_recv(context) {
             if reply.outcome.is_err() || self.shared.delay.is_zero() {
                 self.push_ready(reply);
             } else {
                 self.delayed.push(reply);
             }
-        }
-        self.taken_replies = replies;
-    }
-
-    fn release_delayed(&mut self, now: Instant) {
-        while let Some(reply) = self.delayed.pop_due(now.into_std()) {
-            self.push_ready(reply);
         }
     }
 
@@ -270,19 +237,17 @@ impl Session {
     fn poll_frame_due(&mut self, context: &mut Context<'_>) -> Poll<Result<Instant>> {
         loop {
             let now = Instant::now();
-            self.release_delayed(now);
+            while let Some(reply) = self.delayed.pop_due(now.into_std()) {
+                self.push_ready(reply);
+            }
             let batch_end = self.sent_at + self.batch_interval;
             let is_due =
                 self.ready_bytes >= FULL_FRAME_BYTES || (self.ready_bytes > 0 && now >= batch_end);
             if is_due || self.is_heartbeat_due {
                 return Poll::Ready(Ok(now));
             }
-            let first_due = if self.ready.is_empty() {
-                self.delayed.get_next_due()
-            } else {
-                Some(now.into_std())
-            };
-            let Some(first_due) = first_due else { return Poll::Pending };
+            let ready_at = (self.ready_bytes > 0).then_some(now.into_std());
+            let Some(first_due) = ready_at.or(self.delayed.get_next_due()) else { return Poll::Pending };
             ready!(self.timer.poll_until(context, first_due.max(batch_end.into_std())))?;
         }
     }
@@ -291,7 +256,7 @@ impl Session {
         let echo = |(clock, arrival): (u32, Instant)| {
             NonZeroU32::new(clock.wrapping_add((now - arrival).as_micros() as u32))
         };
-        let progress = self.shared.gate.get_progress();
+        let progress = *self.shared.progress.borrow();
         let output = self.connection.write_buffer_mut();
         let offset = begin_frame(output);
         ReplyHeader { echo_micros: self.unechoed.take().and_then(echo), progress }.encode(output);
@@ -312,11 +277,5 @@ impl Session {
         self.shared.counters.frames.fetch_add(1, Relaxed);
         (self.sent_at, self.sent_progress) = (now, progress);
         (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.shared.waiter_count.fetch_sub(self.waiters.len(), Relaxed);
     }
 }
