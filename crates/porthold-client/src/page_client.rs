@@ -10,11 +10,10 @@ use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Priority, Result,
 };
-
-use crate::log_client::Observation;
-use crate::page_reads::{Placement, ReadClient};
 use porthold_net::{Transport, Workers};
-use porthold_routing::{Completion, Driver, Fetch};
+use porthold_routing::{Completion, Fetch};
+
+use crate::page_reads::{HistoryCheck, ReadClient};
 
 /// A [`PageService`] that sends each fetch to a copy of its page's shard.
 ///
@@ -38,28 +37,22 @@ impl PageClient {
         transport: Transport,
         client_name: &str,
     ) -> Result<Self> {
-        Self::with_observation(cluster, &transport, client_name, None)
+        Self::with_history_check(cluster, &transport, client_name, Arc::new(|_| Ok(true)))
     }
 
-    pub(crate) fn with_observation(
+    pub(crate) fn with_history_check(
         cluster: Arc<ClusterConfig>,
         transport: &Transport,
         client_name: &str,
-        observation: Option<&Arc<Observation>>,
+        check_history: HistoryCheck,
     ) -> Result<Self> {
         let _span = tracing::warn_span!("page_client", client = client_name).entered();
         let worker_count = transport.workers().list_runtimes().len();
         let lane_count = Workers::count_shard_connections(worker_count, cluster.shard_count);
         let shards = (0..cluster.shard_count).map(|shard| {
             let copies = cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
-            let placement = Placement { lane_count, client_index: shard as usize };
-            ReadClient::with_observation(
-                cluster.database,
-                copies,
-                transport,
-                observation,
-                placement,
-            )
+            let (check_history, index) = (check_history.clone(), shard as usize);
+            ReadClient::new(cluster.database, copies, transport, check_history, lane_count, index)
         });
         Ok(Self { shards: shards.collect::<Result<_>>()?, cluster })
     }
@@ -80,8 +73,8 @@ impl PageClient {
         (0..self.cluster.shard_count).filter(is_unreachable).collect()
     }
 
-    fn find_driver(&self, page: PageId) -> &Driver<Fetch> {
-        self.shards[self.cluster.locate_shard(page) as usize].get_driver()
+    fn find_shard(&self, page: PageId) -> &ReadClient<Fetch> {
+        &self.shards[self.cluster.locate_shard(page) as usize]
     }
 }
 
@@ -108,12 +101,8 @@ impl PageService for PageClient {
         request: PageRequest,
         range: Range<usize>,
     ) -> BoxFuture<'_, Result<PageImage>> {
-        Box::pin(async move {
-            let range = check_request(request, range)?;
-            let create_fetch =
-                |sender| Fetch { request, range, completion: Completion::Channel(sender) };
-            self.find_driver(request.page).call(create_fetch).await
-        })
+        let shard = self.find_shard(request.page);
+        Box::pin(async move { shard.fetch_image(request, check_request(request, range)?).await })
     }
 
     fn start_fetch(
@@ -123,18 +112,17 @@ impl PageService for PageClient {
         sink: &Arc<dyn FetchSink>,
         tag: u64,
     ) -> bool {
+        let driver = self.find_shard(request.page).get_driver();
+        let completion = Completion::Sink(sink.clone(), tag);
         match check_request(request, range.unwrap_or_default()) {
-            Ok(range) => {
-                let completion = Completion::Sink(sink.clone(), tag);
-                self.find_driver(request.page).submit(Fetch { request, range, completion });
-            }
+            Ok(range) => _ = driver.submit(Fetch { request, range, completion }),
             Err(error) => sink.complete_fetches(&mut [(tag, Err(error))].into_iter()),
         }
         true
     }
 
     fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
-        self.find_driver(page).estimate_wait(priority)
+        self.find_shard(page).get_driver().estimate_wait(priority)
     }
 
     fn supports_fragments(&self) -> bool {
@@ -150,7 +138,7 @@ impl PageService for PageClient {
     }
 
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
-        self.find_driver(page).get_applied_lsn()
+        self.find_shard(page).get_driver().get_applied_lsn()
     }
 
     fn get_durable_lsn(&self) -> Option<Lsn> {

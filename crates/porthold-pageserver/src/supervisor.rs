@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_client::ReadClient;
-use porthold_core::{Error, LogStatus, Lsn, PageId, Priority, Result};
+use porthold_core::{Error, LogPosition, LogStatus, Lsn, PageId, PageRequest, Priority, Result};
 use porthold_protocol::NodeState;
-use porthold_protocol::page_reads::ReadRequest;
+use porthold_routing::Fetch;
 use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;
@@ -145,9 +145,14 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
         }
     };
     let reach_peer = async {
+        let own_store = shared.store.get();
+        let check_history = Arc::new(move |LogPosition { epoch_id, lsn }| {
+            let is_own = own_store.find_epoch_id(lsn)? == epoch_id;
+            is_own.then_some(true).ok_or(Error::Diverged(format!("a copy differs at lsn={lsn}")))
+        });
+        let (database, nodes) = (shared.cluster.database, shared.list_peers());
         // The only copy of a shard has no client.
-        let Ok(peers) =
-            ReadClient::new(shared.cluster.database, shared.list_peers(), &shared.transport)
+        let Ok(peers) = ReadClient::new(database, nodes, &shared.transport, check_history, 1, 1)
         else {
             return std::future::pending().await;
         };
@@ -168,7 +173,7 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
 }
 
 /// Returns whether a serving copy has the store's applied LSN in the same epoch (invariant 12).
-async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient) -> bool {
+async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient<Fetch>) -> bool {
     let mut pages = (0..shared.cluster.page_count).map(PageId);
     // A shard with no page serves nothing of any history.
     let Some(page) = pages.find(|page| shared.cluster.locate_shard(*page) == shared.shard) else {
@@ -176,17 +181,9 @@ async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient)
     };
     let (lsn, deadline) = (store.get_progress().applied_lsn, Instant::now() + STATUS_TIMEOUT);
     let priority = Priority::Demand;
-    let request = ReadRequest {
-        page,
-        offset: 0,
-        length: 1,
-        need_lsn: lsn,
-        low_lsn: lsn,
-        high_lsn: lsn,
-        priority,
-        deadline,
-    };
-    peers.read(request).await.is_ok_and(|reply| store.find_epoch_id(lsn) == Ok(reply.epoch_id))
+    let request =
+        PageRequest { page, request_lsn: lsn, not_modified_since: lsn, priority, deadline };
+    peers.fetch_image(request, 0..1).await.is_ok()
 }
 
 /// Retries until another copy has supplied runs that reach `log_start_lsn`.

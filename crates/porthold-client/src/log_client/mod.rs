@@ -32,11 +32,10 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::nodes::Nodes;
-pub(crate) use self::observation::Observation;
 use self::reports::Reports;
 use self::shared_calls::SharedCalls;
 use crate::PageClient;
-use crate::page_reads::{Placement, ReadClient};
+use crate::page_reads::{HistoryCheck, ReadClient};
 use porthold_net::Delay;
 use porthold_net::Transport;
 use porthold_routing::{ChangeRead, Completion, Driver};
@@ -102,12 +101,13 @@ impl LogClient {
     /// As [`PageClient::new`].
     pub fn connect_pages(&self) -> Result<PageClient> {
         let Nodes { cluster, observation, .. } = &*self.nodes;
-        PageClient::with_observation(
-            cluster.clone(),
-            &self.transport,
-            &observation.client,
-            Some(observation),
-        )
+        let (check_history, name) = (self.create_history_check(), &observation.client);
+        PageClient::with_history_check(cluster.clone(), &self.transport, name, check_history)
+    }
+
+    fn create_history_check(&self) -> HistoryCheck {
+        let observation = self.nodes.observation.clone();
+        Arc::new(move |position| observation.check_position(position))
     }
 
     /// Returns the id of the epoch of `lsn`, which is at most an LSN that this client has returned.
@@ -172,15 +172,10 @@ impl LogClient {
         }
         let page_reads = self.page_reads.get_or_init(|| {
             let _runtime = self.runtime.enter();
-            let (nodes, observation) =
-                (cluster.list_nodes(Role::Log), Some(&self.nodes.observation));
-            ReadClient::with_observation(
-                cluster.database,
-                nodes,
-                &self.transport,
-                observation,
-                Placement::SHARED,
-            )
+            let (nodes, check_history) =
+                (cluster.list_nodes(Role::Log), self.create_history_check());
+            // One lane, which avoids the first worker because that runs replay.
+            ReadClient::new(cluster.database, nodes, &self.transport, check_history, 1, 1)
         });
         page_reads.as_ref().map(ReadClient::get_driver).map_err(Error::clone)
     }

@@ -160,6 +160,20 @@ impl Observation {
         self.lsn_missed.notify_one();
     }
 
+    /// Returns whether the lineage has the `position` of a per-page reply, or is empty. If it lacks that
+    /// epoch, the error has the read retried while the log client fetches it.
+    pub fn check_position(&self, position @ LogPosition { lsn, .. }: LogPosition) -> Result<bool> {
+        let history = self.history.read();
+        match history.lineage.locate(lsn) {
+            Some(own_position) => return Ok(own_position == position),
+            None if history.lineage.is_empty() => return Ok(true),
+            None => drop(history),
+        }
+        self.check_remembered(lsn)?;
+        self.request_epoch(lsn);
+        Err(Error::Unavailable(format!("waiting for the log to name the epoch of lsn={lsn}")))
+    }
+
     /// Waits for [`Self::request_epoch`], and returns the lowest LSN since the last call.
     pub(super) async fn wait_for_missing_lsn(&self) -> Lsn {
         loop {

@@ -1,52 +1,42 @@
 //! The caller's side of a group's reads.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_config::NodeConfig;
-use porthold_core::{DatabaseId, Error, Lsn, Result};
+use porthold_core::{DatabaseId, Error, LogPosition, Lsn, PageImage, PageRequest, Result};
 use porthold_net::{Transport, Workers};
-use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
-use porthold_routing::{Driver, EndpointSet, MAX_ENDPOINTS};
+use porthold_protocol::page_reads::Progress;
+use porthold_routing::{Completion, Driver, EndpointSet, Fetch, MAX_ENDPOINTS};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use super::connection::maintain_connection;
-use super::requests::{RawRead, WireRequest};
-use crate::log_client::Observation;
+use super::requests::WireRequest;
 
 const UNKNOWN_LSN: u64 = u64::MAX;
+
+/// Returns whether the position of a reply is in the client's history (invariant 12). False ends the
+/// node's connection, and an error replaces only that reply.
+pub type HistoryCheck = Arc<dyn Fn(LogPosition) -> Result<bool> + Send + Sync>;
 
 /// Reads from whichever of a group of equivalent nodes can answer soonest.
 ///
 /// Each worker uses one lane: a connection to each node, and their requests. The lanes' tasks run
 /// until the client is dropped. Reads may be polled anywhere.
-pub struct ReadClient<R: WireRequest = RawRead> {
+pub struct ReadClient<R: WireRequest> {
     lanes: Vec<Arc<Lane<R>>>,
     _tasks: JoinSet<()>,
-}
-
-/// Which workers own the lanes of a client.
-#[derive(Clone, Copy)]
-pub(crate) struct Placement {
-    pub lane_count: usize,
-    /// Selects among the workers that share a lane, so that several clients spread over them.
-    pub client_index: usize,
-}
-
-impl Placement {
-    /// One connection to each node. It avoids the first worker, which runs replay.
-    pub const SHARED: Self = Self { lane_count: 1, client_index: 1 };
 }
 
 /// Aligned so that two workers' lanes share no cache line.
 #[repr(align(128))]
 pub(super) struct Lane<R: WireRequest> {
     pub database: DatabaseId,
-    /// The history that replies must belong to.
-    pub observation: Option<Arc<Observation>>,
+    pub check_history: HistoryCheck,
     pub driver: Driver<R>,
     /// The payload bytes of all replies.
     pub received_bytes: AtomicU64,
@@ -54,32 +44,29 @@ pub(super) struct Lane<R: WireRequest> {
     durable_lsns: Vec<AtomicU64>,
 }
 
-impl ReadClient {
-    /// Starts connecting to `nodes`. Must be called inside a Tokio runtime.
-    pub fn new<'a>(
-        database: DatabaseId,
-        nodes: impl Iterator<Item = &'a NodeConfig>,
-        transport: &Transport,
-    ) -> Result<Self> {
-        Self::with_observation(database, nodes, transport, None, Placement::SHARED)
-    }
-
-    /// Sends `request`, and resolves by its deadline. While no node is serving, it waits for one.
-    ///
-    /// Dropping the future cancels the request and affects no other.
-    pub async fn read(&self, request: ReadRequest) -> Result<ReadReply> {
-        Ok(self.get_driver().call(|sender| RawRead(request, sender)).await?.1)
+impl ReadClient<Fetch> {
+    /// Fetches the bytes in `range` of a page. Dropping the future cancels the request.
+    pub async fn fetch_image(
+        &self,
+        request: PageRequest,
+        range: Range<usize>,
+    ) -> Result<PageImage> {
+        let create_fetch =
+            |sender| Fetch { request, range, completion: Completion::Channel(sender) };
+        self.get_driver().call(create_fetch).await
     }
 }
 
 impl<R: WireRequest> ReadClient<R> {
-    /// As [`ReadClient::new`]. With an `observation`, it takes only replies from that history.
-    pub(crate) fn with_observation<'a>(
+    /// Starts connecting `lane_count` lanes to `nodes`. `client_index` selects among the workers that
+    /// share a lane, so that several clients spread over them. Must be called inside a Tokio runtime.
+    pub fn new<'a>(
         database: DatabaseId,
         nodes: impl Iterator<Item = &'a NodeConfig>,
         transport: &Transport,
-        observation: Option<&Arc<Observation>>,
-        Placement { lane_count, client_index }: Placement,
+        check_history: HistoryCheck,
+        lane_count: usize,
+        client_index: usize,
     ) -> Result<Self> {
         let nodes: Vec<_> = nodes.collect();
         if !(1..=MAX_ENDPOINTS).contains(&nodes.len()) {
@@ -90,10 +77,9 @@ impl<R: WireRequest> ReadClient<R> {
         nodes.iter().try_for_each(|node| transport.connect(&node.address).map(drop))?;
         let (mut lanes, mut tasks) = (Vec::new(), JoinSet::new());
         let runtimes = transport.workers().list_runtimes();
+        let first_worker = client_index % (runtimes.len() / lane_count) * lane_count;
         for lane_index in 0..lane_count {
-            let runtime = &runtimes[(lane_index
-                + client_index % (runtimes.len() / lane_count) * lane_count)
-                % runtimes.len()];
+            let runtime = &runtimes[first_worker + lane_index];
             let mut endpoints =
                 EndpointSet::new(nodes.iter().map(|node| &node.name), rand::random());
             // If the lanes divide evenly among the nodes, each keeps to one, for fewer and larger frames.
@@ -105,7 +91,7 @@ impl<R: WireRequest> ReadClient<R> {
             }
             let lane = Arc::new(Lane {
                 database,
-                observation: observation.cloned(),
+                check_history: check_history.clone(),
                 driver: Driver::new(endpoints),
                 received_bytes: AtomicU64::new(0),
                 durable_lsns: nodes.iter().map(|_| AtomicU64::new(UNKNOWN_LSN)).collect(),

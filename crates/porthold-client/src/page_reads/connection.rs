@@ -10,19 +10,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use porthold_config::NodeConfig;
-use porthold_core::{Error, Lineage, Result};
+use porthold_core::{Error, LogPosition, Result};
 use porthold_net::{FramedConnection, LazyTimer, Transport, describe_connection_error};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
     HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, MAX_BATCH_INTERVAL,
-    ReplyHeader, ReplyMessage, RequestHeader,
+    ReadReply, ReplyHeader, ReplyMessage, RequestHeader,
 };
 use porthold_routing::Liveness;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::client::Lane;
 use super::requests::WireRequest;
-use crate::log_client::Observation;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_FRAME_BYTES: usize = 1 << 20;
@@ -66,8 +65,6 @@ struct Connection<'a, R: WireRequest> {
     lane: &'a Lane<R>,
     index: usize,
     frames: FramedConnection,
-    /// Storage for the replies of one frame, with their ids.
-    replies: Vec<(u64, Result<R::Reply>)>,
     opened_at: Instant,
     /// The moving average of the network's and both event loops' share of a read.
     round_trip: Duration,
@@ -90,7 +87,6 @@ impl<'a, R: WireRequest> Connection<'a, R> {
             lane,
             index,
             frames,
-            replies: Vec::new(),
             opened_at: now,
             round_trip: Duration::ZERO,
             sent_at: now,
@@ -160,16 +156,21 @@ impl<'a, R: WireRequest> Connection<'a, R> {
     /// An error breaks the connection, which sends its requests elsewhere.
     fn handle_frame(&mut self, mut frame: Bytes) -> Result<()> {
         let header = ReplyHeader::decode(&mut frame)?;
-        let observation = self.lane.observation.as_ref().filter(|_| !frame.is_empty());
-        let history = observation.map(|observation| (observation, observation.get_lineage()));
-        let mut payload_bytes = 0;
+        let (mut replies, mut payload_bytes) = (Vec::with_capacity(16), 0);
         while !frame.is_empty() {
-            let mut reply = ReplyMessage::decode(&mut frame)?;
-            if let Some((observation, lineage)) = &history {
-                check_history(observation, lineage, &mut reply)?;
+            let ReplyMessage { id, page, mut outcome } = ReplyMessage::decode(&mut frame)?;
+            if let Ok(ReadReply { high_lsn: lsn, epoch_id, ref bytes, .. }) = outcome {
+                payload_bytes += bytes.len() as u64;
+                match (self.lane.check_history)(LogPosition { epoch_id, lsn }) {
+                    Ok(true) => {}
+                    Ok(false) => {
+                        let text = format!("the node has another history at lsn={lsn}");
+                        return Err(Error::Unavailable(text));
+                    }
+                    Err(error) => outcome = Err(error),
+                }
             }
-            payload_bytes += reply.outcome.as_ref().map_or(0, |it| it.bytes.len() as u64);
-            self.replies.push((reply.id, reply.outcome.map(|it| R::convert_reply(reply.page, it))));
+            replies.push((id, outcome.map(|reply| R::convert_reply(page, reply))));
         }
         self.lane.received_bytes.fetch_add(payload_bytes, Relaxed);
         if let Some(echo_micros) = header.echo_micros {
@@ -183,7 +184,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
         self.lane.driver.update(|dispatcher, now| {
             dispatcher.set_distant(self.index, self.round_trip >= DISTANT_ROUND_TRIP);
             dispatcher.handle_progress(self.index, header.progress.map(|it| it.applied_lsn), now);
-            for (id, result) in self.replies.drain(..) {
+            for (id, result) in replies {
                 dispatcher.handle_reply(self.index, id, result, now);
             }
         });
@@ -204,31 +205,5 @@ impl<'a, R: WireRequest> Connection<'a, R> {
             self.lane.set_durable_lsn(self.index, None);
         }
         if liveness == Liveness::Lost { Err(describe_silence()) } else { Ok(()) }
-    }
-}
-
-/// Refuses a reply that `lineage` does not prove to be of this history (invariant 12).
-fn check_history(
-    observation: &Observation,
-    lineage: &Lineage,
-    reply: &mut ReplyMessage,
-) -> Result<()> {
-    let Ok(page) = &reply.outcome else { return Ok(()) };
-    let lsn = page.high_lsn;
-    match lineage.locate(lsn) {
-        Some(position) if position.epoch_id != page.epoch_id => {
-            Err(Error::Unavailable(format!("the node has another history at lsn={lsn}")))
-        }
-        None if !lineage.is_empty() => {
-            // Only this read is retried, while the log client fetches the epoch.
-            reply.outcome = observation.check_remembered(lsn).and_then(|()| {
-                observation.request_epoch(lsn);
-                Err(Error::Unavailable(format!(
-                    "waiting for the log to name the epoch of lsn={lsn}"
-                )))
-            });
-            Ok(())
-        }
-        _ => Ok(()),
     }
 }

@@ -4,5 +4,5 @@ mod client;
 mod connection;
 mod requests;
 
-pub(crate) use self::client::Placement;
+pub(crate) use self::client::HistoryCheck;
 pub use self::client::ReadClient;

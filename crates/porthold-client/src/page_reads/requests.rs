@@ -1,14 +1,10 @@
 //! The wire form of each kind of per-page read.
 
-use std::vec::Drain;
-
 use porthold_core::{
-    Error, Lsn, PAGE_SIZE, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord,
-    PageRequest, Result,
+    Lsn, PAGE_SIZE, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord, PageRequest,
 };
 use porthold_protocol::page_reads::{ReadReply, ReadRequest};
-use porthold_routing::{ChangeRead, Deliver, Fetch, Request, RequestOptions};
-use tokio::sync::oneshot;
+use porthold_routing::{ChangeRead, Deliver, Fetch};
 
 /// A request that travels as a [`ReadRequest`].
 pub trait WireRequest: Deliver<Reply: Send> + Send + 'static {
@@ -52,42 +48,5 @@ impl WireRequest for ChangeRead {
             through_lsn: reply.high_lsn,
             records: Vec::from_iter(record),
         }
-    }
-}
-
-/// A read whose caller interprets the reply.
-pub struct RawRead(pub(super) ReadRequest, pub(super) oneshot::Sender<Result<(PageId, ReadReply)>>);
-
-impl Request for RawRead {
-    type Reply = (PageId, ReadReply);
-
-    fn get_options(&self) -> RequestOptions {
-        let ReadRequest { priority, deadline, need_lsn, .. } = self.0;
-        RequestOptions { priority, deadline, need_lsn, affinity: None }
-    }
-
-    fn validate_reply(&self, &(page, _): &Self::Reply) -> Result<()> {
-        if page == self.0.page {
-            return Ok(());
-        }
-        Err(Error::Corrupt(format!("reply names page {page}, expected {}", self.0.page)))
-    }
-}
-
-impl Deliver for RawRead {
-    fn deliver_results(results: Drain<'_, (Self, Result<Self::Reply>)>) {
-        for (Self(_, sender), result) in results {
-            sender.send(result).ok();
-        }
-    }
-}
-
-impl WireRequest for RawRead {
-    fn create_message(&self) -> ReadRequest {
-        self.0
-    }
-
-    fn convert_reply(page: PageId, reply: ReadReply) -> Self::Reply {
-        (page, reply)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
@@ -96,7 +96,8 @@ impl ReadServer {
                 (queue.clone(), AbortOnDropHandle::new(tokio::spawn(queue.run(shared.clone()))))
             };
             let mut workers = workers.lock();
-            let (queue, _) = workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
+            let (queue, _) =
+                workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
             Box::pin(Session::new(shared.clone(), queue.clone(), connection).run()) as _
         };
         FramedService { database: self.0.database, handler: Arc::new(handler) }

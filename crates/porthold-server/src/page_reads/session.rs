@@ -247,7 +247,9 @@ impl Session {
                 return Poll::Ready(Ok(now));
             }
             let ready_at = (self.ready_bytes > 0).then_some(now.into_std());
-            let Some(first_due) = ready_at.or(self.delayed.get_next_due()) else { return Poll::Pending };
+            let Some(first_due) = ready_at.or(self.delayed.get_next_due()) else {
+                return Poll::Pending;
+            };
             ready!(self.timer.poll_until(context, first_due.max(batch_end.into_std())))?;
         }
     }
