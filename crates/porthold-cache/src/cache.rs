@@ -128,7 +128,7 @@ impl Cache {
                 })),
                 images,
                 records,
-                prefetcher: Prefetcher::default(),
+                prefetcher: Prefetcher::new(weak_shared.clone()),
                 scans: CachePadded::new(Mutex::new(ScanDetector::new())),
                 has_page_reads: AtomicBool::new(services.log.is_some()),
                 divergence: Arc::default(),

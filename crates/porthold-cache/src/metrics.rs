@@ -71,7 +71,7 @@ pub(crate) struct Metrics {
 }
 
 #[inline(always)]
-fn get_stripe_index() -> usize {
+pub(crate) fn get_stripe_index() -> usize {
     static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
     thread_local! {
         static INDEX: usize = NEXT_INDEX.fetch_add(1, Relaxed);

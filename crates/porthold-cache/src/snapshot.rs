@@ -233,7 +233,7 @@ impl<'a> Snapshot<'a> {
             return false;
         };
         if shared.config.readahead && !requested.is_empty() {
-            shared.prefetcher.enqueue(self.cache, requested.map(PageId), Placement::Scan);
+            shared.prefetcher.enqueue(requested.map(PageId), Placement::Scan);
         }
         true
     }

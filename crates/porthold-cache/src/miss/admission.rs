@@ -10,6 +10,8 @@ use porthold_core::{Error, PageId, Priority, Result};
 use tokio::time::Instant;
 
 use super::load::Load;
+use super::read::Miss;
+use super::table::Entry;
 use crate::cache::{Shared, State};
 use crate::metrics::Counter;
 use crate::{ReadOptions, ReadSource, Snapshot};
@@ -40,39 +42,40 @@ fn refuse_if(shared: &Shared, is_refused: bool) -> Result<()> {
     Err(Error::Overloaded { retry_after_ms: 20 })
 }
 
-/// Admits a read at `snapshot` that misses `pages`.
+/// Admits a read at `snapshot` that has `misses`.
 pub(super) fn admit_read(
     Snapshot { cache, lsn }: Snapshot<'_>,
     state: &mut State,
-    pages: impl ExactSizeIterator<Item = PageId>,
+    misses: &[Miss],
     options: ReadOptions,
     now: Instant,
 ) -> Result<()> {
     let (shared, ReadOptions { deadline, priority }) = (&*cache.0, options);
     let miss_limit = MAX_WAITING_MISSES
-        + if pages.len() <= MAX_SMALL_READ_MISSES { SMALL_READ_HEADROOM } else { 0 }
+        + if misses.len() <= MAX_SMALL_READ_MISSES { SMALL_READ_HEADROOM } else { 0 }
         + if priority == Priority::Commit { COMMIT_HEADROOM } else { 0 };
     // The other half covers the request itself and the error of the estimate.
     let is_late = |wait: Duration| !wait.is_zero() && wait > (deadline - now) / 2;
-    let is_refused = pages.take(MAX_CONCURRENT_MISSES).any(|page| {
-        if state.loads.usage.is_shard_full(shared, page, miss_limit) {
-            return true;
-        }
-        let is_image_late = is_late(shared.images.estimate_wait(page, priority));
-        let are_records_late = is_late(shared.records.estimate_wait(page, priority));
-        if !(is_image_late || are_records_late)
-            || state.loads.is_loading(page)
-            || state.pool.find_current_frame(page).is_some()
-        {
-            return false;
-        }
-        let load = Load::new(shared, state, page, lsn, options);
-        match load.predict_source() {
-            ReadSource::SurvivingImage => are_records_late && !load.is_complete(),
-            ReadSource::LogRecords => true,
-            _ => is_image_late,
-        }
-    });
+    let is_refused =
+        misses.iter().take(MAX_CONCURRENT_MISSES).map(|it| it.slice.page).any(|page| {
+            if state.loads.usage.is_shard_full(shared, page, miss_limit) {
+                return true;
+            }
+            let is_image_late = is_late(shared.images.estimate_wait(page, priority));
+            let are_records_late = is_late(shared.records.estimate_wait(page, priority));
+            if !(is_image_late || are_records_late)
+                || state.loads.find_load(page).is_some()
+                || state.pool.find_current_frame(page).is_some()
+            {
+                return false;
+            }
+            let load = Load::new(shared, state, page, lsn, options);
+            match load.predict_source() {
+                ReadSource::SurvivingImage => are_records_late && !load.is_complete(),
+                ReadSource::LogRecords => true,
+                _ => is_image_late,
+            }
+        });
     refuse_if(shared, is_refused)
 }
 
@@ -84,14 +87,8 @@ pub(super) struct Usage {
     pub(super) wait_count: usize,
     last_wait_progress: Instant,
     record_bytes: usize,
-}
-
-/// One load's part of the [`Usage`].
-pub(super) struct LoadUsage {
-    shard_index: usize,
-    miss_count: usize,
-    record_bytes: usize,
-    pub(super) is_waiting: bool,
+    pub(super) waiter_count: usize,
+    pub(super) fetch_count: usize,
 }
 
 impl Usage {
@@ -102,10 +99,12 @@ impl Usage {
             wait_count: 0,
             last_wait_progress: Instant::now(),
             record_bytes: 0,
+            waiter_count: 0,
+            fetch_count: 0,
         }
     }
 
-    fn locate_shard(&self, shared: &Shared, page: PageId) -> usize {
+    pub(super) fn locate_shard(&self, shared: &Shared, page: PageId) -> usize {
         (shared.services.pages.locate_shard(page) as usize).min(self.shard_miss_counts.len() - 1)
     }
 
@@ -114,32 +113,26 @@ impl Usage {
         self.miss_count >= limit && counts[self.locate_shard(shared, page)] * counts.len() >= limit
     }
 
-    /// Admits a new load. Loads of different pages copy at most the whole tail, but each load of one
-    /// page at another LSN copies that page's records again.
-    pub(super) fn add_load(&mut self, shared: &Shared, load: &Load) -> Result<LoadUsage> {
-        let record_bytes = load.count_record_bytes().saturating_sub(shared.frames.page_size());
+    /// Admits a new load's copy of the tail. Loads of different pages copy at most the whole tail, but
+    /// each load of one page at another LSN copies that page's records again.
+    pub(super) fn admit_records(&self, shared: &Shared, record_bytes: usize) -> Result<()> {
         let limit_bytes = (shared.config.log_memory_bytes as usize / 2).max(MIN_RECORD_LIMIT_BYTES);
-        refuse_if(shared, record_bytes > 0 && self.record_bytes >= limit_bytes)?;
-        self.record_bytes += record_bytes;
-        let shard_index = self.locate_shard(shared, load.plan.page);
-        let mut usage = LoadUsage { shard_index, miss_count: 0, record_bytes, is_waiting: false };
-        self.add_misses(&mut usage, 1);
-        Ok(usage)
+        refuse_if(shared, record_bytes > 0 && self.record_bytes >= limit_bytes)
     }
 
-    pub(super) fn remove_load(&mut self, load: &mut LoadUsage) {
-        self.record_bytes -= load.record_bytes;
-        self.add_misses(load, -load.miss_count.cast_signed());
-    }
-
-    pub(super) fn add_misses(&mut self, load: &mut LoadUsage, delta: isize) {
-        let add_delta = |count: &mut usize| *count = count.wrapping_add_signed(delta);
-        add_delta(&mut load.miss_count);
-        add_delta(&mut self.miss_count);
-        add_delta(&mut self.shard_miss_counts[load.shard_index]);
-        if load.is_waiting {
-            add_delta(&mut self.wait_count);
-        }
+    /// Adds what `entry` holds, or with a `sign` of -1 subtracts it.
+    #[inline]
+    pub(super) fn add_entry(&mut self, entry: &Entry, sign: isize) {
+        let add_count = |total: &mut usize, count: usize| {
+            *total = total.wrapping_add_signed(sign * count.cast_signed());
+        };
+        let miss_count = 1 + entry.waiters.joined.len();
+        add_count(&mut self.miss_count, miss_count);
+        add_count(&mut self.shard_miss_counts[entry.shard_index], miss_count);
+        add_count(&mut self.wait_count, miss_count * usize::from(entry.is_waiting));
+        add_count(&mut self.record_bytes, entry.record_bytes);
+        add_count(&mut self.waiter_count, miss_count - usize::from(entry.waiters.first.is_none()));
+        add_count(&mut self.fetch_count, entry.load.is_fetching().into());
     }
 
     /// Admits one more miss that waits for the page service to catch up. Otherwise the readers of a
@@ -150,11 +143,6 @@ impl Usage {
         }
         let is_stalled = now > self.last_wait_progress + STALL_THRESHOLD;
         refuse_if(shared, self.wait_count >= if is_stalled { MAX_STALLED_WAITS } else { MAX_WAITS })
-    }
-
-    pub(super) fn begin_wait(&mut self, load: &mut LoadUsage) {
-        load.is_waiting = true;
-        self.wait_count += load.miss_count;
     }
 
     pub(super) fn record_finished_wait(&mut self, started_at: Instant, now: Instant) {

@@ -3,6 +3,7 @@
 //! The exact image at an LSN has up to three parts: a base image, the log's records from there to
 //! `required_lsn`, and the tail's records above that. A load requests the parts that it lacks.
 
+use std::mem::take;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 
 use super::roll_forward::roll_forward;
 use crate::cache::{Shared, State};
+use crate::eviction::Placement;
 use crate::metrics::Counter;
 use crate::source::ImageRequest;
 use crate::{CacheServices, ReadOptions, ReadSource};
@@ -24,8 +26,9 @@ const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
 
 pub(super) enum Request {
     Image(ImageRequest),
+    /// To be sent at this time, because the last reply was invalid.
+    DelayedImage(ImageRequest, Instant),
     Records(PageChangesRequest),
-    Timer(Instant),
     /// The load needs no source, and is completed once the lock is released.
     Completion,
 }
@@ -33,19 +36,17 @@ pub(super) enum Request {
 pub(super) enum Reply {
     Image(Result<PageImage>),
     Records(Result<PageChanges>),
-    Timer,
     Completion,
 }
 
+#[derive(Default)]
 enum Part<T> {
+    #[default]
     Missing,
     /// Holds the request's `not_modified_since` or `after_lsn`.
     Requested(Lsn),
-    /// The reply was invalid, so a delay precedes the next request.
     Invalid,
     Ready(T),
-    /// The part is in that delay or has been taken, so replies to it are ignored.
-    Closed,
 }
 
 /// What the cache knew about a page when a miss began.
@@ -60,6 +61,7 @@ pub(crate) struct LoadPlan {
     pub(super) options: ReadOptions,
     /// The bytes to load. Less than the whole page is a fragment, which is neither shared nor cached.
     pub(super) range: Range<usize>,
+    pub(super) placement: Placement,
 }
 
 impl LoadPlan {
@@ -114,9 +116,9 @@ impl Load {
         let (required_lsn, records) = state.history.split_changes(page, base_lsn, lsn);
         let copy_record =
             |&(lsn, record)| PageRecord { lsn, record: Some(Bytes::copy_from_slice(record)) };
-        let range = 0..shared.frames.page_size();
+        let (range, placement) = (0..shared.frames.page_size(), Placement::Ordinary);
         Self {
-            plan: LoadPlan { page, lsn, required_lsn, applied_lsn, options, range },
+            plan: LoadPlan { page, lsn, required_lsn, applied_lsn, options, range, placement },
             base,
             base_counter: Counter::SurvivingLoads,
             log_records: Part::Missing,
@@ -135,7 +137,7 @@ impl Load {
     ) -> bool {
         let (CacheServices { pages, redo, .. }, page) = (&shared.services, self.plan.page);
         let probe = &mut state.fragments.probe;
-        probe.take_if(|(page, _)| !state.loads.is_loading(*page));
+        probe.take_if(|(page, _)| state.loads.find_load(*page).is_none());
         let is_late = state.loads.congestion.are_fetches_late(now - probe.map_or(now, |it| it.1));
         let is_congested =
             || is_late || !shared.images.estimate_wait(page, Priority::Demand).is_zero();
@@ -146,6 +148,7 @@ impl Load {
             && redo.is_bytewise()
             && state.fragments.choose_fragment(page, is_congested(), now);
         if is_fragment {
+            shared.metrics.add(Counter::FragmentLoads, 1);
             self.plan.range = range;
         }
         is_fragment
@@ -174,6 +177,10 @@ impl Load {
         matches!(self.base, Part::Ready(_))
     }
 
+    pub(super) fn is_fetching(&self) -> bool {
+        matches!(self.base, Part::Requested(_))
+    }
+
     /// Returns whether the load has every part that it needs.
     pub(super) fn is_complete(&self) -> bool {
         let Part::Ready(base) = &self.base else { return false };
@@ -187,14 +194,16 @@ impl Load {
     pub(super) fn poll_request(&mut self, shared: &Shared, now: Instant) -> Option<Request> {
         let plan = &self.plan;
         let after_lsn = match (&self.base, &self.log_records) {
-            (Part::Missing, _) => return Some(self.request_image(shared)),
+            (Part::Missing, _) => return Some(Request::Image(self.request_image(shared))),
             (Part::Invalid, _) => {
-                self.base = Part::Closed;
-                return Some(Request::Timer(plan.options.deadline.min(now + INVALID_REPLY_DELAY)));
+                let send_at = plan.options.deadline.min(now + INVALID_REPLY_DELAY);
+                return Some(Request::DelayedImage(self.request_image(shared), send_at));
             }
             (_, Part::Requested(_)) => return None,
             (Part::Ready(_), _) if self.is_complete() => return None,
-            (Part::Ready(_), _) if !self.may_read_log => return Some(self.request_image(shared)),
+            (Part::Ready(_), _) if !self.may_read_log => {
+                return Some(Request::Image(self.request_image(shared)));
+            }
             (Part::Ready(base), _) => base.through_lsn,
             // The records are read beside the image, unless its position is unknown.
             (&Part::Requested(lsn), Part::Missing)
@@ -208,7 +217,7 @@ impl Load {
         Some(Request::Records(plan.create_log_request(after_lsn, now)))
     }
 
-    fn request_image(&mut self, shared: &Shared) -> Request {
+    fn request_image(&mut self, shared: &Shared) -> ImageRequest {
         let plan = &self.plan;
         let (counter, not_modified_since) = if plan.is_service_ready() {
             (Counter::FetchLoads, plan.required_lsn)
@@ -222,16 +231,16 @@ impl Load {
         };
         (self.base, self.base_counter) = (Part::Requested(not_modified_since), counter);
         let request = plan.create_page_request(not_modified_since);
-        Request::Image(ImageRequest { request, range: plan.range.clone() })
+        ImageRequest { request, range: plan.range.clone() }
     }
 
-    /// Validates and keeps `reply`. An error ends the load.
+    /// Validates and keeps `reply`, or returns false if it was not awaited. An error ends the load.
     pub(super) fn handle_reply(
         &mut self,
         shared: &Shared,
         reply: Reply,
         now: Instant,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         match (reply, &self.base, &self.log_records) {
             (Reply::Image(result), &Part::Requested(lsn), _) => {
                 let (request, length) = (self.plan.create_page_request(lsn), self.plan.range.len());
@@ -250,7 +259,7 @@ impl Load {
                 match result {
                     Ok(changes) if request.validate_changes(&changes).is_ok() => {
                         self.log_records = Part::Ready(Box::new(changes));
-                        return Ok(());
+                        return Ok(true);
                     }
                     Err(Error::Unsupported(_)) => shared.has_page_reads.store(false, Relaxed),
                     // A prefetch does not take a wait for the page service from reads.
@@ -259,56 +268,32 @@ impl Load {
                 }
                 (self.log_records, self.may_read_log) = (Part::Missing, false);
             }
-            (Reply::Timer, ..) => self.base = Part::Missing,
-            _ => {}
+            (reply, ..) => return Ok(matches!(reply, Reply::Completion)),
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Takes the parts of a complete load, which then ignores every reply.
-    pub(super) fn take_parts(&mut self) -> Option<LoadParts> {
-        if !self.is_complete() {
-            return None;
-        }
-        let LoadPlan { page, lsn: through_lsn, required_lsn: after_lsn, .. } = self.plan;
-        let records = std::mem::take(&mut self.tail_records);
-        Some(LoadParts {
-            plan: self.plan.clone(),
-            image: self.base.close()?,
-            base_counter: self.base_counter,
-            log_records: self.log_records.close(),
-            tail_records: PageChanges { page, after_lsn, through_lsn, records },
-        })
+    /// Moves the parts out, so that this load awaits no reply.
+    pub(super) fn take_parts(&mut self) -> Self {
+        let (base, log_records) = (take(&mut self.base), take(&mut self.log_records));
+        let (plan, tail_records) = (self.plan.clone(), take(&mut self.tail_records));
+        Self { plan, base, log_records, tail_records, ..*self }
     }
-}
 
-impl<T> Part<T> {
-    fn close(&mut self) -> Option<T> {
-        match std::mem::replace(self, Self::Closed) {
-            Self::Ready(value) => Some(value),
-            _ => None,
-        }
-    }
-}
-
-/// What a complete load makes its image of, without the lock.
-pub(super) struct LoadParts {
-    pub(super) plan: LoadPlan,
-    /// The base, until [`Self::build_image`] has succeeded.
-    pub(super) image: PageImage,
-    base_counter: Counter,
-    log_records: Option<Box<PageChanges>>,
-    tail_records: PageChanges,
-}
-
-impl LoadParts {
-    /// Rolls `image` forward to the plan's LSN, and counts the load.
-    pub(super) fn build_image(&mut self, shared: &Shared) -> Result<()> {
-        let Self { plan, image, .. } = self;
+    /// Rolls the base of a complete load forward to the plan's LSN, and counts the load.
+    pub(super) fn build_image(self, shared: &Shared) -> Result<PageImage> {
+        let Self { plan, base: Part::Ready(mut image), tail_records: records, .. } = self else {
+            unreachable!("a complete load has a base")
+        };
+        let LoadPlan { page, lsn: through_lsn, required_lsn: after_lsn, .. } = plan;
+        let tail_records = PageChanges { page, after_lsn, through_lsn, records };
+        let intervals: &[&PageChanges] = match &self.log_records {
+            Part::Ready(log_records) => &[log_records, &tail_records],
+            _ => &[&tail_records],
+        };
         let (base_page_lsn, base_through_lsn) = (image.page_lsn, image.through_lsn);
-        let intervals = self.log_records.as_deref().into_iter().chain([&self.tail_records]);
         let (redo, page_size) = (&*shared.services.redo, shared.frames.page_size());
-        roll_forward(image, plan.range.start, intervals, redo, page_size)?;
+        roll_forward(&mut image, plan.range.start, intervals.iter().copied(), redo, page_size)?;
 
         let counter = match self.base_counter {
             Counter::FetchLoads if base_through_lsn < plan.required_lsn => Counter::LogLoads,
@@ -322,7 +307,7 @@ impl LoadParts {
             shared.metrics.add(Counter::UnchangedLoads, 1);
             shared.metrics.add(Counter::NeedlessWaits, usize::from(!plan.is_service_ready()));
         }
-        Ok(())
+        Ok(image)
     }
 }
 

@@ -5,23 +5,25 @@
 
 use std::collections::{BTreeMap, hash_map};
 
+use crossbeam_utils::CachePadded;
 use porthold_core::{Error, Lsn, PageId, Priority, Result};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::admission::{LoadUsage, Usage};
+use super::admission::Usage;
 use super::congestion::Congestion;
 use super::inbox::Waiter;
-use super::load::{Load, LoadParts, LoadPlan, Reply, Request, describe_timeout};
+use super::load::{Load, LoadPlan, Reply, Request, describe_timeout};
 use crate::cache::Shared;
-use crate::eviction::Placement;
 use crate::frames::prefetch_line;
-use crate::metrics::Counter;
+use crate::metrics::{Counter, get_stripe_index};
 
-/// A sequence number in the high half and the slab index in the low half, so that a late or repeated
-/// reply matches no later load.
+const SLAB_COUNT: usize = 32;
+
+/// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
+/// half locates the entry.
 pub(super) type Tag = u64;
 
 /// Requests to send once the lock is released.
@@ -38,48 +40,75 @@ pub(super) struct WaiterKey {
 #[derive(Default)]
 pub(super) struct Waiters {
     pub(super) first: Option<Waiter>,
-    pub(super) joined: Option<Box<Slab<Waiter>>>,
+    pub(super) joined: Slab<Waiter>,
 }
 
 pub(super) struct Entry {
     pub(super) tag: Tag,
     pub(super) load: Load,
     pub(super) started_at: Instant,
-    placement: Placement,
-    waiters: Waiters,
-    usage: LoadUsage,
-    is_fetching: bool,
+    pub(super) waiters: Waiters,
+    pub(super) shard_index: usize,
+    /// What its copy of the tail takes beyond a page.
+    pub(super) record_bytes: usize,
+    /// Whether it has had to wait for the page service to catch up.
+    pub(super) is_waiting: bool,
     /// Whether the time from `started_at` to the next image is the latency of one fetch.
     is_latency_sample: bool,
 }
 
 pub(crate) struct LoadTable {
-    /// Boxed, so that a thread reuses its own cache lines and not those of another's last load.
-    entries: Slab<Box<Entry>>,
+    /// One for each thread, which so reuses its own cache lines and not those of another's last load.
+    slabs: [CachePadded<Slab<Entry>>; SLAB_COUNT],
     /// The newest load of each whole page, which later misses join.
     tags_by_page: FxHashMap<PageId, Tag>,
     sequence_number: u32,
     pub(super) usage: Usage,
-    waiter_count: usize,
-    fetch_count: usize,
     pub(crate) congestion: Congestion,
     /// The lowest position of the page service that a load has found too low.
     pub(crate) lowest_applied_lsn: Option<Lsn>,
 }
 
-fn find_entry(entries: &mut Slab<Box<Entry>>, tag: Tag) -> Option<&mut Entry> {
-    entries.get_mut(tag as u32 as usize).map(Box::as_mut).filter(|entry| entry.tag == tag)
+/// Returns the index of the slab of `tag`, and its key there.
+fn locate_entry(tag: Tag) -> (usize, usize) {
+    (tag as usize % SLAB_COUNT, tag as u32 as usize / SLAB_COUNT)
+}
+
+impl Entry {
+    /// Adds the requests that the load needs now.
+    fn collect_requests(
+        &mut self,
+        shared: &Shared,
+        usage: &mut Usage,
+        now: Instant,
+        requests: &mut RequestList,
+    ) -> Result<()> {
+        while let Some(request) = self.load.poll_request(shared, now) {
+            let (plan, Waiters { first, joined }) = (&self.load.plan, &self.waiters);
+            if now >= plan.options.deadline || (first.is_none() && joined.is_empty()) {
+                return Err(describe_timeout(shared, plan.page, plan.required_lsn));
+            }
+            if let Request::Image(fetch) | Request::DelayedImage(fetch, _) = &request
+                && plan.applied_lsn.is_some_and(|lsn| lsn < fetch.request.not_modified_since)
+                && !self.is_waiting
+            {
+                shared.metrics.add(Counter::Waits, 1);
+                usage.admit_wait(shared, now)?;
+                self.is_waiting = true;
+            }
+            requests.push((self.tag, request));
+        }
+        Ok(())
+    }
 }
 
 impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
         Self {
-            entries: Slab::new(),
+            slabs: Default::default(),
             tags_by_page: FxHashMap::default(),
             sequence_number: 0,
             usage: Usage::new(shard_count),
-            waiter_count: 0,
-            fetch_count: 0,
             congestion: Congestion::new(),
             lowest_applied_lsn: None,
         }
@@ -87,34 +116,45 @@ impl LoadTable {
 
     /// Starts loading what [`Self::handle_reply`] reads.
     pub(super) fn prefetch_load(&self, tag: Tag) {
-        if let Some(entry) = self.entries.get(tag as u32 as usize) {
+        let (slab_index, key) = locate_entry(tag);
+        if let Some(entry) = self.slabs[slab_index].get(key) {
             for offset in (0..size_of::<Entry>()).step_by(64) {
-                prefetch_line(std::ptr::from_ref::<Entry>(entry).wrapping_byte_add(offset));
+                prefetch_line(std::ptr::from_ref(entry).wrapping_byte_add(offset));
             }
         }
     }
 
-    pub(super) fn is_loading(&self, page: PageId) -> bool {
-        self.tags_by_page.contains_key(&page)
+    pub(super) fn find_load(&self, page: PageId) -> Option<&Entry> {
+        let (slab_index, key) = locate_entry(*self.tags_by_page.get(&page)?);
+        Some(&self.slabs[slab_index][key])
     }
 
-    pub(super) fn find_load(&self, page: PageId) -> Option<&Entry> {
-        Some(&self.entries[*self.tags_by_page.get(&page)? as u32 as usize])
+    /// Runs `change` on a load that is still in progress. Meanwhile `usage` leaves that load out.
+    fn update_entry<T>(
+        &mut self,
+        tag: Tag,
+        change: impl FnOnce(&mut Entry, &mut Usage, &mut Congestion) -> T,
+    ) -> Option<T> {
+        let (slab_index, key) = locate_entry(tag);
+        let entry = self.slabs[slab_index].get_mut(key).filter(|entry| entry.tag == tag)?;
+        self.usage.add_entry(entry, -1);
+        let output = change(entry, &mut self.usage, &mut self.congestion);
+        self.usage.add_entry(entry, 1);
+        Some(output)
     }
 
     /// Registers `load`, under the hold of the lock that planned it, and adds its first requests.
     pub(super) fn start_load(
         &mut self,
         shared: &Shared,
-        (load, placement): (Load, Placement),
+        load: Load,
         waiter: Waiter,
         now: Instant,
         requests: &mut RequestList,
     ) -> Result<WaiterKey> {
-        let usage = self.usage.add_load(shared, &load)?;
+        let record_bytes = load.count_record_bytes().saturating_sub(shared.frames.page_size());
+        self.usage.admit_records(shared, record_bytes)?;
         let LoadPlan { page, applied_lsn, options, .. } = load.plan;
-        self.sequence_number = self.sequence_number.wrapping_add(1);
-        let tag = u64::from(self.sequence_number) << 32 | self.entries.vacant_key() as u64;
         if !load.plan.is_service_ready() {
             self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
         }
@@ -122,57 +162,30 @@ impl LoadTable {
         if is_queued && options.priority != Priority::Prefetch {
             self.congestion.overloaded_at = Some(now);
         }
-        let is_fragment = load.plan.is_fragment(shared);
-        self.waiter_count += 1;
-        self.entries.insert(Box::new(Entry {
+        self.sequence_number = self.sequence_number.wrapping_add(1);
+        let slab_index = get_stripe_index() % SLAB_COUNT;
+        let slot = self.slabs[slab_index].vacant_entry();
+        let tag =
+            u64::from(self.sequence_number) << 32 | (slot.key() * SLAB_COUNT + slab_index) as u64;
+        let mut entry = Entry {
             tag,
             is_latency_sample: !is_queued && !load.has_base(),
             load,
             started_at: now,
-            placement,
-            waiters: Waiters { first: Some(waiter), joined: None },
-            usage,
-            is_fetching: false,
-        }));
-        if let Err(error) = self.collect_requests(shared, tag, now, requests) {
-            self.remove_load(tag);
-            return Err(error);
-        }
-        if requests.last().is_none_or(|request| request.0 != tag) {
+            waiters: Waiters { first: Some(waiter), joined: Slab::new() },
+            shard_index: self.usage.locate_shard(shared, page),
+            record_bytes,
+            is_waiting: false,
+        };
+        entry.collect_requests(shared, &mut self.usage, now, requests)?;
+        if entry.load.is_complete() {
             requests.push((tag, Request::Completion));
         }
-        if !is_fragment {
+        if !entry.load.plan.is_fragment(shared) {
             self.tags_by_page.insert(page, tag);
         }
+        self.usage.add_entry(slot.insert(entry), 1);
         Ok(WaiterKey { tag, joined_index: None })
-    }
-
-    fn collect_requests(
-        &mut self,
-        shared: &Shared,
-        tag: Tag,
-        now: Instant,
-        requests: &mut RequestList,
-    ) -> Result<()> {
-        let entry = &mut self.entries[tag as u32 as usize];
-        while let Some(request) = entry.load.poll_request(shared, now) {
-            let (plan, Waiters { first, joined }) = (&entry.load.plan, &entry.waiters);
-            if now >= plan.options.deadline || (first.is_none() && joined.is_none()) {
-                return Err(describe_timeout(shared, plan.page, plan.required_lsn));
-            }
-            if let Request::Image(fetch) = &request {
-                let need_lsn = fetch.request.not_modified_since;
-                if plan.applied_lsn.is_some_and(|lsn| lsn < need_lsn) && !entry.usage.is_waiting {
-                    shared.metrics.add(Counter::Waits, 1);
-                    self.usage.admit_wait(shared, now)?;
-                    self.usage.begin_wait(&mut entry.usage);
-                }
-                entry.is_fetching = true;
-                self.fetch_count += 1;
-            }
-            requests.push((tag, request));
-        }
-        Ok(())
     }
 
     /// Passes `reply` to its load, if that is still in progress. Returns the load's parts if it is now
@@ -183,47 +196,41 @@ impl LoadTable {
         (tag, reply): (Tag, Reply),
         now: Instant,
         requests: &mut RequestList,
-    ) -> Result<Option<(LoadParts, Placement)>> {
-        let Some(entry) = find_entry(&mut self.entries, tag) else { return Ok(None) };
-        if let Reply::Image(result) = &reply {
-            self.fetch_count -= usize::from(std::mem::take(&mut entry.is_fetching));
-            let is_sample = std::mem::take(&mut entry.is_latency_sample);
-            match result {
-                Ok(_) if entry.usage.is_waiting => {
-                    self.usage.record_finished_wait(entry.started_at, now);
+    ) -> Result<Option<Load>> {
+        let result = self.update_entry(tag, |entry, usage, congestion| {
+            if let Reply::Image(result) = &reply {
+                let is_sample = std::mem::take(&mut entry.is_latency_sample);
+                match result {
+                    Ok(_) if entry.is_waiting => usage.record_finished_wait(entry.started_at, now),
+                    Ok(_) if is_sample => congestion.record_latency(entry.started_at, now),
+                    // A service refuses prefetches as soon as it has no spare capacity.
+                    _ if entry.load.plan.options.priority == Priority::Prefetch => {}
+                    Err(Error::Overloaded { .. }) => congestion.overloaded_at = Some(now),
+                    _ => {}
                 }
-                Ok(_) if is_sample => self.congestion.record_latency(entry.started_at, now),
-                // A service refuses prefetches as soon as it has no spare capacity.
-                Err(Error::Overloaded { .. })
-                    if entry.load.plan.options.priority != Priority::Prefetch =>
-                {
-                    self.congestion.overloaded_at = Some(now);
-                }
-                _ => {}
             }
-        }
-        entry.load.handle_reply(shared, reply, now)?;
-        if let Some(parts) = entry.load.take_parts() {
-            return Ok(Some((parts, entry.placement)));
-        }
-        self.collect_requests(shared, tag, now, requests).map(|()| None)
+            if entry.load.handle_reply(shared, reply, now)? {
+                entry.collect_requests(shared, usage, now, requests)?;
+            }
+            Ok(entry.load.is_complete().then(|| entry.load.take_parts()))
+        });
+        result.unwrap_or(Ok(None))
     }
 
     /// Ends a load if it is in progress, and returns its waiters.
     pub(super) fn remove_load(&mut self, tag: Tag) -> Waiters {
-        let Some(entry) = find_entry(&mut self.entries, tag) else { return Waiters::default() };
-        let waiters = std::mem::take(&mut entry.waiters);
-        self.usage.remove_load(&mut entry.usage);
-        self.fetch_count -= usize::from(entry.is_fetching);
-        self.waiter_count -= usize::from(waiters.first.is_some())
-            + waiters.joined.as_ref().map_or(0, |joined| joined.len());
+        let (slab_index, key) = locate_entry(tag);
+        if self.slabs[slab_index].get(key).is_none_or(|entry| entry.tag != tag) {
+            return Waiters::default();
+        }
+        let entry = self.slabs[slab_index].remove(key);
+        self.usage.add_entry(&entry, -1);
         if let hash_map::Entry::Occupied(newest) = self.tags_by_page.entry(entry.load.plan.page)
             && *newest.get() == tag
         {
             newest.remove();
         }
-        self.entries.remove(tag as u32 as usize);
-        waiters
+        entry.waiters
     }
 
     /// Adds `waiter` to a load that [`Self::find_load`] has just returned.
@@ -234,38 +241,29 @@ impl LoadTable {
         waiter: Waiter,
         now: Instant,
     ) -> Result<WaiterKey> {
-        let entry = &mut self.entries[tag as u32 as usize];
-        if entry.usage.is_waiting {
+        if self.update_entry(tag, |entry, _, _| entry.is_waiting) == Some(true) {
             self.usage.admit_wait(shared, now)?;
         }
-        self.usage.add_misses(&mut entry.usage, 1);
-        self.waiter_count += 1;
-        let joined_index = Some(entry.waiters.joined.get_or_insert_default().insert(waiter));
+        let joined_index =
+            self.update_entry(tag, |entry, _, _| entry.waiters.joined.insert(waiter));
         Ok(WaiterKey { tag, joined_index })
     }
 
     /// Removes a waiter. Returns false if its load has ended, so that it gets an outcome.
     pub(super) fn remove_waiter(&mut self, key: WaiterKey) -> bool {
-        let Some(entry) = find_entry(&mut self.entries, key.tag) else { return false };
-        self.waiter_count -= 1;
-        if let Some(index) = key.joined_index {
-            entry.waiters.joined.take_if(|joined| {
-                joined.remove(index);
-                joined.is_empty()
-            });
-            self.usage.add_misses(&mut entry.usage, -1);
-        } else {
-            entry.waiters.first = None;
-        }
-        true
+        let waiter = self.update_entry(key.tag, |entry, _, _| match key.joined_index {
+            Some(index) => entry.waiters.joined.try_remove(index),
+            None => entry.waiters.first.take(),
+        });
+        waiter.is_some()
     }
 
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
         let gauges = [
-            ("cache_loads_in_progress", self.entries.len()),
-            ("cache_fetches_in_flight", self.fetch_count),
+            ("cache_loads_in_progress", self.slabs.iter().map(|slab| slab.len()).sum()),
+            ("cache_fetches_in_flight", self.usage.fetch_count),
             ("cache_fetches_waiting", self.usage.wait_count),
-            ("cache_waiting_misses", self.waiter_count),
+            ("cache_waiting_misses", self.usage.waiter_count),
         ];
         output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));
     }

@@ -45,8 +45,25 @@ pub(crate) fn create_sources(
     sink: ReplySink,
 ) -> (Box<ImageSource>, Box<RecordSource>) {
     let (sink, log) = (Arc::new(sink), services.log.clone().unwrap_or_else(|| Arc::new(NoIndex)));
-    let images = ServiceImages::new(config, services.pages.clone(), sink.clone());
-    let records = LogRecords::new(config, log, sink);
+    let (pages, page_size, index) = (services.pages.clone(), config.page_size, log.clone());
+    let fetch_image = move |fetch: &Fetch| {
+        let (pages, request, range) = (pages.clone(), fetch.request, fetch.range.clone());
+        async move {
+            match range.len() < page_size {
+                true => pages.get_fragment(request, range).await,
+                false => pages.get_page(request).await,
+            }
+        }
+    };
+    let read_changes = move |&ChangeRead { request, .. }: &ChangeRead| {
+        let index = index.clone();
+        async move { index.read_page_changes(request).await }
+    };
+    let create_adapter = |_| Adapter::new("page-service", config.seed, fetch_image.clone());
+    let adapters = (0..services.pages.count_shards().max(1)).map(create_adapter).collect();
+    let images =
+        ServiceImages { pages: services.pages.clone(), page_size, sink: sink.clone(), adapters };
+    let records = LogRecords { log, sink, adapter: Adapter::new("log", config.seed, read_changes) };
     (Box::new(images), Box::new(records))
 }
 
@@ -54,23 +71,13 @@ struct ServiceImages {
     pages: Arc<dyn PageService>,
     page_size: usize,
     sink: Arc<dyn FetchSink>,
-    adapter: Adapter<Fetch>,
+    /// By shard.
+    adapters: Vec<Adapter<Fetch>>,
 }
 
 impl ServiceImages {
-    fn new(config: &CacheConfig, pages: Arc<dyn PageService>, sink: Arc<dyn FetchSink>) -> Self {
-        let (page_size, service) = (config.page_size, pages.clone());
-        let spawn_call = move |fetch: &Fetch| {
-            let (service, request, range) = (service.clone(), fetch.request, fetch.range.clone());
-            tokio::spawn(async move {
-                match range.len() < page_size {
-                    true => service.get_fragment(request, range).await,
-                    false => service.get_page(request).await,
-                }
-            })
-        };
-        let adapter = Adapter::new("page-service", pages.count_shards(), config.seed, spawn_call);
-        Self { pages, page_size, sink, adapter }
+    fn find_adapter(&self, page: PageId) -> &Adapter<Fetch> {
+        &self.adapters[(self.pages.locate_shard(page) as usize).min(self.adapters.len() - 1)]
     }
 }
 
@@ -81,12 +88,12 @@ impl Source<ImageRequest> for ServiceImages {
         if !pages.start_fetch(request, fragment, sink, tag) {
             let fetch = Fetch { request, range, completion: Completion::Sink(sink.clone(), tag) };
             let applied_lsn = pages.get_applied_lsn(request.page);
-            self.adapter.submit_request(pages.locate_shard(request.page), applied_lsn, fetch);
+            self.find_adapter(request.page).submit_request(applied_lsn, fetch);
         }
     }
 
     fn estimate_wait(&self, page: PageId, priority: Priority) -> Duration {
-        let adapter_wait = self.adapter.estimate_wait(|| self.pages.locate_shard(page), priority);
+        let adapter_wait = self.find_adapter(page).driver.estimate_wait(priority);
         self.pages.estimate_fetch_wait(page, priority).saturating_add(adapter_wait)
     }
 }
@@ -101,28 +108,17 @@ struct LogRecords {
     adapter: Adapter<ChangeRead>,
 }
 
-impl LogRecords {
-    fn new(config: &CacheConfig, log: Arc<dyn LogIndex>, sink: Arc<dyn ChangeSink>) -> Self {
-        let service = log.clone();
-        let spawn_call = move |read: &ChangeRead| {
-            let (service, request) = (service.clone(), read.request);
-            tokio::spawn(async move { service.read_page_changes(request).await })
-        };
-        Self { log, sink, adapter: Adapter::new("log", 1, config.seed, spawn_call) }
-    }
-}
-
 impl Source<PageChangesRequest> for LogRecords {
     fn start_request(&self, request: PageChangesRequest, tag: u64) {
         let Self { log, sink, adapter } = self;
         if !log.start_page_changes(request, sink, tag) {
             let read = ChangeRead { request, completion: Completion::Sink(sink.clone(), tag) };
-            adapter.submit_request(0, None, read);
+            adapter.submit_request(None, read);
         }
     }
 
     fn estimate_wait(&self, page: PageId, priority: Priority) -> Duration {
-        let adapter_wait = self.adapter.estimate_wait(|| 0, priority);
+        let adapter_wait = self.adapter.driver.estimate_wait(priority);
         self.log.estimate_read_wait(page, priority).saturating_add(adapter_wait)
     }
 }
