@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::history::{CommitOutcome, CommitRecord, Recorder, Timing};
 use crate::layout::CommitNumber;
-use crate::load::LoadState;
+use crate::load::{LoadState, WatermarkGuard};
 
 /// The commits of one `lag` fault.
 pub struct FillerHistory<'a> {
@@ -17,6 +17,7 @@ pub struct FillerHistory<'a> {
     recorder: &'a mut Recorder<CommitRecord>,
     /// Indexed from `start.next_index`.
     is_acknowledged: Vec<bool>,
+    _watermark: WatermarkGuard,
 }
 
 impl<'a> FillerHistory<'a> {
@@ -25,8 +26,9 @@ impl<'a> FillerHistory<'a> {
         load: &'a LoadState,
         recorder: &'a mut Recorder<CommitRecord>,
     ) -> Self {
+        let _watermark = load.hold_watermark();
         let since_lsn = load.get_acknowledged_lsn();
-        Self { start, since_lsn, load, recorder, is_acknowledged: Vec::new() }
+        Self { start, since_lsn, load, recorder, is_acknowledged: Vec::new(), _watermark }
     }
 
     /// Records the acknowledged commits from `first_index` on.
@@ -62,5 +64,11 @@ impl<'a> FillerHistory<'a> {
             discarded_lsn: None,
             pages,
         });
+    }
+}
+
+impl Drop for FillerHistory<'_> {
+    fn drop(&mut self) {
+        self.recorder.flush_block();
     }
 }

@@ -13,6 +13,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
+use porthold_server::BackgroundWriter;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -139,7 +140,8 @@ pub struct CommitRecord {
 
 /// A history file that is open for appending.
 pub struct HistoryFile {
-    file: File,
+    /// The kernel would write back 30 s of blocks at once, and stall a log node on the same disk.
+    file: BackgroundWriter<File>,
     error_context: String,
 }
 
@@ -148,19 +150,25 @@ impl HistoryFile {
         let error_context = format!("cannot write the history file {}", path.display());
         let mut file = File::create_new(path).context(error_context.clone())?;
         file.write_all(&FORMAT.encode_header(database)).context(error_context.clone())?;
-        Ok(Self { file, error_context })
+        Ok(Self { file: BackgroundWriter::new(file), error_context })
     }
 
     pub fn append_block(&mut self, block: &[u8]) -> Result<()> {
         let header = [u32::try_from(block.len())?, compute_checksum(block)].map(u32::to_le_bytes);
         (self.file.write_all(header.as_flattened()).and_then(|()| self.file.write_all(block)))
+            .and_then(|()| self.file.write_back())
             .with_context(|| self.error_context.clone())
     }
 }
 
+enum WriterInput {
+    Block(Vec<u8>),
+    Callback(Box<dyn FnOnce() + Send>),
+}
+
 /// A history being written by a background thread, so that no load thread waits for the disk.
 pub struct HistoryWriter<T> {
-    sender: SyncSender<Vec<u8>>,
+    sender: SyncSender<WriterInput>,
     thread: JoinHandle<Result<()>>,
     record_type: PhantomData<T>,
 }
@@ -172,14 +180,29 @@ impl<T> HistoryWriter<T> {
     }
 
     /// Creates a writer that passes each block to `store_block`.
-    pub fn forward_blocks(store_block: impl FnMut(Vec<u8>) -> Result<()> + Send + 'static) -> Self {
-        let (sender, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_BLOCKS);
-        let thread = std::thread::spawn(move || receiver.into_iter().try_for_each(store_block));
+    pub fn forward_blocks(
+        mut store_block: impl FnMut(Vec<u8>) -> Result<()> + Send + 'static,
+    ) -> Self {
+        let (sender, receiver) = sync_channel(MAX_QUEUED_BLOCKS);
+        let thread = std::thread::spawn(move || {
+            for input in receiver {
+                match input {
+                    WriterInput::Block(block) => store_block(block)?,
+                    WriterInput::Callback(callback) => callback(),
+                }
+            }
+            Ok(())
+        });
         Self { sender, thread, record_type: PhantomData }
     }
 
     pub fn create_recorder(&self) -> Recorder<T> {
         Recorder { sender: self.sender.clone(), block: Vec::new(), record_type: PhantomData }
+    }
+
+    /// Runs `callback` after the blocks that are queued. It drops `callback` if the queue is full.
+    pub fn try_queue_callback(&self, callback: impl FnOnce() + Send + 'static) {
+        let _ = self.sender.try_send(WriterInput::Callback(Box::new(callback)));
     }
 
     /// Waits until every recorder is dropped and its records are written.
@@ -191,14 +214,14 @@ impl<T> HistoryWriter<T> {
 
 /// One thread's buffer in front of a [`HistoryWriter`]. Dropping it flushes it.
 pub struct Recorder<T> {
-    sender: SyncSender<Vec<u8>>,
+    sender: SyncSender<WriterInput>,
     block: Vec<u8>,
     record_type: PhantomData<T>,
 }
 
 impl<T: Serialize> Recorder<T> {
     pub fn append_record(&mut self, record: &T) {
-        postcard::to_io(record, &mut self.block).expect("writing to a Vec cannot fail");
+        encode_record(record, &mut self.block);
         if self.block.len() >= BLOCK_BYTES {
             self.flush_block();
         }
@@ -211,7 +234,7 @@ impl<T> Recorder<T> {
             return;
         }
         // Sending fails only after a write error, which `HistoryWriter::finish` reports.
-        let _ = self.sender.send(self.block.clone());
+        let _ = self.sender.send(WriterInput::Block(self.block.clone()));
         self.block.clear();
     }
 }
@@ -264,16 +287,29 @@ fn read_file<T: DeserializeOwned>(
 ) -> Result<()> {
     let mut reader = open_file(path, database)?;
     std::iter::from_fn(|| read_block(&mut reader).transpose()).par_bridge().try_for_each(|block| {
-        let block = block?;
-        let (mut records, mut rest) = (Vec::new(), &block[..]);
-        while !rest.is_empty() {
-            let (record, tail) = postcard::take_from_bytes(rest)?;
-            records.push(record);
-            rest = tail;
-        }
-        process_block(records);
+        process_block(decode_block(&block?)?);
         Ok(())
     })
+}
+
+pub fn encode_block<T: Serialize>(records: &[T]) -> Vec<u8> {
+    let mut block = Vec::new();
+    records.iter().for_each(|record| encode_record(record, &mut block));
+    block
+}
+
+fn encode_record(record: &impl Serialize, block: &mut Vec<u8>) {
+    postcard::to_io(record, block).expect("writing to a Vec cannot fail");
+}
+
+pub fn decode_block<T: DeserializeOwned>(mut block: &[u8]) -> Result<Vec<T>> {
+    let mut records = Vec::new();
+    while !block.is_empty() {
+        let record;
+        (record, block) = postcard::take_from_bytes(block)?;
+        records.push(record);
+    }
+    Ok(records)
 }
 
 fn read_block(reader: &mut impl BufRead) -> Result<Option<Vec<u8>>> {

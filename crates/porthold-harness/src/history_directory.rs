@@ -49,10 +49,13 @@ impl HistoryDirectory {
             );
             return Ok(());
         };
-        // The check deletes a run's query history.
+        // The check deletes a run's query history, which a streaming check leaves empty until then.
         let path = self.locate_queries(last_run, 0);
+        let has_records = [&path, &self.locate_commits(last_run, 0)]
+            .iter()
+            .any(|path| path.metadata().is_ok_and(|metadata| metadata.len() > EMPTY_FILE_BYTES));
         ensure!(
-            !path.metadata().is_ok_and(|metadata| metadata.len() > EMPTY_FILE_BYTES),
+            !(path.exists() && has_records),
             "{} is from an interrupted run, whose commits are unknown; bench needs a new database",
             path.display()
         );

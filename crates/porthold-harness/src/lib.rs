@@ -1,8 +1,8 @@
 //! The `porthold bench` command: scenarios, open-loop load, a checker for every answer, and reports.
 //!
-//! A run has two stages. First, load threads send the scenario's queries and commits on schedule
-//! while faults are applied, and record what they sent and were told. Then the checker builds a
-//! model of every page from those records alone and compares each answer with it.
+//! Load threads send the scenario's queries and commits on schedule while faults are applied, and
+//! record what they sent and were told. The checker builds a model of every page from those records
+//! alone and compares each answer with it: after a short run, and during a long one.
 
 mod chaos;
 mod check;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use porthold_cluster::{Cluster, NodeReport};
 use porthold_config::Role;
+use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
 use crate::clock::Clock;
@@ -40,11 +41,44 @@ struct Process {
     sample_count: usize,
 }
 
+/// A gauge that is kept for every node and second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    Memory,
+    Disk,
+    OpenFiles,
+}
+
+impl Resource {
+    pub const ALL: [Self; 3] = [Self::Memory, Self::Disk, Self::OpenFiles];
+
+    fn get_metric_name(self) -> &'static str {
+        match self {
+            Self::Memory => "resident_bytes",
+            Self::Disk => "data_directory_bytes",
+            Self::OpenFiles => "open_files",
+        }
+    }
+
+    /// Returns a title that names the unit in which the resource is shown, and that unit's size.
+    pub fn get_display_unit(self) -> (&'static str, u64) {
+        match self {
+            Self::Memory => ("memory, MiB", 1 << 20),
+            Self::Disk => ("disk, MiB", 1 << 20),
+            Self::OpenFiles => ("open files", 1),
+        }
+    }
+}
+
 /// The nodes' activity in one second of the scenario.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct SecondMetrics {
     /// How far the most advanced page node was behind the log's end.
     pub page_lag_bytes: Option<u64>,
+    pub log_end_lsn: Option<u64>,
+    /// The last sample, by node.
+    pub usage: BTreeMap<String, BTreeMap<Resource, u64>>,
     /// The counters that increased, by role.
     pub counters: BTreeMap<String, Counters>,
 }
@@ -93,10 +127,17 @@ impl Metrics {
                 .max()
         };
         if let Some(second) = &mut second {
+            second.log_end_lsn = find_max_lsn(Role::Log).map(|lsn| lsn.0);
             let lsns = find_max_lsn(Role::Log).zip(find_max_lsn(Role::Page));
             second.page_lag_bytes = lsns.map(|(log, page)| log.0.saturating_sub(page.0));
         }
         for NodeReport { name, role, pid, metrics, .. } in reports {
+            if let Some(second) = &mut second {
+                let usage = Resource::ALL.into_iter().filter_map(|resource| {
+                    Some((resource, *metrics.get(resource.get_metric_name())? as u64))
+                });
+                second.usage.insert(name.clone(), usage.collect());
+            }
             let node = self.nodes.entry(name).or_default();
             if node.process.pid != pid {
                 node.process = Process { pid, ..Process::default() };
@@ -148,7 +189,11 @@ impl Metrics {
 
 /// Returns the CPU time of this process.
 pub fn measure_cpu_seconds() -> f64 {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    read_clock_seconds(ClockId::ProcessCPUTime)
+}
+
+pub fn read_clock_seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 

@@ -12,10 +12,10 @@ use tokio::sync::{Mutex, broadcast};
 use tokio::task::spawn_blocking;
 
 use crate::chaos::run_chaos;
-use crate::check::{Checker, Findings, Statistics};
+use crate::check::{Checker, Findings, Statistics, StreamingCheck, StreamingOptions, Watermark};
 use crate::clock::{Clock, ClockStart, Interval};
 use crate::faults::{FaultEvent, FaultInjector};
-use crate::history::{CommitRecord, HistoryWriter, QueryRecord};
+use crate::history::{CommitRecord, HistoryFile, HistoryWriter, QueryRecord};
 use crate::history_directory::HistoryDirectory;
 use crate::layout::create_filler;
 use crate::load::{Load, LoadContext, LoadPlan, LoadState, Share, list_computes};
@@ -28,6 +28,11 @@ use crate::report::{Report, RunResults};
 use crate::scenario::{Action, Scenario};
 use crate::shares::{Follower, check_shares};
 use crate::trace::Trace;
+
+/// By default, a longer run is checked while it is in progress.
+const MAX_STORED_RUN_US: u64 = 300_000_000;
+/// Covers the time from the end of a query until its block reaches a streaming checker.
+const RECORDING_DELAY: Duration = Duration::from_secs(4);
 
 /// A serving cluster and what every run on it needs.
 pub struct Bench {
@@ -90,14 +95,25 @@ pub struct Observations {
 impl Bench {
     pub async fn run_scenario(&mut self, scenario: &Scenario, kind: RunKind) -> Result<Report> {
         let run_number = self.history.count_runs();
-        let observations = self.drive_load(scenario, run_number, kind).await?;
+        let stream = self.start_streaming_check(scenario, run_number).await?;
+        let observations = self.drive_load(scenario, run_number, kind, stream.as_ref()).await?;
         let check_start = Instant::now();
-        let statistics = self.create_statistics(scenario, &observations)?;
+        let (streamed_checker, mut statistics, streaming_check) = match stream {
+            Some(stream) => {
+                self.progress.show_stage("checking the last answers");
+                let (checker, mut statistics, summary) =
+                    stream.finish(self.history.list_commit_files()?).await?;
+                statistics.truncate_at(observations.end_us);
+                (Some(checker), statistics, Some(summary))
+            }
+            None => (None, create_statistics(scenario, observations.end_us), None),
+        };
+        statistics.add_replica_starts(self.list_replica_starts(&observations.events));
         let statistics = Arc::new(parking_lot::Mutex::new(statistics));
         let has_read_back = kind == RunKind::Final && observations.resume_error.is_none();
         let mut followers = std::mem::take(&mut self.followers);
         let ((mut findings, read_back), other_findings) = tokio::try_join!(
-            self.check_histories(run_number, has_read_back, statistics.clone()),
+            self.check_histories(run_number, has_read_back, streamed_checker, statistics.clone()),
             check_shares(self, &mut followers, &statistics, observations.end_us),
         )?;
         other_findings.into_iter().for_each(|other| findings.merge(other));
@@ -109,23 +125,51 @@ impl Bench {
             read_back,
             missing_shares: followers.iter().filter_map(Follower::get_missing_share).collect(),
             check_seconds: check_start.elapsed().as_secs_f64(),
+            streaming_check,
         };
         self.followers = followers;
         Ok(Report::new(scenario, &self.cluster.config(), results))
     }
 
-    /// Checks every share's commits and this share's queries, and meanwhile reads pages back.
+    /// Starts a checker that runs beside the load, unless the run is checked after it.
+    async fn start_streaming_check(
+        &self,
+        scenario: &Scenario,
+        run_number: u32,
+    ) -> Result<Option<StreamingCheck>> {
+        let (workload, end_us) =
+            (&scenario.workload, scenario.compute_end_us(self.trace.as_deref()));
+        // A share gets the other shares' commits only after the run.
+        if self.listener.is_some()
+            || !workload.streaming_check.unwrap_or(end_us > MAX_STORED_RUN_US)
+        {
+            return Ok(None);
+        }
+        let (config, paths) = (self.cluster.config(), self.history.list_commit_files()?);
+        // A compute may answer at an LSN that is `max_staleness` old.
+        let delay = workload.timeout + config.settings.max_staleness + RECORDING_DELAY;
+        let database = config.database;
+        let checker = spawn_blocking(move || Checker::load(&paths, &config)).await??;
+        let file = HistoryFile::create(&self.history.locate_queries(run_number, 0), database)?;
+        let options = StreamingOptions::with_delay(delay.as_micros() as u64);
+        StreamingCheck::start(checker, create_statistics(scenario, end_us), file, options).map(Some)
+    }
+
+    /// Checks every share's commits and this share's queries, or what a streaming check has left of
+    /// them, and meanwhile reads pages back.
     async fn check_histories(
         &self,
         run_number: u32,
         has_read_back: bool,
+        streamed_checker: Option<Checker>,
         statistics: Arc<parking_lot::Mutex<Statistics>>,
     ) -> Result<(Findings, Option<ReadBack>)> {
         self.progress.show_stage("building the model");
+        let has_checked_commits = streamed_checker.is_some();
         let (config, all_commit_paths) = (self.cluster.config(), self.history.list_commit_files()?);
         let (checker, pages) = spawn_blocking(move || {
             let (checker, pages) = rayon::join(
-                || Checker::load(&all_commit_paths, &config),
+                || streamed_checker.map_or_else(|| Checker::load(&all_commit_paths, &config), Ok),
                 || has_read_back.then(|| select_pages(&all_commit_paths, &config)),
             );
             anyhow::Ok((Arc::new(checker?), pages.transpose()?))
@@ -143,7 +187,9 @@ impl Bench {
                 })
                 .unzip();
             taken_over_paths.retain(|path| path.exists());
-            own_checker.check_commits(&commit_paths, &statistics)?;
+            if !has_checked_commits {
+                own_checker.check_commits(&commit_paths, &statistics)?;
+            }
             own_checker.check_taken_over_commits(&taken_over_paths, &statistics)?;
             let query_paths = [history.locate_queries(run_number, 0)];
             own_checker.check_queries(&query_paths, &statistics)?;
@@ -158,7 +204,8 @@ impl Bench {
         Ok((Arc::into_inner(checker).expect("the check has ended").into_findings(), read_back))
     }
 
-    /// Opens this share's connections. Its commits are recorded in `commits`.
+    /// Opens this share's connections. Its commits are recorded in `commits`, and its queries go to
+    /// `stream`, or else to their history file.
     pub async fn start_load(
         &self,
         scenario: &Scenario,
@@ -166,13 +213,17 @@ impl Bench {
         run_number: u32,
         start_lsn: u64,
         commits: HistoryWriter<CommitRecord>,
+        stream: Option<&StreamingCheck>,
     ) -> Result<ActiveLoad> {
         self.progress.show_stage("connecting");
         let config = &self.cluster.config();
         let (trace, share) = (self.trace.as_ref(), self.share);
         let plan = LoadPlan::new(scenario, trace, config, share, run_number, &self.load_cpus)?;
         let path = self.history.locate_queries(run_number, share.index);
-        let queries = HistoryWriter::create(&path, config.database)?;
+        let queries = match stream {
+            Some(stream) => stream.create_query_writer(),
+            None => HistoryWriter::create(&path, config.database)?,
+        };
         let context = LoadContext {
             config,
             credentials: self.cluster.credentials(),
@@ -210,17 +261,22 @@ impl Bench {
         scenario: &Scenario,
         run_number: u32,
         kind: RunKind,
+        stream: Option<&StreamingCheck>,
     ) -> Result<Observations> {
         self.wait_until_memory_committed().await;
         let clock = Arc::new(Clock::new(Instant::now(), 0));
         let start_lsn = read_end_lsn(&self.cluster).await?;
         let mut followers = std::mem::take(&mut self.followers);
         let path = self.history.locate_commits(run_number, 0);
-        let commits = HistoryWriter::create(&path, self.cluster.config().database)?;
+        let database = self.cluster.config().database;
+        let commits = match stream {
+            Some(stream) => stream.create_commit_writer(HistoryFile::create(&path, database)?),
+            None => HistoryWriter::create(&path, database)?,
+        };
         let starts =
             followers.iter_mut().map(|other| other.start_run(&clock, run_number, start_lsn));
         let (active, _) = tokio::try_join!(
-            self.start_load(scenario, clock.clone(), run_number, start_lsn, commits),
+            self.start_load(scenario, clock.clone(), run_number, start_lsn, commits, stream),
             try_join_all(starts)
         )?;
 
@@ -232,7 +288,7 @@ impl Bench {
         ));
         let run_load = async {
             let mut observations =
-                self.run_clock(scenario, &active, &intervals, run_number, kind).await;
+                self.run_clock(scenario, &active, &intervals, run_number, kind, stream).await;
             self.progress.show_stage("settling open commits");
             observations.error_examples = active.finish().await?;
             observations.requests_per_write = state.compute_requests_per_write();
@@ -255,6 +311,7 @@ impl Bench {
         intervals: &broadcast::Sender<Interval>,
         run_number: u32,
         kind: RunKind,
+        stream: Option<&StreamingCheck>,
     ) -> Observations {
         let (load, warmup) = (&*active.load.state, scenario.workload.warmup);
         let end_us = scenario.compute_end_us(self.trace.as_deref());
@@ -288,6 +345,7 @@ impl Bench {
         let resume_error = tokio::select! {
             error = apply_faults => error.map(|error| format!("{error:#}")),
             never = self.monitor_run(scenario, load, &metrics, end_us) => match never {},
+            never = self.send_watermarks(stream, active, &injector) => match never {},
         };
         let end_us = if resume_error.is_some() { load.clock.get_scenario_us() } else { end_us };
         injector.set_interval(Interval { limit_us: end_us, ..load.clock.get_interval() });
@@ -357,30 +415,47 @@ impl Bench {
         }
     }
 
-    fn create_statistics(
+    /// Tells `stream` every second how much of the commit history is complete.
+    async fn send_watermarks(
         &self,
-        scenario: &Scenario,
-        observations: &Observations,
-    ) -> Result<Statistics> {
+        stream: Option<&StreamingCheck>,
+        active: &ActiveLoad,
+        injector: &FaultInjector<'_>,
+    ) -> std::convert::Infallible {
+        let Some(stream) = stream else { return std::future::pending().await };
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let watermark = Watermark {
+                lsn: injector.load.compute_watermark(),
+                real_us: injector.load.clock.get_real_us(),
+                replica_starts: self.list_replica_starts(&injector.events.lock()),
+            };
+            stream.send_watermark(&active.commits, watermark);
+        }
+    }
+
+    /// Returns the compute index and the real time of each start of a replica among `events`.
+    fn list_replica_starts(&self, events: &[FaultEvent]) -> Vec<(u16, u64)> {
         let config = self.cluster.config();
-        let interval_starts_us = scenario.list_interval_starts(observations.end_us);
-        let mut statistics =
-            Statistics::new(&scenario.workload, &interval_starts_us, observations.end_us);
-        let computes = list_computes(&config);
-        for event in &observations.events {
+        let (computes, mut starts) = (list_computes(&config), Vec::new());
+        for event in events {
             if let Action::Fault(FaultAction::Start | FaultAction::Restart) = event.action
                 && !event.nodes.is_empty()
+                && let Ok(nodes) = config.match_nodes(&event.nodes)
             {
-                let nodes = config.match_nodes(&event.nodes)?;
                 for (index, compute) in computes.iter().enumerate() {
                     if compute.role == Role::Replica && nodes.contains(compute) {
-                        statistics.first_fresh_us.insert((index as u16, event.applied_us), None);
+                        starts.push((index as u16, event.applied_us));
                     }
                 }
             }
         }
-        Ok(statistics)
+        starts
     }
+}
+
+fn create_statistics(scenario: &Scenario, end_us: u64) -> Statistics {
+    Statistics::new(&scenario.workload, &scenario.list_interval_starts(end_us), end_us)
 }
 
 /// Returns the writer's visible LSN.

@@ -1,8 +1,10 @@
-//! Checks a recorded history against the model, after the load has ended.
+//! Checks a recorded history against the model, after the load or while it runs.
 
+mod folded_pages;
 mod merge;
 mod model;
 mod statistics;
+mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +21,7 @@ use statistics::Verdict;
 pub use statistics::{
     COMMIT_LIMIT_US, ComputeTally, Distribution, FRESH_AGE_US, Group, Outage, Statistics, Tally,
 };
+pub use stream::{StreamingCheck, StreamingOptions, StreamingSummary, Watermark};
 
 use crate::history::{CommitOutcome, CommitRecord, QueryRecord, SliceRecord, read_history};
 use crate::layout::CommitKind;
@@ -122,6 +125,15 @@ impl Checker {
     /// Checks the LSNs that the commits in `paths` were told, and adds them to `statistics`. Call it
     /// once, since it also checks that the model has no LSN twice.
     pub fn check_commits(&self, paths: &[PathBuf], statistics: &Mutex<Statistics>) -> Result<()> {
+        self.check_unique_lsns();
+        read_history(paths, self.config.database, |records| {
+            self.check_commit_block(&records, statistics);
+        })
+    }
+
+    /// Checks the model's window. A commit that repeats an LSN of an earlier window is at or below
+    /// its `since_lsn`, which [`Self::check_commit`] reports.
+    fn check_unique_lsns(&self) {
         for [first, second] in self.model.get_commits().array_windows() {
             if first.lsn == second.lsn {
                 let (first_id, second_id, lsn) = (first.number.0, second.number.0, first.lsn);
@@ -129,18 +141,18 @@ impl Checker {
                 self.report_violation(Violation::LostCommit, 1, &text);
             }
         }
-        read_history(paths, self.config.database, |records: Vec<CommitRecord>| {
-            records.iter().for_each(|record| self.check_commit(record));
-            let mut statistics = statistics.lock();
-            for record in &records {
-                statistics.unsettled_commits +=
-                    u64::from(record.outcome == CommitOutcome::Unsettled);
-                match record.number.get_kind() {
-                    CommitKind::Filler => statistics.filler_commits += 1,
-                    _ => statistics.add_commit(&record.timing, record.pages.len()),
-                }
+    }
+
+    fn check_commit_block(&self, records: &[CommitRecord], statistics: &Mutex<Statistics>) {
+        records.iter().for_each(|record| self.check_commit(record));
+        let mut statistics = statistics.lock();
+        for record in records {
+            statistics.unsettled_commits += u64::from(record.outcome == CommitOutcome::Unsettled);
+            match record.number.get_kind() {
+                CommitKind::Filler => statistics.filler_commits += 1,
+                _ => statistics.add_commit(&record.timing, record.pages.len()),
             }
-        })
+        }
     }
 
     /// As [`Self::check_commits`] for commits that were sent for a failed share, and not on time.
@@ -174,13 +186,18 @@ impl Checker {
 
     /// Checks every answer in `paths`, and adds the queries to `statistics`.
     pub fn check_queries(&self, paths: &[PathBuf], statistics: &Mutex<Statistics>) -> Result<()> {
-        read_history(paths, self.config.database, |records: Vec<QueryRecord>| {
-            let verdicts: Vec<_> = records.iter().map(|record| self.check_query(record)).collect();
-            let mut statistics = statistics.lock();
-            for (record, verdict) in records.iter().zip(verdicts) {
-                statistics.add_query(record, verdict);
-            }
+        read_history(paths, self.config.database, |records| {
+            self.check_query_block(&records, statistics);
         })
+    }
+
+    /// The model's window must cover the LSN of each of `records`.
+    fn check_query_block(&self, records: &[QueryRecord], statistics: &Mutex<Statistics>) {
+        let verdicts: Vec<_> = records.iter().map(|record| self.check_query(record)).collect();
+        let mut statistics = statistics.lock();
+        for (record, verdict) in records.iter().zip(verdicts) {
+            statistics.add_query(record, verdict);
+        }
     }
 
     fn check_query(&self, record: &QueryRecord) -> Verdict {
@@ -228,7 +245,9 @@ impl Checker {
     /// Checks one reply of the final read-back, a `LATEST` read after every commit has ended.
     pub fn check_read_back(&self, lsn: u64, slices: &[SliceRecord]) {
         let commit_count = self.model.get_commits().len();
-        let missing_count = (commit_count - self.model.count_visible(lsn)) as u64;
+        // Any number of missing folded commits counts as one.
+        let missing_count = (commit_count - self.model.count_visible(lsn)) as u64
+            + u64::from(lsn < self.model.get_folded_lsn());
         if missing_count > 0 {
             // Every reply lacks the same commits, so they are counted once.
             let counted = self.findings.lock().violations.lost_commits;

@@ -226,6 +226,20 @@ impl Statistics {
         }
     }
 
+    /// Adds the keys of `first_fresh_us` that it lacks. No later query of those starts may have been
+    /// added.
+    pub fn add_replica_starts(&mut self, starts: Vec<(u16, u64)>) {
+        for start in starts {
+            self.first_fresh_us.entry(start).or_default();
+        }
+    }
+
+    /// Removes the seconds and the intervals from `end_us` on, for a run that ended early.
+    pub fn truncate_at(&mut self, end_us: u64) {
+        self.seconds.truncate(end_us.div_ceil(1_000_000) as usize);
+        self.intervals.retain(|(start_us, _)| *start_us < end_us);
+    }
+
     /// Returns the second of `scheduled_us`, and the measured groups that contain it.
     fn find_groups(
         &mut self,

@@ -4,13 +4,24 @@ use std::collections::BTreeMap;
 
 use porthold_core::{PageId, fill_initial_page};
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::history::{Failure, HistoryWriter, LowerBounds, Timing};
+use crate::history::{Failure, HistoryFile, HistoryWriter, LowerBounds, Timing};
 use crate::layout::{CommitNumber, compute_entry_offset, create_filler, locate_ledger};
 use crate::request::QueryClass;
 use crate::scenario::Scenario;
+
+/// When the queries reach a streaming check.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Arrival {
+    /// Before the first commit.
+    Early,
+    /// After half of the commits are folded.
+    Midway,
+    BacklogFull,
+}
 
 /// A server that keeps every version of every page, and the history of its clients.
 struct Fixture {
@@ -122,17 +133,57 @@ impl Fixture {
         })
     }
 
-    /// Checks the history, and a read-back of `read_back_pages` at the end of the server's log.
+    /// Checks the history, and a read-back of `read_back_pages` at the end of the server's log. It
+    /// asserts that a streaming check has the same result, whenever the queries reach it.
     fn check_history(&self, read_back_pages: &[u64]) -> (Findings, Statistics) {
-        let directory = tempfile::tempdir().unwrap();
+        let (findings, statistics) = self.run_checker(None, read_back_pages);
+        for arrival in [Arrival::Early, Arrival::Midway, Arrival::BacklogFull] {
+            let (streamed_findings, streamed) = self.run_checker(Some(arrival), read_back_pages);
+            assert_eq!(streamed_findings.violations, findings.violations, "{arrival:?}");
+            assert_eq!(streamed.measured.commits.scheduled, statistics.measured.commits.scheduled);
+            assert!(
+                describe_statistics(&streamed) == describe_statistics(&statistics),
+                "{arrival:?}"
+            );
+        }
+        (findings, statistics)
+    }
+
+    /// Checks stored histories, or with `arrival` streams them.
+    fn run_checker(
+        &self,
+        arrival: Option<Arrival>,
+        read_back_pages: &[u64],
+    ) -> (Findings, Statistics) {
+        let (directory, database) = (tempfile::tempdir().unwrap(), self.config.database);
         let [commit_paths, query_paths] =
             ["commits", "queries"].map(|name| [directory.path().join(name)]);
-        self.write_history(&commit_paths[0], &self.commits);
-        self.write_history(&query_paths[0], &self.queries);
-        let checker = Checker::load(&commit_paths, &self.config).unwrap();
         let statistics =
-            Mutex::new(Statistics::new(&self.scenario.workload, &[], (self.end_lsn + 1000) * 1000));
-        checker.check_commits(&commit_paths, &statistics).unwrap();
+            Statistics::new(&self.scenario.workload, &[], (self.end_lsn + 1000) * 1000);
+        let (checker, statistics) = if let Some(arrival) = arrival {
+            let [commit_file, query_file] = [&commit_paths, &query_paths]
+                .map(|[path]| HistoryFile::create(path, database).unwrap());
+            let max_backlog_bytes = if arrival == Arrival::BacklogFull { 0 } else { usize::MAX };
+            let options = StreamingOptions { delay_us: 0, max_backlog_bytes };
+            let checker = Checker::load(&[], &self.config).unwrap();
+            let stream = StreamingCheck::start(checker, statistics, query_file, options).unwrap();
+            self.stream_history(&stream, commit_file, arrival);
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let (checker, statistics, summary) =
+                runtime.block_on(stream.finish(commit_paths.into())).unwrap();
+            assert!(arrival != Arrival::Early || summary.deferred_bytes == 0);
+            (checker, Mutex::new(statistics))
+        } else {
+            write_history(
+                HistoryWriter::create(&commit_paths[0], database).unwrap(),
+                &self.commits,
+            );
+            write_history(HistoryWriter::create(&query_paths[0], database).unwrap(), &self.queries);
+            let checker = Checker::load(&commit_paths, &self.config).unwrap();
+            let statistics = Mutex::new(statistics);
+            checker.check_commits(&commit_paths, &statistics).unwrap();
+            (checker, statistics)
+        };
         checker.check_queries(&query_paths, &statistics).unwrap();
         for &page in read_back_pages {
             checker.check_read_back(self.end_lsn, &[self.read_slice(page, self.end_lsn, false)]);
@@ -140,17 +191,50 @@ impl Fixture {
         (checker.into_findings(), statistics.into_inner())
     }
 
-    fn write_history<T: Serialize>(&self, path: &std::path::Path, records: &[T]) {
-        let writer = HistoryWriter::create(path, self.config.database).unwrap();
-        let mut recorder = writer.create_recorder();
-        records.iter().for_each(|record| recorder.append_record(record));
-        drop(recorder);
-        writer.finish().unwrap();
+    /// Sends the commits in up to 40 blocks, each after the watermark that a load thread would give.
+    fn stream_history(&self, stream: &StreamingCheck, commit_file: HistoryFile, arrival: Arrival) {
+        let commits = stream.create_commit_writer(commit_file);
+        let block_length = self.commits.len().div_ceil(40);
+        let blocks = self.commits.chunks(block_length);
+        let query_block_index = if arrival == Arrival::Midway { blocks.len() / 2 } else { 0 };
+        for (block_index, records) in blocks.enumerate() {
+            if block_index == query_block_index {
+                write_history(stream.create_query_writer(), &self.queries);
+            }
+            let unrecorded = self.commits[block_index * block_length..].iter();
+            let lsn = unrecorded.map(|record| record.since_lsn).min().unwrap();
+            stream.send_watermark(
+                &commits,
+                Watermark { lsn, real_us: 0, replica_starts: Vec::new() },
+            );
+            let mut recorder = commits.create_recorder();
+            records.iter().for_each(|record| recorder.append_record(record));
+        }
+        commits.finish().unwrap();
     }
 
     fn find_violations(&self, read_back_pages: &[u64]) -> Violations {
         self.check_history(read_back_pages).0.violations
     }
+}
+
+fn write_history<T: Serialize>(writer: HistoryWriter<T>, records: &[T]) {
+    let mut recorder = writer.create_recorder();
+    records.iter().for_each(|record| recorder.append_record(record));
+    drop(recorder);
+    writer.finish().unwrap();
+}
+
+fn describe_statistics(statistics: &Statistics) -> serde_json::Value {
+    let Statistics { measured, computes, seconds, unchecked_queries, .. } = statistics;
+    let seconds = Vec::from_iter(seconds.iter().map(|group| &group.queries));
+    serde_json::json!([
+        measured.queries,
+        measured.snapshot_age,
+        computes,
+        seconds,
+        unchecked_queries
+    ])
 }
 
 #[test]
@@ -166,8 +250,10 @@ fn accepts_a_correct_history_with_filler_and_ledger_pages() {
     }
     for _ in 0..10_000 {
         let lsn = rng.random_range(0..=fixture.end_lsn / 50) * 50;
-        fixture.add_query(lsn, fixture.read_slice(rng.random_range(0..100), lsn, rng.random()));
+        let slice = fixture.read_slice(rng.random_range(0..100), lsn, rng.random());
+        fixture.add_query(lsn, slice).sent_us = (lsn + lsn % 700) * 1000;
     }
+    assert_eq!(fixture.find_violations(&Vec::from_iter(0..100)), Violations::default());
     fixture.commits.reverse();
     let (findings, statistics) = fixture.check_history(&Vec::from_iter(0..100));
     assert_eq!(findings.examples, [""; 0]);
@@ -309,6 +395,7 @@ fn answers_that_depend_on_an_unsettled_commit_are_not_verified() {
 fn snapshot_age_counts_from_the_earliest_acknowledgement_of_an_unseen_commit() {
     let mut fixture = Fixture::with_three_commits();
     fixture.commits[1].timing.finished_us = 301_000;
+    fixture.commits[2].since_lsn = 100;
     fixture.add_query(100, fixture.read_slice(7, 100, false)).sent_us = 302_000;
     fixture.add_query(300, fixture.read_slice(7, 300, false)).sent_us = 900_000;
     let ages = fixture.check_history(&[]).1.measured.snapshot_age;
@@ -356,20 +443,36 @@ fn merged_shares_give_the_findings_and_statistics_of_one_checker() {
     let Violations { wrong_reads, session_regressions, .. } = findings.violations;
     assert!(wrong_reads > 5 && session_regressions > 5 && merged.unchecked_queries > 0);
     assert_eq!((findings.violations, findings.examples.len()), (expected_findings.violations, 10));
-    let describe = |statistics: &Statistics| {
-        let Statistics { measured, computes, seconds, unchecked_queries, .. } = statistics;
-        let seconds = Vec::from_iter(seconds.iter().map(|group| &group.queries));
-        serde_json::json!([
-            measured.queries,
-            measured.snapshot_age,
-            computes,
-            seconds,
-            unchecked_queries
-        ])
-    };
-    assert_eq!(describe(&merged), describe(&expected));
+    assert_eq!(describe_statistics(&merged), describe_statistics(&expected));
     for tally in merged.computes.values() {
         assert_eq!(tally.failed_by_second.values().sum::<u64>(), tally.queries.failed);
         assert_eq!(tally.over_limit_by_second.values().sum::<u64>(), tally.queries.over_limit);
     }
+}
+
+#[test]
+fn catches_every_stale_answer_when_commits_are_recorded_out_of_order() {
+    let (mut fixture, mut rng) = (Fixture::new(100), SmallRng::seed_from_u64(3));
+    for _ in 0..1500 {
+        let pages = [rng.random_range(0..99), locate_ledger(100)];
+        fixture.commit_pages(CommitKind::Payment, &pages);
+        let (lsn, is_ledger) = (fixture.end_lsn, rng.random());
+        let stale = fixture.read_slice(pages[usize::from(is_ledger)], lsn - 1, is_ledger);
+        fixture.add_query(lsn, stale);
+    }
+    fixture.commits.chunks_mut(100).for_each(|records| records.shuffle(&mut rng));
+    assert_eq!(
+        fixture.find_violations(&Vec::from_iter(0..100)),
+        Violations { wrong_reads: 1500, ..Violations::default() }
+    );
+}
+
+#[test]
+fn catches_a_log_that_ends_below_the_folded_commits() {
+    let mut fixture = Fixture::with_three_commits();
+    let mut checker = Checker::load(&[], &fixture.config).unwrap();
+    checker.model.advance_window(&std::mem::take(&mut fixture.commits), &[]).unwrap();
+    checker.model.advance_window(&[], &[]).unwrap();
+    checker.check_read_back(200, &[]);
+    assert_eq!(checker.into_findings().violations.lost_commits, 1);
 }

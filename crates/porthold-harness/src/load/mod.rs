@@ -14,11 +14,12 @@ mod settling;
 mod takeover;
 #[cfg(test)]
 mod tests;
+mod watermark;
 mod worker;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ use porthold_net::Credentials;
 
 pub use plan::{LoadPlan, Share};
 pub use takeover::Takeover;
+pub use watermark::WatermarkGuard;
 
 use crate::clock::Clock;
 use crate::history::{CommitRecord, Failure, HistoryWriter, QueryRecord};
@@ -67,6 +69,8 @@ pub struct LoadState {
     client_nodes: Mutex<Vec<NodeStatus>>,
     /// The highest LSN of an acknowledged commit.
     acknowledged_lsn: CachePadded<AtomicU64>,
+    /// The value of each [`WatermarkGuard`].
+    watermark_bounds: Mutex<Vec<Weak<AtomicU64>>>,
     /// Makes the threads record what is still open and exit.
     is_aborted: AtomicBool,
 }
@@ -189,6 +193,7 @@ impl Load {
             start_lsn: context.start_lsn,
             own_replicas: plan.own_replicas,
             acknowledged_lsn: AtomicU64::new(context.start_lsn).into(),
+            watermark_bounds: Mutex::default(),
             is_aborted: AtomicBool::new(false),
         });
         let mut load = Self { state, threads: Vec::new() };

@@ -16,7 +16,7 @@ use super::*;
 use crate::check::{Checker, Statistics};
 use crate::clock::Interval;
 use crate::filler_history::FillerHistory;
-use crate::history::{Recorder, read_history};
+use crate::history::{HistoryFile, Recorder, decode_block, read_history};
 use crate::layout::create_filler;
 use crate::scenario::Scenario;
 use crate::trace::Trace;
@@ -121,7 +121,16 @@ impl Fixture {
             Arc::new(Trace::load(path, &list_computes(config), config.page_count).unwrap())
         });
         let queries = HistoryWriter::create(&query_paths[0], config.database).unwrap();
-        let commits = HistoryWriter::create(&commit_paths[0], config.database).unwrap();
+        let mut commit_file = HistoryFile::create(&commit_paths[0], config.database).unwrap();
+        let watermark = Arc::new(AtomicU64::new(0));
+        let writer_watermark = watermark.clone();
+        let commits = HistoryWriter::forward_blocks(move |block| {
+            for record in decode_block::<CommitRecord>(&block)? {
+                let lsn = writer_watermark.load(Relaxed);
+                ensure!(record.since_lsn >= lsn, "{record:?} follows the watermark {lsn}");
+            }
+            commit_file.append_block(&block)
+        });
         let clock = Arc::new(Clock::new(Instant::now(), 0));
         let context = LoadContext {
             config,
@@ -137,7 +146,20 @@ impl Fixture {
         let load = Load::start(plan, context).await.unwrap();
         self.write_filler(filler_count, &load.state, commits.create_recorder()).await;
         clock.set_interval(Interval { offset_us: clock.get_real_us(), limit_us: u64::MAX });
-        let finish = tokio::time::timeout(TEST_TIMEOUT, load.finish());
+        let state = load.state.clone();
+        let send_watermarks = async {
+            loop {
+                let (lsn, watermark) = (state.compute_watermark(), watermark.clone());
+                commits.try_queue_callback(move || watermark.store(lsn, Relaxed));
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let finish = tokio::time::timeout(TEST_TIMEOUT, async {
+            tokio::select! {
+                result = load.finish() => result,
+                result = send_watermarks => result,
+            }
+        });
         tokio::join!(finish, disturb).0.expect("the load did not finish").unwrap();
         queries.finish().unwrap();
         commits.finish().unwrap();

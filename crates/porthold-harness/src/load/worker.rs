@@ -22,13 +22,13 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, ReadBuf};
 use tokio::sync::Semaphore;
 use tokio::task::{LocalSet, spawn_local, unconstrained};
 
-use super::LoadState;
 use super::commits::{Commit, WriterRouter};
 use super::connections::{ConnectionPool, OperationKey, Pending, REPLY_GRACE_US};
 use super::library::Library;
 use super::plan::{CommitSequence, ThreadPlan};
 use super::queries::Query;
 use super::takeover::TakeoverCursor;
+use super::{LoadState, WatermarkGuard};
 use crate::history::{CommitRecord, Failure, QueryRecord, Recorder, Timing};
 use crate::request::{RequestKind, RequestSource};
 use crate::scenario::Interface;
@@ -38,7 +38,8 @@ const MAX_SLEEP_US: u64 = 2_000;
 /// Bounds how long starting requests can delay reading replies.
 const MAX_STARTS_PER_TURN: usize = 32;
 const SWEEP_INTERVAL_US: u64 = 50_000;
-/// Bounds how much of a failed share's commit history the coordinator lacks.
+/// Bounds how much of a failed share's commit history the coordinator lacks, and how long a
+/// record takes to reach a streaming checker.
 const FLUSH_INTERVAL_US: u64 = 1_000_000;
 /// After the last request, how long open commits are resent without any being settled.
 const SETTLE_TIMEOUT_US: u64 = 60_000_000;
@@ -77,6 +78,8 @@ pub(super) struct Worker {
     pub timeout_us: u64,
     /// When the schedule ended, or a commit last ended after that.
     pub settle_progress_us: u64,
+    /// Follows `commit_recorder`, which must be dropped first.
+    watermark: WatermarkGuard,
     source: Peekable<RequestSource>,
     min_sleep_us: u64,
     next_sweep_us: u64,
@@ -110,6 +113,7 @@ pub(super) fn run_worker(
         rng: SmallRng::seed_from_u64(plan.seed),
         timeout_us: state.workload.timeout.as_micros() as u64,
         settle_progress_us: 0,
+        watermark: state.hold_watermark(),
         source: plan.source.peekable(),
         min_sleep_us: plan.min_sleep_us,
         next_sweep_us: 0,
@@ -236,6 +240,9 @@ impl Worker {
         if now_us >= self.next_flush_us {
             self.next_flush_us = now_us + FLUSH_INTERVAL_US;
             self.commit_recorder.flush_block();
+            self.query_recorder.flush_block();
+            let open_lsns = self.commits.iter().map(|(_, commit)| commit.record.since_lsn);
+            self.watermark.advance_to(open_lsns.fold(self.state.get_acknowledged_lsn(), u64::min));
         }
         // The clock's limit is lifted once the faults are undone, and only then can commits settle.
         if interval.limit_us != u64::MAX || self.source.peek().is_some() {

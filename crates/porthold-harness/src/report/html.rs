@@ -5,6 +5,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::chart::Chart;
 use super::{Report, Second};
 use crate::check::{COMMIT_LIMIT_US, Tally};
+use crate::metrics::Resource;
 
 impl Report {
     pub fn render_html(&self) -> String {
@@ -26,6 +27,16 @@ impl Report {
                     h2 { "Over time" }
                     p.hint { "By scheduled second. The warm-up is shaded, faults are orange marks, and limits are dashed. A failure counts as the timeout." }
                     @for chart in self.list_charts() { (chart.render_figure(self)) }
+                    h2 { "Growth" }
+                    p.hint { "Each node's use of resources. The sizing rule is dashed." }
+                    @for name in self.growth.keys() {
+                        details {
+                            summary { (name) }
+                            @for resource in Resource::ALL {
+                                (self.create_usage_chart(name, resource).render_figure(self))
+                            }
+                        }
+                    }
                     @if !self.faults.is_empty() {
                         h2 { "Faults" }
                         ol { @for fault in &self.faults { li { (fault) } } }
@@ -80,6 +91,18 @@ impl Report {
                     }
                 }
             }
+        }
+    }
+
+    fn create_usage_chart(&self, name: &str, resource: Resource) -> Chart<'static> {
+        let (title, unit) = resource.get_display_unit();
+        let values = (self.timeline.iter())
+            .map(|second| Some((second.metrics.usage.get(name)?.get(&resource)? / unit) as f64));
+        Chart {
+            title,
+            series: vec![("in use", values.collect())],
+            is_logarithmic: false,
+            limit: self.growth[name][&resource].limit.map(|limit| (limit / unit) as f64),
         }
     }
 

@@ -1,8 +1,10 @@
 //! The report of one run. Its serialized form is the output of `--json`.
 
 mod chart;
+mod growth;
 mod html;
 mod resources;
+mod stalls;
 mod summary;
 mod text;
 
@@ -10,11 +12,15 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use growth::Growth;
 use resources::{Cpu, FetchDelay, Machine, Network};
+use stalls::Stalls;
 
-use crate::check::{ComputeTally, Distribution, Findings, Outage, Statistics, Tally, Violations};
+use crate::check::{
+    ComputeTally, Distribution, Findings, Outage, Statistics, StreamingSummary, Tally, Violations,
+};
 use crate::faults::FaultEvent;
-use crate::metrics::{Counters, NodeMetrics, SecondMetrics};
+use crate::metrics::{Counters, NodeMetrics, Resource, SecondMetrics};
 use crate::read_back::ReadBack;
 use crate::recovery::Recovery;
 use crate::request::QueryClass;
@@ -30,6 +36,7 @@ pub struct RunResults {
     pub read_back: Option<ReadBack>,
     pub missing_shares: Vec<MissingShare>,
     pub check_seconds: f64,
+    pub streaming_check: Option<StreamingSummary>,
 }
 
 #[derive(Debug, Serialize)]
@@ -55,6 +62,9 @@ pub struct Report {
     /// By role.
     pub network: BTreeMap<String, Network>,
     pub machine: Machine,
+    /// By node.
+    pub growth: BTreeMap<String, BTreeMap<Resource, Growth>>,
+    pub stalls: Stalls,
     pub generator: Generator,
     pub read_back: Option<ReadBack>,
     pub search: Option<Search>,
@@ -130,8 +140,10 @@ pub struct Generator {
     pub requests_per_write: Option<f64>,
     /// How long after their scheduled times requests were started.
     pub lateness: Distribution,
-    /// The time taken by the model, the read-back and the check.
+    /// The time taken by the model, the read-back and the check after the load.
     pub check_seconds: f64,
+    /// Missing unless answers were checked while the load ran.
+    pub streaming_check: Option<StreamingSummary>,
 }
 
 /// One start of a replica's process.

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use porthold_config::{ClusterConfig, Role};
 
+use super::growth::summarize_growth;
 use super::resources::{
     summarize_cpu, summarize_fetch_delay, summarize_machine, summarize_network,
 };
+use super::stalls::find_stalls;
 use super::{
     Cache, Commits, Generator, Interval, Queries, Report, Restart, RunResults, Second,
     compute_ratio,
@@ -35,6 +37,7 @@ impl Report {
             read_back,
             missing_shares,
             check_seconds,
+            streaming_check,
         } = results;
         let warmup_s = scenario.workload.warmup.as_secs_f64();
         let measured_s = (observations.end_us as f64 / 1e6 - warmup_s).max(0.0);
@@ -43,6 +46,9 @@ impl Report {
             summarize_queries(config, &statistics, measured_s * replica_count.max(1) as f64);
         let get_cache_counter =
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
+        let commits = summarize_commits(&statistics, measured_s);
+        let restarts = list_restarts(config, &statistics, &observations);
+        let timeline = list_seconds(statistics.seconds, &observations);
         let mut report = Self {
             name: scenario.name.clone().unwrap_or_default(),
             interface: scenario.workload.interface,
@@ -72,11 +78,11 @@ impl Report {
             network: summarize_network(&observations.metrics, measured_s),
             machine: summarize_machine(&observations.metrics, measured_s),
             queries,
-            commits: summarize_commits(&statistics, measured_s),
+            commits,
             read_back,
             missing_shares,
             search: None,
-            restarts: list_restarts(config, &statistics, &observations),
+            restarts,
             intervals: list_intervals(statistics.intervals, &observations),
             generator: Generator {
                 thread_count: observations.load_thread_count,
@@ -84,8 +90,11 @@ impl Report {
                 requests_per_write: observations.requests_per_write,
                 lateness: statistics.measured.lateness,
                 check_seconds,
+                streaming_check,
             },
-            timeline: list_seconds(statistics.seconds, &observations),
+            growth: summarize_growth(&observations.metrics, config),
+            stalls: find_stalls(timeline.get(warmup_s as usize..).unwrap_or_default()),
+            timeline,
             resume_error: observations.resume_error,
             notes: observations.notes,
             error_examples: observations.error_examples,

@@ -7,13 +7,17 @@ use std::fmt::{self, Display, Formatter};
 use bytesize::ByteSize;
 use porthold_config::Role;
 
+use super::stalls::{STALL_FACTOR, StallSummary, StalledSecond};
 use super::summary::get_counter;
 use super::{Cpu, FetchDelay, Report, Second, compute_ratio};
 use crate::check::{Tally, Violations};
+use crate::metrics::Resource;
 
 /// Above this p99 lateness, the generator's own delay is a noticeable part of the latency.
 const SATURATED_LATENESS_MS: f64 = 2.0;
 const MAX_LIST_ROWS: usize = 8;
+/// The text of a shorter run leaves out growth and the trend of latency.
+const MIN_TREND_SECONDS: f64 = 120.0;
 /// What served a miss, and the counter of those that it served.
 const MISS_SOURCES: [(&str, &str); 5] = [
     ("one fetch", "cache_fetch_loads_total"),
@@ -152,6 +156,8 @@ impl Report {
                 write_row(formatter, "", format!("fetches {rate:.0}/s"))?;
             }
         }
+        self.write_stalls(formatter, "query", &self.stalls.queries)?;
+        self.write_stalls(formatter, "commit", &self.stalls.commits)?;
         self.write_failures(formatter)
     }
 
@@ -179,6 +185,58 @@ impl Report {
             format!("{name} {}", describe_tally(&tally.queries, self.measured_s))
         });
         write_first_rows(formatter, "failed on", rows.collect())
+    }
+
+    fn write_stalls(
+        &self,
+        formatter: &mut Formatter<'_>,
+        kind: &str,
+        stalls: &StallSummary,
+    ) -> fmt::Result {
+        if self.measured_s >= MIN_TREND_SECONDS {
+            let values = Vec::from_iter(stalls.period_p99_ms.iter().map(|p99| format!("{p99:.1}")));
+            let text =
+                format!("{kind} p99 of each period's median second: {} ms", values.join(", "));
+            write_row(formatter, "trend", text)?;
+        }
+        if stalls.seconds.is_empty() {
+            return Ok(());
+        }
+        let mut worst = Vec::from_iter(&stalls.seconds);
+        worst.sort_by(|first, second| second.p99_ms.total_cmp(&first.p99_ms));
+        worst.truncate(MAX_LIST_ROWS);
+        worst.sort_by_key(|stall| stall.second);
+        let describe_stall =
+            |stall: &StalledSecond| format!("{:.0} ms at {} s", stall.p99_ms, stall.second);
+        let text = format!(
+            "{kind} p99 over {:.1} ms in {} of {:.0} seconds; the worst: {}",
+            STALL_FACTOR * stalls.median_p99_ms,
+            stalls.seconds.len(),
+            self.measured_s,
+            Vec::from_iter(worst.into_iter().map(describe_stall)).join(", ")
+        );
+        write_row(formatter, "stalls", text)
+    }
+
+    fn write_growth(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write_row(formatter, "growth", "the highest sample of each equal period")?;
+        for resource in Resource::ALL {
+            let (mut label, unit) = resource.get_display_unit();
+            for (name, resources) in &self.growth {
+                let growth = &resources[&resource];
+                let mut text = format!("{name:<11}");
+                for maximum in &growth.maxima {
+                    let value = maximum.map_or("-".into(), |value| (value / unit).to_string());
+                    text += &format!(" {value:>6}");
+                }
+                if let Some(limit) = growth.limit {
+                    let relation = if growth.is_over_limit() { "OVER" } else { "within" };
+                    text += &format!("  {relation} the sizing rule's {}", limit / unit);
+                }
+                write_row(formatter, std::mem::take(&mut label), text)?;
+            }
+        }
+        Ok(())
     }
 
     fn write_miss_sources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -283,6 +341,9 @@ impl Display for Report {
         if !self.restarts.is_empty() {
             self.write_restarts(formatter)?;
         }
+        if self.measured_s >= MIN_TREND_SECONDS {
+            self.write_growth(formatter)?;
+        }
         self.write_resources(formatter)?;
         let mut checked = format!(
             "{} queries and {} commits, in {:.1} s",
@@ -290,6 +351,13 @@ impl Display for Report {
             self.commits.acknowledged + self.commits.filler,
             self.generator.check_seconds
         );
+        if let Some(streaming) = self.generator.streaming_check {
+            checked += &format!(
+                " after the load and {:.1} s of CPU during it, with {} of queries deferred",
+                streaming.cpu_seconds,
+                ByteSize(streaming.deferred_bytes as u64)
+            );
+        }
         if let Some(read_back) = &self.read_back {
             checked += &format!(
                 "; read back {} of {} pages",

@@ -1,9 +1,10 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 11] = [
+pub const SCENARIOS: [(&str, &str); 12] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
+    ("soak", include_str!("../../scenarios/soak.toml")),
     ("four-replicas", include_str!("../../scenarios/four-replicas.toml")),
     ("mass-restart", include_str!("../../scenarios/mass-restart.toml")),
     ("warm-restart", include_str!("../../scenarios/warm-restart.toml")),

@@ -49,6 +49,10 @@ pub struct Workload {
     pub lost_reply_share: f64,
     /// Defaults to a number derived from the peak request rate.
     pub load_threads: Option<u16>,
+    /// Whether answers are checked while the load runs, which takes about 0.3 core at 75,000 queries
+    /// a second and saves storing the queries. It defaults to true for a run of over five minutes, and
+    /// has no effect with several shares. See `journal/streaming-checker.md`.
+    pub streaming_check: Option<bool>,
     /// The generator's number of sessions.
     pub sessions: Option<u32>,
     pub commits_per_second: Option<u64>,
@@ -79,6 +83,7 @@ impl Default for Workload {
             position: ReadPosition::Min,
             lost_reply_share: 0.0,
             load_threads: None,
+            streaming_check: None,
             sessions: None,
             commits_per_second: None,
             queries_per_second: None,

@@ -119,7 +119,8 @@ async fn drive_load(bench: &Bench, link: &mut Link, scenario: &Scenario) -> Resu
         send_message(Message::Commits { block });
         Ok(())
     });
-    let active = bench.start_load(scenario, clock.clone(), run_number, start_lsn, commits).await?;
+    let active =
+        bench.start_load(scenario, clock.clone(), run_number, start_lsn, commits, None).await?;
     link.send_message(Message::Ready { thread_count: active.thread_count });
     while clock.get_interval().limit_us != u64::MAX {
         let Message::Run { interval, acknowledged_lsn } = link.receive_message().await? else {

@@ -322,6 +322,9 @@ impl Store {
             ("horizon_lsn", self.horizon.load(Relaxed)),
             ("runs", layers.runs.len() as u64),
             ("disk_bytes", layers.runs.iter().map(|run| run.size_bytes).sum()),
+            // A lower bound, since other runs may have pages that this one lacks.
+            ("data_bytes", layers.runs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0)),
+            ("index_bytes", layers.runs.iter().map(|run| run.index.count_memory_bytes()).sum()),
             ("memtable_bytes", memtable_bytes.sum()),
             ("disk_written_bytes_total", self.directory.written_bytes.load(Relaxed)),
         ] {

@@ -47,6 +47,13 @@ impl RunIndex {
         last.map_or(FileFormat::HEADER_BYTES as u64, |block| block.offset + u64::from(block.length))
     }
 
+    /// Returns the memory that the block list and the filter take.
+    pub fn count_memory_bytes(&self) -> u64 {
+        let block_bytes =
+            size_of_val(&self.block_keys[..]) + size_of_val(&self.block_locations[..]);
+        (block_bytes + size_of_val(&self.filter.words[..])) as u64
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::new();
         let epochs = encode_epochs(&self.lineage);

@@ -33,9 +33,15 @@ impl<F: Write + AsFd> BackgroundWriter<F> {
         self.file
     }
 
-    /// Unlike fdatasync, this neither commits the file system's journal nor flushes the device.
+    /// Flushes the buffer, and waits for the device to accept it. Unlike fdatasync, this neither
+    /// commits the file system's journal nor flushes the device.
+    ///
+    /// # Errors
+    ///
+    /// If the write fails.
     #[allow(unsafe_code)]
-    fn write_dirty_pages(&self) -> io::Result<()> {
+    pub fn write_back(&mut self) -> io::Result<()> {
+        self.flush()?;
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
@@ -51,8 +57,7 @@ impl<F: Write + AsFd> BackgroundWriter<F> {
 impl<F: Write + AsFd> Write for BackgroundWriter<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.buffer.len() == CHUNK_BYTES {
-            self.flush()?;
-            self.write_dirty_pages()?;
+            self.write_back()?;
         }
         let length = bytes.len().min(CHUNK_BYTES - self.buffer.len());
         self.buffer.extend_from_slice(&bytes[..length]);

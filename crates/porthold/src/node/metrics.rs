@@ -9,6 +9,8 @@ use porthold_config::Role;
 use porthold_protocol::NodeState;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::file_usage::collect_file_metrics;
+
 /// Returns the CPU time that the host has withheld from this machine since it booted.
 fn read_steal_seconds() -> Option<f64> {
     let text = std::fs::read_to_string("/proc/stat").ok()?;
@@ -17,7 +19,7 @@ fn read_steal_seconds() -> Option<f64> {
     Some(tick_count / rustix::param::clock_ticks_per_second() as f64)
 }
 
-/// Adds memory, CPU and network use to `metrics`.
+/// Adds memory, file, CPU and network use to `metrics`.
 pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     for (field, name) in [("VmRSS:", "resident_bytes"), ("VmHWM:", "peak_resident_bytes")] {
@@ -26,6 +28,7 @@ pub fn collect_process_metrics(metrics: &mut BTreeMap<String, f64>) {
             metrics.insert(name.into(), kibibytes * 1024.0);
         }
     }
+    collect_file_metrics(metrics);
     let traffic = porthold_net::measure_traffic();
     metrics.extend([
         ("network_bytes_received_total".into(), traffic.received_bytes as f64),

@@ -1,6 +1,7 @@
 //! `porthold node`: one node's process.
 
 mod admin_server;
+mod file_usage;
 mod metrics;
 mod resources;
 
@@ -114,6 +115,7 @@ async fn serve_node(
         transport: transport.clone(),
         listener,
     };
+    file_usage::start_file_usage_sampler(context.data_directory.clone())?;
     let rebuild_marker = directory.find_rebuild_marker();
     // The role's threads may write until the process exits, so only the exit releases the lock.
     std::mem::forget(directory);
