@@ -30,7 +30,7 @@ impl RelayNetwork for AdminPorts {
 
 fn create_link(mut connection: FramedConnection) -> Link {
     connection.codec_mut().max_body_bytes = MAX_MESSAGE_BYTES;
-    Link::new(FramedLink(connection))
+    Box::new(FramedLink(connection))
 }
 
 struct FramedLink(FramedConnection);

@@ -69,7 +69,8 @@ async fn search_log(
     deadline: Deadline,
 ) -> Result<CommitIdSearch> {
     let searches = ids.iter().map(|&id| shared.log.find_commit_id(id, through_lsn, deadline));
-    let merged = try_join_all(searches).await?.into_iter().reduce(|first, next| CommitIdSearch {
+    let searches = shared.divergence.check_result(try_join_all(searches).await)?;
+    let merged = searches.into_iter().reduce(|first, next| CommitIdSearch {
         entry: first.entry.or(next.entry),
         through_lsn: first.through_lsn.min(next.through_lsn),
     });

@@ -5,7 +5,7 @@ use futures::StreamExt;
 use porthold_cache::PrefaultedArray;
 use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAge, Lsn, Result};
 
-use crate::latched_log::LatchedLog;
+use crate::shared::Shared;
 
 /// Entries inserted between two yields, which keeps replay running on the same task.
 const LOAD_CHUNK_ENTRIES: usize = 8192;
@@ -157,7 +157,7 @@ impl CommitIdTable {
     /// Extends the table to the durable LSN `through_lsn`. Cancel safe: progress is kept.
     pub async fn load_from_log(
         &mut self,
-        log: &LatchedLog,
+        shared: &Shared,
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> Result<()> {
@@ -168,10 +168,10 @@ impl CommitIdTable {
             // An import into a log without outcomes adds some at LSNs that were already read.
             self.through_lsn = self.after_lsn;
         }
-        let mut batches = log.read_commit_ids(self.through_lsn, through_lsn, deadline);
+        let mut batches = shared.log.read_commit_ids(self.through_lsn, through_lsn, deadline);
         let mut previous_end = None;
         while self.through_lsn < through_lsn {
-            let batch = batches.next().await.transpose()?;
+            let batch = shared.divergence.check_result(batches.next().await.transpose())?;
             let Some(batch) = batch.filter(|batch| {
                 previous_end.is_none_or(|end| end == batch.after_lsn)
                     && batch.through_lsn <= through_lsn

@@ -14,7 +14,6 @@ use tokio::time::{Instant, timeout_at};
 use crate::ComputeConfig;
 use crate::driver::{StopGuard, run_driver};
 use crate::election::RoleRequest;
-use crate::latched_log::LatchedLog;
 use crate::log_monitor::run_log_monitor;
 use crate::shared::Shared;
 
@@ -185,11 +184,11 @@ pub(crate) fn create_shared(
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
     let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
     let divergence = cache.get_divergence_latch().clone();
-    let log = Arc::new(LatchedLog::new(log, feed, divergence.clone()));
     let shared = Arc::new(Shared {
         cache,
         config,
         log,
+        feed: Box::new(feed),
         monitor: Default::default(),
         latest_groups: Default::default(),
         started_at: Instant::now(),

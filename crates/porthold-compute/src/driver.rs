@@ -161,7 +161,7 @@ async fn write_log(
                 // Taking every acknowledgement keeps a busy driver from falling behind the log.
                 let mut next = Some(first);
                 while let Some(result) = next {
-                    replayer.apply_batch(&result?).await?;
+                    replayer.apply_batch(&shared.divergence.check_result(result)?).await?;
                     retired_batches.push(lock_sequencer()?.retire_batch());
                     next = appends.next().now_or_never().flatten();
                 }

@@ -232,7 +232,7 @@ impl Elector {
         let status = shared.confirm_status(deadline, LogStatus::clone).await?;
         if status.is_writer_active {
             self.has_seen_writer = true;
-            self.ids.load_from_log(&shared.log, status.end_lsn, deadline).await?;
+            self.ids.load_from_log(shared, status.end_lsn, deadline).await?;
             return Ok(false);
         }
         let vacancy = vacancy.filter(|&(epoch, _)| epoch == status.epoch);
@@ -272,7 +272,7 @@ impl Elector {
 
         // Most ids are loaded first, while the current primary can still commit.
         let status = check_condition(shared.monitor.get_last_status())?;
-        self.ids.load_from_log(log, status.end_lsn, create_deadline()).await?;
+        self.ids.load_from_log(&shared, status.end_lsn, create_deadline()).await?;
         let status = shared.confirm_status(create_deadline(), LogStatus::clone).await?;
         let status = check_condition(status)?;
         if request.is_some_and(|request| request.reply.is_closed()) {
@@ -281,10 +281,11 @@ impl Elector {
 
         shared.is_promoting.store(true, Ordering::Relaxed);
         let result = async {
-            let writer = log.open_writer(status.epoch, identity.clone(), create_deadline()).await?;
+            let writer = log.open_writer(status.epoch, identity.clone(), create_deadline()).await;
+            let writer = shared.divergence.check_result(writer)?;
             shared.is_replay_paused.store(false, Ordering::Relaxed);
             shared.driver_wakeup.notify_one();
-            self.ids.load_from_log(log, writer.start_lsn(), create_deadline()).await?;
+            self.ids.load_from_log(&shared, writer.start_lsn(), create_deadline()).await?;
             shared.cache.wait_for_lsn(writer.start_lsn(), create_deadline()).await?;
             Ok(writer.into())
         };

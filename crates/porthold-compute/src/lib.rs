@@ -42,7 +42,6 @@ mod confirmation;
 mod driver;
 mod election;
 mod inbox;
-mod latched_log;
 mod latest;
 mod log_monitor;
 mod metrics;

@@ -9,23 +9,18 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogStatus, Lsn, Result};
-use tokio::sync::{Notify, SetOnce};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use porthold_routing::Rounds;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::shared::{RETRY_DELAY, Shared};
 
 /// The deadline of one `read_status` call. Its waiters then join the next round.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The result of one `read_status` call, shared by those who asked before it was sent.
-type Round = Arc<SetOnce<Result<LogStatus>>>;
-
 #[derive(Default)]
 pub(crate) struct LogMonitor {
-    /// The round that is not sent yet, if anyone waits for it.
-    next_round: CachePadded<Mutex<Option<Round>>>,
+    rounds: CachePadded<Rounds<(), Result<LogStatus>>>,
     sent_round_count: CachePadded<AtomicU64>,
-    round_requested: CachePadded<Notify>,
     last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
     last_epoch: AtomicU64,
     /// When the last round that succeeded was sent.
@@ -55,17 +50,6 @@ impl LogMonitor {
     pub fn count_sent_rounds(&self) -> u64 {
         self.sent_round_count.load(Ordering::SeqCst)
     }
-
-    fn join_next_round(&self) -> Round {
-        let mut next_round = self.next_round.lock();
-        let is_first = next_round.is_none();
-        let round = next_round.get_or_insert_default().clone();
-        drop(next_round);
-        if is_first {
-            self.round_requested.notify_one();
-        }
-        round
-    }
 }
 
 impl Shared {
@@ -75,27 +59,23 @@ impl Shared {
         deadline: Deadline,
         extract: impl FnOnce(&LogStatus) -> T,
     ) -> Result<T> {
-        loop {
-            let round = self.monitor.join_next_round();
-            let wait = async {
-                tokio::select! {
-                    biased;
-                    result = round.wait() => result.as_ref(),
-                    reason = self.divergence.wait_for_error() => Err(reason),
+        let confirm = async {
+            loop {
+                match self.monitor.rounds.join_round(()).await.as_deref() {
+                    Some(Ok(status)) => return Ok(extract(status)),
+                    Some(Err(error @ (Error::Unauthorized(_) | Error::Invalid(_)))) => {
+                        return Err(error.clone());
+                    }
+                    _ => {}
                 }
-            };
-            match timeout_at(deadline, wait).await {
-                Ok(Ok(status)) => return Ok(extract(status)),
-                Ok(Err(
-                    error @ (Error::Unauthorized(_) | Error::Invalid(_) | Error::Diverged(_)),
-                )) => {
-                    return Err(error.clone());
-                }
-                Ok(Err(_)) => {}
-                Err(_) => {
-                    let end_lsn = self.monitor.last_status.lock().0.end_lsn;
-                    return Err(self.create_timeout_error("log", end_lsn));
-                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = confirm => result,
+            error = self.divergence.wait_for_error() => Err(error.clone()),
+            () = sleep_until(deadline) => {
+                Err(self.create_timeout_error("log", self.monitor.get_last_status().end_lsn))
             }
         }
     }
@@ -123,10 +103,11 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let mut unreached_ends: VecDeque<(Instant, Lsn)> = VecDeque::new();
     let mut last_sample_at = None;
     loop {
-        let round = monitor.next_round.lock().take();
+        let round = monitor.rounds.take_round();
         monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
         let sent_at = Instant::now();
-        let result = shared.log.read_status(sent_at + STATUS_TIMEOUT).await;
+        let result = shared.feed.read_status(sent_at + STATUS_TIMEOUT).await;
+        let result = shared.divergence.check_result(result);
         shared.counters.status_rounds.fetch_add(1, Ordering::Relaxed);
         let has_failed = result.is_err();
         match &result {
@@ -161,12 +142,12 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
         }
         *monitor.oldest_unreached_end.lock() = unreached_ends.front().copied();
         if let Some(round) = round {
-            round.set(result).expect("a round is sent once");
+            round.send_reply(result);
         }
         if has_failed {
             sleep(RETRY_DELAY).await;
         }
         // A timeout starts a periodic round.
-        let _ = timeout(config.status_interval, monitor.round_requested.notified()).await;
+        let _ = timeout(config.status_interval, monitor.rounds.wait_for_caller()).await;
     }
 }

@@ -163,7 +163,7 @@ impl Replayer {
     /// Replays one subscription, until it fails or replay skips ahead of it.
     async fn replay_subscription(&mut self) -> Result<()> {
         let shared = self.shared.clone();
-        let mut batches = shared.log.subscribe(shared.cache.visible_lsn());
+        let mut batches = shared.feed.subscribe(shared.cache.visible_lsn());
         loop {
             let is_paused = shared.is_replay_paused.load(Ordering::Relaxed);
             tokio::select! {
@@ -175,7 +175,8 @@ impl Replayer {
                 }
                 batch = batches.next(), if !is_paused => {
                     let ended = || Err(Error::Unavailable("the log subscription ended".into()));
-                    self.apply_batch(&batch.unwrap_or_else(ended)?).await?;
+                    let batch = shared.divergence.check_result(batch.unwrap_or_else(ended))?;
+                    self.apply_batch(&batch).await?;
                 }
             }
         }

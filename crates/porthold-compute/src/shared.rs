@@ -8,13 +8,14 @@ use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
-use porthold_core::{DivergenceLatch, Epoch, Error, Lsn, Result, lock_spinning};
+use porthold_core::{
+    DivergenceLatch, Epoch, Error, LogFeed, LogService, Lsn, Result, lock_spinning,
+};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 use crate::ComputeConfig;
 use crate::inbox::{Inbox, Reply, Request};
-use crate::latched_log::LatchedLog;
 use crate::latest::LatestGroups;
 use crate::log_monitor::LogMonitor;
 use crate::metrics::Counters;
@@ -27,7 +28,9 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Fields that commits write are padded, so that taking a snapshot reads no contended cache line.
 pub(crate) struct Shared {
     pub config: ComputeConfig,
-    pub log: Arc<LatchedLog>,
+    pub log: Arc<dyn LogService>,
+    /// Serves the records and the status of `log`.
+    pub feed: Box<dyn LogFeed>,
     pub cache: Cache,
     pub monitor: LogMonitor,
     pub latest_groups: LatestGroups,
@@ -37,7 +40,8 @@ pub(crate) struct Shared {
     /// Set once the driver has dropped its writer and its subscription for good.
     pub driver_exit: SetOnce<()>,
     pub is_stop_requested: AtomicBool,
-    /// Set by any call to `log` that finds another history. That stops the compute and its tasks.
+    /// Checks every result of `log`, `feed` and a writer, so `Diverged` stops the compute and its
+    /// tasks even where the caller retries or ignores errors (invariant 12).
     pub divergence: Arc<DivergenceLatch>,
     /// Mirrors `sequencer.is_some()`, for callers that must not block.
     pub is_primary: AtomicBool,

@@ -14,7 +14,7 @@ use porthold_core::DatabaseId;
 use porthold_net::{Channel, Transport};
 use porthold_protocol::log_codec::{PacketReader, encode_database, split_packet};
 use porthold_protocol::wire::log_client::LogClient as Stub;
-use porthold_protocol::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
+use porthold_protocol::wire::{LogAcknowledgement, LogMethod, LogRequest, LogWriterClaim};
 
 const EPOCHS_PER_REPORT: u64 = 10_000;
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,9 +29,10 @@ async fn open_epoch(
 ) -> Result<Stub<Channel>> {
     let claim =
         LogWriterClaim { epoch, epoch_id: rand::random_range(1..=u64::MAX), ..Default::default() };
-    let header = LogWrite { claim: Some(claim), ..LogWrite::default() };
+    let header =
+        LogRequest { method: LogMethod::Write.into(), claim: Some(claim), ..LogRequest::default() };
     let fragments = stream::iter(split_packet(encode_database(database), (header, Bytes::new())));
-    let replies = stub.write(fragments.chain(stream::pending())).await?.into_inner();
+    let replies = stub.call(fragments.chain(stream::pending())).await?.into_inner();
     PacketReader::<LogAcknowledgement>::new(database, replies).read_packet(TIMEOUT).await?;
     Ok(stub)
 }

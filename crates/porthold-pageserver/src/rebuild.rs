@@ -1,14 +1,15 @@
 //! Copies the runs of a shard from one node to another.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::{TrafficClass, Transport};
 use porthold_protocol::wire::run_transfer_client::RunTransferClient;
 use porthold_protocol::wire::run_transfer_server::RunTransfer;
 use porthold_protocol::wire::{CopyRunsRequest, RunChunk, decode_status, encode_status};
+use porthold_routing::Failover;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
@@ -17,7 +18,6 @@ use crate::store::{Run, Store};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 16;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Serves this node's runs. Open files stay readable when a merge removes them.
 pub(crate) struct RunSender(pub Arc<CurrentStore>);
@@ -53,29 +53,29 @@ fn read_chunk(run: &Run, offset: u64) -> Result<RunChunk> {
     Ok(RunChunk { bytes: bytes.into(), is_end_of_file: offset + length == run.size_bytes })
 }
 
-/// Adds the runs of the node at `address` to the directory of `store`, which must be idle.
+/// Adds the runs of the node at `address`, which is endpoint `index` of `peers`, to the directory of
+/// `store`, which must be idle.
 ///
 /// Nothing is removed, and each file is verified before it is named, so a copy that fails or is
 /// killed loses nothing. Fails with `TooOld` if the node's runs end below `min_durable_lsn`.
 pub(crate) async fn copy_runs(
     transport: &Transport,
+    peers: &Failover,
+    index: usize,
     address: &str,
     store: Arc<Store>,
     min_durable_lsn: Lsn,
 ) -> Result<()> {
-    let describe_silence = |_| Error::Unavailable(format!("{address} is silent"));
     let mut client =
         RunTransferClient::new(transport.connect_as(TrafficClass::Background, address)?);
     let request = CopyRunsRequest { min_durable_lsn: min_durable_lsn.0 };
-    let response = tokio::time::timeout(CHUNK_TIMEOUT, client.copy_runs(request)).await;
-    let mut chunks = response.map_err(describe_silence)?.map_err(decode_status)?.into_inner();
+    let response = client.copy_runs(request).map_err(decode_status);
+    let mut chunks = peers.receive_chunk(index, response).await?.into_inner();
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let receive = async move {
-        loop {
-            let chunk = tokio::time::timeout(CHUNK_TIMEOUT, chunks.message()).await;
-            let Some(chunk) = chunk.map_err(describe_silence)?.map_err(decode_status)? else {
-                break;
-            };
+        while let Some(chunk) =
+            peers.receive_chunk(index, chunks.message().map_err(decode_status)).await?
+        {
             if sender.send(chunk).await.is_err() {
                 break;
             }

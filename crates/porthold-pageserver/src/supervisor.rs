@@ -9,9 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_client::ReadClient;
-use porthold_core::{Error, LogPosition, LogStatus, Lsn, PageId, PageRequest, Priority, Result};
+use porthold_core::{
+    Error, LogPosition, LogStatus, Lsn, PageId, PageRequest, Priority, Result, compute_checksum,
+};
 use porthold_protocol::NodeState;
-use porthold_routing::Fetch;
+use porthold_routing::{EndpointSet, Failover, Fetch};
 use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;
@@ -189,13 +191,16 @@ async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient<
 /// Retries until another copy has supplied runs that reach `log_start_lsn`.
 async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
     tracing::warn!(%log_start_lsn, "the log starts after this node's data: copying from a peer");
+    let nodes = Vec::from_iter(shared.list_peers());
+    let seed = compute_checksum(shared.name.as_bytes()).into();
+    let peers = Failover::new(EndpointSet::new(nodes.iter().map(|it| &it.name), seed), nodes.len());
     let mut last_errors = Vec::new();
     loop {
         let mut errors = Vec::new();
-        for peer in shared.list_peers() {
-            match copy_runs(&shared.transport, &peer.address, shared.store.get(), log_start_lsn)
-                .await
-            {
+        let indexes = peers.lock_endpoints().rank_endpoints(Instant::now());
+        for index in indexes {
+            let (address, store) = (&nodes[index].address, shared.store.get());
+            match copy_runs(&shared.transport, &peers, index, address, store, log_start_lsn).await {
                 Ok(()) => {
                     shared.rebuild_count.fetch_add(1, Relaxed);
                     return reopen_store(shared).await;

@@ -25,6 +25,7 @@ const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 const DATABASE_MISMATCH: &str = "message is for database";
 
 /// The gRPC header that asks a follower to forward a status or write stream to the leader.
+/// Its value is 1 for a write stream, and otherwise 0.
 pub const FORWARD_HEADER: &str = "porthold-forward";
 
 /// A header message and its payload.
@@ -165,6 +166,15 @@ impl<Header: Message + Default> PacketReader<Header> {
     /// Returns the payload bytes so far of a packet that is not complete.
     pub fn count_partial_bytes(&self) -> usize {
         self.partial.as_ref().map_or(0, |(_, payload, _)| payload.len())
+    }
+
+    /// Reads one packet, however long that takes. Cancel safe.
+    pub async fn wait_for_packet(&mut self) -> Result<Packet<Header>> {
+        loop {
+            if let Some(packet) = self.read_fragment().await? {
+                return Ok(packet);
+            }
+        }
     }
 
     /// Reads one packet, and fails if any fragment takes over `fragment_timeout`. Cancel safe.

@@ -16,7 +16,7 @@ pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_CHUNK_BYTES;
 
 const SUBSCRIBE: u8 = 1;
-const ACCEPTED: u8 = 2;
+const PATH: u8 = 2;
 const REFUSED: u8 = 3;
 const RECORDS: u8 = 4;
 const STATUS_REQUEST: u8 = 5;
@@ -31,11 +31,10 @@ pub enum RelayMessage {
         start_lsn: Lsn,
         /// Whether the relay is only a replacement for the child's parent.
         is_fallback: bool,
-        /// The child's name. A relay serves no compute that it could itself subscribe on.
-        name: String,
     },
-    /// The answer to `Subscribe`, after the log has confirmed the relay's history.
-    Accepted,
+    /// The answer to `Subscribe`, after the log has confirmed the relay's history, and sent again
+    /// at each change: the computes that its records pass through, from the log to the relay itself.
+    Path(Vec<String>),
     /// The relay's last message.
     Refused(Error),
     /// A part of the whole records that end at `end`.
@@ -59,13 +58,15 @@ impl RelayMessage {
     pub fn encode(&self) -> Bytes {
         let mut output = Vec::with_capacity(32);
         match self {
-            Self::Subscribe { start_lsn, is_fallback, name } => {
+            Self::Subscribe { start_lsn, is_fallback } => {
                 output.put_u8(SUBSCRIBE);
                 output.put_u64_le(start_lsn.0);
                 output.put_u8((*is_fallback).into());
-                output.put_slice(name.as_bytes());
             }
-            Self::Accepted => output.put_u8(ACCEPTED),
+            Self::Path(names) => {
+                output.put_u8(PATH);
+                output.put_slice(names.join("\n").as_bytes());
+            }
             Self::Refused(error) => {
                 output.put_u8(REFUSED);
                 output.put_slice(&wire::Error::from(error.clone()).encode_to_vec());
@@ -107,9 +108,8 @@ impl RelayMessage {
             SUBSCRIBE => Self::Subscribe {
                 start_lsn: read_lsn(&mut body)?,
                 is_fallback: body.try_get_u8().ok()? != 0,
-                name: String::from_utf8(body.into()).ok()?,
             },
-            ACCEPTED => Self::Accepted,
+            PATH => Self::Path(str::from_utf8(&body).ok()?.lines().map(String::from).collect()),
             REFUSED => Self::Refused(wire::decode_error(&body)),
             RECORDS => Self::Records {
                 start_lsn: read_lsn(&mut body)?,
@@ -172,12 +172,8 @@ mod tests {
         };
         let end = LogPosition { epoch_id: EpochId(7), lsn: Lsn(12) };
         for message in [
-            RelayMessage::Subscribe {
-                start_lsn: Lsn(9),
-                is_fallback: true,
-                name: "replica-7".into(),
-            },
-            RelayMessage::Accepted,
+            RelayMessage::Subscribe { start_lsn: Lsn(9), is_fallback: true },
+            RelayMessage::Path(vec!["replica-0".into(), "replica-3".into()]),
             RelayMessage::Refused(Error::TooOld { lsn: Lsn(1), horizon: Lsn(2) }),
             RelayMessage::Records { start_lsn: Lsn(9), end, chunk: Bytes::from_static(b"abc") },
             RelayMessage::StatusRequest,

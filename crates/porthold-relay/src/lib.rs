@@ -13,7 +13,6 @@
 
 mod buffer;
 mod link;
-mod pacer;
 mod server;
 mod shared;
 mod source;
@@ -27,6 +26,8 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use porthold_core::{Deadline, LogBatch, LogFeed, LogService, LogStatus, Lsn, Result};
+use porthold_routing::EndpointSet;
+use tokio::sync::Semaphore;
 
 pub use crate::link::{Connection, Link, RelayNetwork};
 use crate::shared::Shared;
@@ -49,15 +50,19 @@ impl RelayedLog {
         tree: TreePosition,
         connection_limit: usize,
     ) -> Self {
+        let max_child_count = MAX_CHILD_COUNT.min(connection_limit);
         Self(Arc::new(Shared {
             log,
             network,
             is_relay: tree.is_relay.into(),
+            status_endpoints: EndpointSet::new(&tree.parents, 0).into(),
             tree,
-            max_child_count: MAX_CHILD_COUNT.min(connection_limit),
+            max_child_count,
+            child_slots: Semaphore::new(max_child_count),
             buffer: Default::default(),
             divergence: Default::default(),
             parent: Default::default(),
+            path_changed: Default::default(),
             known_lsn: Default::default(),
             counters: Default::default(),
         }))

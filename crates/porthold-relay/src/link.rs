@@ -2,11 +2,13 @@
 
 use std::future::poll_fn;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use porthold_core::{Error, Result};
 use porthold_protocol::relay::RelayMessage;
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 /// An ordered, authenticated connection that carries whole messages.
 pub trait Connection: Send + 'static {
@@ -25,22 +27,17 @@ pub trait RelayNetwork: Send + Sync + 'static {
 }
 
 /// One end of a connection between a child and a relay.
-pub struct Link(Box<dyn Connection>);
+pub type Link = Box<dyn Connection>;
 
-impl Link {
-    /// Wraps `connection`.
-    pub fn new(connection: impl Connection) -> Self {
-        Self(Box::new(connection))
-    }
-
+impl dyn Connection {
     pub(crate) async fn send_message(&mut self, message: &RelayMessage) -> Result<()> {
-        self.0.send_frame(message.encode()).await
+        self.send_frame(message.encode()).await
     }
 
     /// Returns a refusal as [`Error::Unavailable`]: a relay's error says nothing about the log.
     /// Cancel safe.
     pub(crate) async fn read_message(&mut self) -> Result<RelayMessage> {
-        match RelayMessage::decode(poll_fn(|context| self.0.poll_frame(context)).await?)? {
+        match RelayMessage::decode(poll_fn(|context| self.poll_frame(context)).await?)? {
             RelayMessage::Refused(error) => Err(Error::Unavailable(format!("refused: {error}"))),
             message => Ok(message),
         }
@@ -49,4 +46,11 @@ impl Link {
 
 pub(crate) fn describe_unexpected(expected: &str) -> Error {
     Error::Corrupt(format!("unexpected relay message, expected {expected}"))
+}
+
+/// Spaces the messages of one kind on one connection, so that a busy log costs few packets.
+pub(crate) fn create_pacer() -> Interval {
+    let mut pacer = interval(Duration::from_millis(1));
+    pacer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    pacer
 }

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Result};
+use porthold_routing::{EndpointSet, Rounds};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::buffer::RecordBuffer;
-use crate::status::StatusQueue;
+use crate::status::Answer;
 use crate::{RelayNetwork, TreePosition};
 
 pub(crate) struct Shared {
@@ -21,26 +23,33 @@ pub(crate) struct Shared {
     /// Whether records are buffered. A request sets it, since replicas can be added at any time.
     pub is_relay: AtomicBool,
     pub max_child_count: usize,
+    pub child_slots: Semaphore,
     pub buffer: RecordBuffer,
     /// The relay that supplies the records, if one does.
-    pub parent: Mutex<Option<Parent>>,
+    pub parent: Mutex<Option<Arc<Parent>>>,
+    /// Notified when `parent` or its path changes.
+    pub path_changed: Notify,
+    /// The latency of the statuses of each of the tree's parents.
+    pub status_endpoints: Mutex<EndpointSet>,
     /// The highest LSN that this compute has been given, in a record or a status.
     pub known_lsn: AtomicU64,
     pub counters: Counters,
 }
 
-#[derive(Clone)]
+/// One connection to a relay.
+#[derive(Default)]
 pub(crate) struct Parent {
     /// The index in the tree's parents.
     pub index: usize,
-    pub status_queue: StatusQueue,
+    /// The computes that its records pass through, itself included.
+    pub path: Mutex<Vec<String>>,
+    pub statuses: Rounds<(), Answer>,
     /// Whether the log has answered a request that this compute sent after the parent accepted it.
-    pub is_history_confirmed: Arc<AtomicBool>,
+    pub is_history_confirmed: AtomicBool,
 }
 
 #[derive(Default)]
 pub(crate) struct Counters {
-    pub children: AtomicU64,
     pub switches: AtomicU64,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
@@ -66,7 +75,6 @@ impl Shared {
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
         let counters = &self.counters;
         for (name, counter) in [
-            ("relay_children", &counters.children),
             ("relay_switches_total", &counters.switches),
             ("relay_received_bytes_total", &counters.received_bytes),
             ("relay_sent_bytes_total", &counters.sent_bytes),
@@ -81,6 +89,8 @@ impl Shared {
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
         let is_on_fallback =
             self.buffer.is_open() && self.tree.level > 0 && parent_index != Some(0);
+        let child_count = self.max_child_count - self.child_slots.available_permits();
+        metrics.insert("relay_children".into(), child_count as f64);
         metrics.insert("relay_level".into(), self.tree.level.into());
         metrics.insert("relay_parent".into(), parent_number.map_or(-1.0, f64::from));
         metrics.insert("relay_is_on_fallback".into(), is_on_fallback.into());

@@ -1,5 +1,6 @@
 //! A subscription on one relay, whose records are verified.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,13 +11,13 @@ use porthold_core::{
     Error, LogBatch, LogPosition, Lsn, MAX_RECORD_BYTES, Result, count_skipped_lsns,
 };
 use porthold_protocol::relay::RelayMessage;
-use porthold_routing::{Progress, ProgressStream};
-use tokio::time::Instant;
+use porthold_routing::{Progress, ProgressStream, Round};
+use tokio::time::{Instant, Interval};
 
 use crate::Link;
-use crate::link::describe_unexpected;
+use crate::link::{create_pacer, describe_unexpected};
 use crate::shared::{Parent, Shared};
-use crate::status::StatusRounds;
+use crate::status::{Answer, MAX_ROUND_COUNT};
 
 /// The limit for the log to name a new epoch, which includes an election.
 const LINEAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,22 +27,24 @@ pub(crate) async fn open_relay(
     shared: Arc<Shared>,
     index: usize,
     start_lsn: Lsn,
-) -> Result<(Parent, ProgressStream<LogBatch>)> {
+) -> Result<(Arc<Parent>, ProgressStream<LogBatch>)> {
     let mut link = shared.network.connect_relay(&shared.tree.parents[index]).await?;
-    let (name, is_fallback) = (shared.tree.name.clone(), index > 0);
-    link.send_message(&RelayMessage::Subscribe { start_lsn, is_fallback, name }).await?;
-    if link.read_message().await? != RelayMessage::Accepted {
-        return Err(describe_unexpected("an acceptance"));
-    }
-    let (status_queue, rounds) = StatusRounds::create();
+    link.send_message(&RelayMessage::Subscribe { start_lsn, is_fallback: index > 0 }).await?;
+    let RelayMessage::Path(path) = link.read_message().await? else {
+        return Err(describe_unexpected("a path"));
+    };
+    let parent = Arc::new(Parent { index, ..Parent::default() });
     let reader = RelayReader {
         shared,
         link,
-        rounds,
+        parent: parent.clone(),
+        pacer: create_pacer(),
+        rounds: VecDeque::new(),
         start_lsn,
         position: start_lsn,
         chunks: BytesMut::new(),
     };
+    reader.record_path(path)?;
     let stream = stream::unfold(Box::new(reader), |mut reader| async move {
         let progress = reader.read_progress().await;
         if let Err(Error::Corrupt(_)) = progress {
@@ -49,13 +52,16 @@ pub(crate) async fn open_relay(
         }
         Some((progress, reader))
     });
-    Ok((Parent { index, status_queue, is_history_confirmed: Arc::default() }, stream.boxed()))
+    Ok((parent, stream.boxed()))
 }
 
 struct RelayReader {
     shared: Arc<Shared>,
     link: Link,
-    rounds: StatusRounds,
+    parent: Arc<Parent>,
+    pacer: Interval,
+    /// Each unanswered status request and its send time, oldest first.
+    rounds: VecDeque<(Round<(), Answer>, Instant)>,
     /// The end of the last whole batch.
     start_lsn: Lsn,
     /// What has arrived since, which ends at `position`.
@@ -64,6 +70,20 @@ struct RelayReader {
 }
 
 impl RelayReader {
+    /// Fails on a cycle, which computes can form if their cluster files differ in order.
+    /// If they closed it at the same time, only the first by name leaves, or all would retry in step.
+    fn record_path(&self, path: Vec<String>) -> Result<()> {
+        let old_path = std::mem::replace(&mut *self.parent.path.lock(), path.clone());
+        let name = &self.shared.tree.name;
+        let first_in_cycle = path.iter().skip_while(|other| *other != name).min();
+        if first_in_cycle.is_some_and(|first| first == name || old_path.is_empty()) {
+            return Err(Error::Unavailable(format!("the relays {path:?} form a cycle")));
+        } else if path != old_path {
+            self.shared.path_changed.notify_waiters();
+        }
+        Ok(())
+    }
+
     /// Reads one chunk. If that ends a batch, checks its continuity, its checksums and its history.
     async fn read_progress(&mut self) -> Result<Progress<LogBatch>> {
         let (end, mut bytes) = self.read_chunk(self.chunks.is_empty()).await?;
@@ -84,18 +104,37 @@ impl RelayReader {
         Ok((end.lsn, Some(batch)))
     }
 
+    /// Answers the oldest request. `None` means that the parent could not reach the log.
+    fn finish_round(&mut self, answer: Option<Answer>) -> Result<()> {
+        let (round, sent_at) =
+            self.rounds.pop_front().ok_or_else(|| describe_unexpected("no status"))?;
+        let (index, now) = (self.parent.index, Instant::now());
+        self.shared.status_endpoints.lock().record_latency(index, now - sent_at, now);
+        if let Some(answer) = answer {
+            round.send_reply(answer);
+        }
+        Ok(())
+    }
+
     /// Returns the next part of a batch, and exchanges status messages meanwhile.
     async fn read_chunk(&mut self, is_first: bool) -> Result<(LogPosition, Bytes)> {
         let (start_lsn, end, chunk) = loop {
+            let wait_for_round = async {
+                self.parent.statuses.wait_for_caller().await;
+                self.pacer.tick().await;
+                self.parent.statuses.take_round()
+            };
             tokio::select! {
                 biased;
-                () = self.rounds.start_round() => {
+                Some(round) = wait_for_round, if self.rounds.len() < MAX_ROUND_COUNT => {
+                    self.rounds.push_back((round, Instant::now()));
                     self.link.send_message(&RelayMessage::StatusRequest).await?;
                 }
                 message = self.link.read_message() => match message? {
                     RelayMessage::Records { start_lsn, end, chunk } => break (start_lsn, end, chunk),
-                    RelayMessage::Status(answer) => self.rounds.finish_round(answer)?,
-                    _ => return Err(describe_unexpected("records or a status")),
+                    RelayMessage::Status(answer) => self.finish_round(answer)?,
+                    RelayMessage::Path(path) => self.record_path(path)?,
+                    _ => return Err(describe_unexpected("records, a status or a path")),
                 },
             }
         };

@@ -1,4 +1,4 @@
-//! The sources of a compute's [`Subscription`]: its parents, and last the log.
+//! The sources of a compute's subscription: its parents, and last the log.
 //!
 //! One rule detects a relay that is paused, cut off, slow or congested, at any distance: the log's
 //! end, as it was [`CHECK_INTERVAL`] ago, has not arrived. So relays send no heartbeats.
@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use porthold_core::{Error, LogBatch, Lsn, Result, compute_checksum};
-use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, Subscription};
+use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
 use tokio::time::{Instant, sleep};
 
 use crate::shared::{Parent, Shared};
@@ -36,8 +36,8 @@ pub(crate) fn subscribe(
         EndpointSet::new(names, compute_checksum(shared.tree.name.as_bytes()).into());
     (0..endpoints.get_count()).for_each(|index| endpoints.set_preference(index, index as u32));
     let sources = Upstream { shared: shared.clone(), group_index: AtomicUsize::new(0) };
-    let subscription = Subscription::new(sources, Failover::new(endpoints, 1), start_lsn);
-    stream::try_unfold(Box::new(Feed { shared, subscription }), |mut feed| async move {
+    let batches = follow_sources(sources, Failover::new(endpoints, 1), start_lsn).boxed();
+    stream::try_unfold(Box::new(Feed { shared, batches }), |mut feed| async move {
         Ok(Some((feed.read_batch().await?, feed)))
     })
     .boxed()
@@ -58,14 +58,14 @@ impl Upstream {
 impl Sources for Upstream {
     type Batch = LogBatch;
     /// `None` for the log.
-    type Handle = Option<Parent>;
+    type Handle = Option<Arc<Parent>>;
     const HAS_HEARTBEATS: bool = false;
 
     async fn open_source(
         &self,
         index: usize,
         position: Lsn,
-    ) -> Result<(Option<Parent>, ProgressStream<LogBatch>)> {
+    ) -> Result<(Option<Arc<Parent>>, ProgressStream<LogBatch>)> {
         if index == self.get_log_index() {
             let batches = self.shared.log.subscribe(position);
             return Ok((None, batches.map_ok(|batch| (batch.end_lsn(), Some(batch))).boxed()));
@@ -121,7 +121,7 @@ impl Sources for Upstream {
             .is_none()
     }
 
-    fn select_source(&self, source: Option<&Option<Parent>>) {
+    fn select_source(&self, source: Option<&Option<Arc<Parent>>>) {
         let parents = &self.shared.tree.parents;
         if let Some(parent) = source.filter(|_| !parents.is_empty()) {
             tracing::info!(
@@ -131,13 +131,14 @@ impl Sources for Upstream {
             self.shared.counters.switches.fetch_add(1, Ordering::Relaxed);
         }
         *self.shared.parent.lock() = source.cloned().flatten();
+        self.shared.path_changed.notify_waiters();
     }
 }
 
 /// Passes what the subscription returns to the compute and to its children.
 struct Feed {
     shared: Arc<Shared>,
-    subscription: Subscription<Upstream>,
+    batches: BoxStream<'static, Result<(Lsn, LogBatch)>>,
 }
 
 impl Feed {
@@ -146,7 +147,7 @@ impl Feed {
         let (position, LogBatch { start_lsn, bytes }) = tokio::select! {
             biased;
             error = shared.divergence.wait_for_error() => return Err(error.clone()),
-            batch = self.subscription.read_batch() => shared.divergence.check_result(batch)?,
+            Some(batch) = self.batches.next() => shared.divergence.check_result(batch)?,
         };
         let repeated_bytes = position.0.checked_sub(start_lsn.0).expect("a source has no gaps");
         let batch = LogBatch { start_lsn: position, bytes: bytes.slice(repeated_bytes as usize..) };

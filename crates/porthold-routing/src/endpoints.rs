@@ -24,6 +24,9 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 pub(crate) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer interval between two checks for silence is a pause of this process.
 const MAX_SILENCE_STEP: Duration = Duration::from_millis(100);
+/// A node that many ask at once sends each a chunk only now and then, and to give up on it wastes
+/// what it has sent.
+const TRANSFER_TIMEOUT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(27);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const RETRY_BACKOFF: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(40);
@@ -179,7 +182,7 @@ impl EndpointSet {
     }
 
     /// Makes each endpoint untried whose last failure is old, for a user that does not keep retrying.
-    pub fn forget_old_failures(&mut self, now: Instant) {
+    pub(crate) fn forget_old_failures(&mut self, now: Instant) {
         for endpoint in &mut self.endpoints {
             if endpoint.failure.take_if(|(_, end)| now - *end > LATENCY_LIFETIME).is_some() {
                 endpoint.failure_count = 0;
@@ -307,6 +310,12 @@ impl EndpointSet {
         let Endpoint { latency, failure_count, .. } = self.endpoints[index];
         let latency = Duration::from_secs_f64(latency.map_or(0.0, |(seconds, _)| seconds));
         MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT.max(3 * latency) * (1 << failure_count.min(3)))
+    }
+
+    /// As [`Self::get_silence_timeout`], between two chunks of a large reply.
+    pub(crate) fn get_transfer_timeout(&self, index: usize) -> Duration {
+        let seconds = self.endpoints[index].latency.map_or(0.0, |(seconds, _)| seconds);
+        Duration::from_secs_f64(3.0 * seconds).clamp(TRANSFER_TIMEOUT.start, TRANSFER_TIMEOUT.end)
     }
 
     /// Returns how long an attempt may take before another endpoint is asked too.

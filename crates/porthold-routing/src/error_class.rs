@@ -15,6 +15,13 @@ pub enum ErrorClass {
     Final,
 }
 
+impl ErrorClass {
+    /// Returns whether the same endpoint may succeed later.
+    pub fn is_retryable(self) -> bool {
+        matches!(self, Self::Transient | Self::Overloaded)
+    }
+}
+
 impl From<&Error> for ErrorClass {
     fn from(error: &Error) -> Self {
         match error {

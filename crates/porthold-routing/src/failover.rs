@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::{Mutex, MutexGuard};
 use porthold_core::{Error, Result};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -29,7 +29,9 @@ impl Failover {
 
     /// Locks the endpoints. Do not hold the guard across an `await`.
     pub fn lock_endpoints(&self) -> MutexGuard<'_, EndpointSet> {
-        self.endpoints.lock()
+        let mut endpoints = self.endpoints.lock();
+        endpoints.forget_old_failures(Instant::now());
+        endpoints
     }
 
     /// Runs `attempt` after the backoff of endpoint `index`, and records its outcome.
@@ -46,8 +48,7 @@ impl Failover {
         if !backoff.is_zero() {
             sleep(backoff).await;
         }
-        let result = timeout(ATTEMPT_TIMEOUT, attempt).await;
-        let result = result.unwrap_or_else(|_| Err(describe_silence()));
+        let result = run_with_timeout(ATTEMPT_TIMEOUT, attempt).await;
         match &result {
             Ok(_) => self.lock_endpoints().record_success(index),
             Err(error) => _ = self.lock_endpoints().record_failure(index, error, Instant::now()),
@@ -55,7 +56,25 @@ impl Failover {
         result
     }
 
-    /// Runs `attempt` on the endpoints of `plan`, and returns the first success with its index.
+    /// Waits for the next `chunk` of a large reply from endpoint `index`.
+    ///
+    /// # Errors
+    ///
+    /// That of `chunk`, or [`Error::Unavailable`] after a timeout, which triples each time.
+    pub async fn receive_chunk<T>(
+        &self,
+        index: usize,
+        chunk: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (start, limit) = (Instant::now(), self.lock_endpoints().get_transfer_timeout(index));
+        run_with_timeout(limit, chunk).await.inspect_err(|error| {
+            let (mut endpoints, now) = (self.lock_endpoints(), Instant::now());
+            endpoints.set_latency(index, now - start, now);
+            endpoints.record_failure(index, error, now);
+        })
+    }
+
+    /// Runs `attempt` on the endpoints of `plan`, and returns the first success.
     /// Each is asked at its time from the start, which must ascend, or earlier if all before it have
     /// failed. Those are retried.
     ///
@@ -67,7 +86,7 @@ impl Failover {
         &self,
         plan: &[(usize, Duration)],
         attempt: impl Fn(usize) -> Attempt,
-    ) -> Result<(usize, T)> {
+    ) -> Result<T> {
         let attempt = &attempt;
         let start_attempt = |index, is_first: bool| async move {
             (index, is_first, self.run_attempt(index, attempt(index)).await)
@@ -88,10 +107,7 @@ impl Failover {
                 outcome = attempts.next() => outcome.expect("the plan is not empty"),
                 () = sleep_until(next_at), if started_count < plan.len() => continue,
             };
-            let error = match result {
-                Ok(value) => return Ok((index, value)),
-                Err(error) => error,
-            };
+            let Err(error) = result else { return result };
             failed_count += usize::from(is_first);
             match ErrorClass::from(&error) {
                 ErrorClass::Transient | ErrorClass::Overloaded => {
@@ -129,7 +145,7 @@ impl Failover {
         }))
     }
 
-    /// As [`Self::race_plan`], on `indexes` in order, with the first hedge after `hedge_delay`.
+    /// As [`Self::race_plan`], on `first_index` and then by rank, hedged after `hedge_delay`.
     /// Alternatives that were no faster are then left alone for a while (invariant 14).
     ///
     /// # Errors
@@ -137,10 +153,13 @@ impl Failover {
     /// As [`Self::race_plan`].
     pub async fn race_endpoints<T, Attempt: Future<Output = Result<T>>>(
         &self,
-        indexes: Vec<usize>,
+        first_index: Option<usize>,
         hedge_delay: Duration,
         attempt: impl Fn(usize) -> Attempt,
-    ) -> Result<(usize, T)> {
+    ) -> Result<T> {
+        let mut indexes = self.lock_endpoints().rank_endpoints(Instant::now());
+        indexes.sort_by_key(|index| Some(*index) != first_index);
+        let attempt = |index| attempt(index).map_ok(move |value| (index, value));
         let (started_at, plan) = (Instant::now(), self.plan_attempts(indexes, hedge_delay));
         let (winner, value) = self.race_plan(&plan, attempt).await?;
         let (now, elapsed) = (Instant::now(), started_at.elapsed());
@@ -150,10 +169,19 @@ impl Failover {
                 endpoints.set_latency(index, elapsed, now);
             }
         }
-        Ok((winner, value))
+        Ok(value)
     }
 }
 
-pub(crate) fn describe_silence() -> Error {
-    Error::Unavailable(format!("no reply in {ATTEMPT_TIMEOUT:?}"))
+/// Returns the result of `operation`.
+///
+/// # Errors
+///
+/// Also [`Error::Unavailable`] if it takes longer than `limit`.
+pub async fn run_with_timeout<T>(
+    limit: Duration,
+    operation: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let describe_silence = |_| Error::Unavailable(format!("no reply in {limit:?}"));
+    timeout(limit, operation).await.map_err(describe_silence)?
 }

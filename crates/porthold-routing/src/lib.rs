@@ -2,7 +2,7 @@
 //!
 //! [`EndpointSet`] chooses among equivalent destinations. [`Dispatcher`] adds a table of requests,
 //! with windows, queues, hedging and retries. [`Driver`] shares a dispatcher between Tokio tasks.
-//! [`Failover`] and [`Subscription`] run calls and streams that have their own connections. Only
+//! [`Failover`] and [`follow_sources`] run calls and streams that have their own connections. Only
 //! these three read a clock, which is Tokio's. See `docs/request-layer.md`.
 
 mod budget;
@@ -14,6 +14,7 @@ mod failover;
 mod page_requests;
 mod queue;
 mod request;
+mod rounds;
 mod router;
 mod schedule;
 mod subscription;
@@ -23,8 +24,9 @@ pub use dispatcher::{Counters, Dispatcher};
 pub use driver::{Deliver, Driver};
 pub use endpoints::{EndpointSet, Liveness};
 pub use error_class::ErrorClass;
-pub use failover::{ATTEMPT_TIMEOUT, Failover};
+pub use failover::{ATTEMPT_TIMEOUT, Failover, run_with_timeout};
 pub use page_requests::{ChangeRead, Completion, Fetch};
 pub use request::{Request, RequestOptions};
+pub use rounds::{Round, Rounds};
 pub use router::MAX_ENDPOINTS;
-pub use subscription::{Progress, ProgressStream, Sources, Subscription};
+pub use subscription::{Progress, ProgressStream, Sources, follow_sources};

@@ -10,13 +10,11 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use porthold_core::{Error, Lsn, Result};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::endpoints::LATENCY_LIFETIME;
-use crate::failover::describe_silence;
-use crate::{ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Failover, Liveness};
+use crate::{ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Failover, Liveness, run_with_timeout};
 
 /// With no source, the time that the first candidate has before the second is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
@@ -33,7 +31,7 @@ pub type Progress<Batch> = (Lsn, Option<Batch>);
 /// Everything that arrives from one source, heartbeats included.
 pub type ProgressStream<Batch> = BoxStream<'static, Result<Progress<Batch>>>;
 
-/// The endpoints that a [`Subscription`] chooses among.
+/// The endpoints that [`follow_sources`] chooses among.
 pub trait Sources: Send + Sync + 'static {
     /// What the subscription returns.
     type Batch: Send;
@@ -69,24 +67,12 @@ struct Source<S: Sources> {
     stream: ProgressStream<S::Batch>,
     start_lsn: Lsn,
     received_lsn: Lsn,
-    /// On trial: how far it was behind the source at the last check, and when the trial ends.
-    deficit_bytes: u64,
-    trial_end: Instant,
 }
 
 impl<S: Sources> Source<S> {
-    async fn open(sources: &S, index: usize, start_lsn: Lsn) -> Result<Self> {
-        let trial_end = Instant::now() + TRIAL_DURATION;
+    async fn open(sources: Arc<S>, index: usize, start_lsn: Lsn) -> Result<Self> {
         let (handle, stream) = sources.open_source(index, start_lsn).await?;
-        Ok(Self {
-            index,
-            handle,
-            stream,
-            start_lsn,
-            received_lsn: start_lsn,
-            deficit_bytes: 0,
-            trial_end,
-        })
+        Ok(Self { index, handle, stream, start_lsn, received_lsn: start_lsn })
     }
 
     /// Cancel safe.
@@ -94,26 +80,20 @@ impl<S: Sources> Source<S> {
         let describe_end = || Err(Error::Unavailable("the subscription ended".into()));
         let progress = self.stream.next().await.unwrap_or_else(describe_end);
         if let Ok((lsn, _)) = progress {
-            // A trial counts from the first bytes.
-            if self.received_lsn == self.start_lsn && lsn > self.start_lsn {
-                self.trial_end = Instant::now() + TRIAL_DURATION;
-            }
             self.received_lsn = lsn;
         }
         (self.index, progress)
     }
 }
 
-/// Reads the log from the best of its [`Sources`]. It advances only while it is polled.
-pub struct Subscription<S: Sources> {
+struct Subscription<S: Sources> {
     sources: Arc<S>,
-    failover: Arc<Failover>,
+    failover: Failover,
     position: Lsn,
     /// The position and the time of the last check.
     checked_lsn: Lsn,
     checked_at: Instant,
     current: Option<Source<S>>,
-    selected_at: Instant,
     /// The source on trial.
     alternative: Option<Source<S>>,
     openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
@@ -121,47 +101,54 @@ pub struct Subscription<S: Sources> {
     trial_times: Vec<Option<Instant>>,
     due_lsns: BoxStream<'static, Lsn>,
     due_lsn: Lsn,
-    /// The last check at which the source was not overdue, and the number of checks since.
-    timely_at: Instant,
-    overdue_count: u32,
+    /// For how long the source had been overdue at the last check.
+    lag: Duration,
     /// The greatest lag since the last trial started.
     trial_lag: Duration,
+    trial_end: Instant,
+    /// How far the alternative was behind the source at the last check, once it has sent bytes.
+    deficit_bytes: Option<u64>,
+}
+
+/// Reads the log after `position` from the best of `sources`, whose indexes are those of `failover`.
+/// It advances only while it is polled.
+///
+/// An item is the end of the previous batch, and a batch that continues it: skip what that has
+/// below the LSN. An error is one of [`Failover::race_plan`], or one that [`Sources::is_final`] accepts.
+pub fn follow_sources<S: Sources>(
+    sources: S,
+    failover: Failover,
+    position: Lsn,
+) -> impl Stream<Item = Result<(Lsn, S::Batch)>> + Send {
+    let (sources, now) = (Arc::new(sources), Instant::now());
+    let due_lsns = stream::unfold(sources.clone(), |sources| async move {
+        Some((sources.wait_for_due_lsn().await, sources))
+    });
+    let trial_times = vec![Some(now); failover.lock_endpoints().get_count()];
+    let subscription = Subscription {
+        sources,
+        failover,
+        position,
+        checked_lsn: position,
+        checked_at: now,
+        current: None,
+        alternative: None,
+        openings: FuturesUnordered::new(),
+        trial_times,
+        due_lsns: due_lsns.boxed(),
+        due_lsn: Lsn(0),
+        lag: Duration::ZERO,
+        trial_lag: Duration::ZERO,
+        trial_end: now,
+        deficit_bytes: None,
+    };
+    stream::try_unfold(Box::new(subscription), |mut subscription| async move {
+        Ok(Some((subscription.read_batch().await?, subscription)))
+    })
 }
 
 impl<S: Sources> Subscription<S> {
-    /// Subscribes from `position` on `sources`, whose indexes are those of `failover`.
-    pub fn new(sources: S, failover: Failover, position: Lsn) -> Self {
-        let (sources, now) = (Arc::new(sources), Instant::now());
-        let due_lsns = stream::unfold(sources.clone(), |sources| async move {
-            Some((sources.wait_for_due_lsn().await, sources))
-        });
-        let trial_times = vec![Some(now); failover.lock_endpoints().get_count()];
-        Self {
-            sources,
-            failover: Arc::new(failover),
-            position,
-            checked_lsn: position,
-            checked_at: now,
-            current: None,
-            selected_at: now,
-            alternative: None,
-            openings: FuturesUnordered::new(),
-            trial_times,
-            due_lsns: due_lsns.boxed(),
-            due_lsn: Lsn(0),
-            timely_at: now,
-            overdue_count: 0,
-            trial_lag: Duration::ZERO,
-        }
-    }
-
-    /// Returns the end of the previous batch, and a batch that continues it. The caller skips what
-    /// the batch has below that LSN.
-    ///
-    /// # Errors
-    ///
-    /// As [`Failover::race_plan`], or an error that [`Sources::is_final`] accepts.
-    pub async fn read_batch(&mut self) -> Result<(Lsn, S::Batch)> {
+    async fn read_batch(&mut self) -> Result<(Lsn, S::Batch)> {
         loop {
             let Some(current) = &mut self.current else {
                 Box::pin(self.find_source()).await?;
@@ -205,27 +192,23 @@ impl<S: Sources> Subscription<S> {
 
     fn rank_candidates(&self, lag: Duration) -> Vec<usize> {
         let (endpoints, now) = (&mut *self.failover.lock_endpoints(), Instant::now());
-        endpoints.forget_old_failures(now);
         let candidates = self.sources.list_candidates(endpoints, lag);
         endpoints.rank_endpoints(now).into_iter().filter(|it| candidates.contains(it)).collect()
     }
 
     async fn find_source(&mut self) -> Result<()> {
-        let (sources, position) = (&*self.sources, self.position);
-        let (indexes, attempt) =
-            (self.rank_candidates(Duration::MAX), |index| Source::open(sources, index, position));
-        let plan = self.failover.plan_attempts(indexes, HEDGE_DELAY);
-        let (_, source) = self.failover.race_plan(&plan, attempt).await?;
+        let plan = self.failover.plan_attempts(self.rank_candidates(Duration::MAX), HEDGE_DELAY);
+        let attempt = |index| Source::open(self.sources.clone(), index, self.position);
+        let source = self.failover.race_plan(&plan, attempt).await?;
         self.set_source(Some(source));
         Ok(())
     }
 
     fn set_source(&mut self, source: Option<Source<S>>) {
         self.sources.select_source(source.as_ref().map(|source| &source.handle));
-        (self.timely_at, self.overdue_count) = (Instant::now(), 0);
-        self.selected_at = self.timely_at;
+        (self.checked_at, self.lag) = (Instant::now(), Duration::ZERO);
         if let Some(source) = &source {
-            self.failover.lock_endpoints().record_progress(source.index, self.timely_at);
+            self.failover.lock_endpoints().record_progress(source.index, self.checked_at);
         }
         (self.current, self.alternative) = (source, None);
     }
@@ -248,19 +231,19 @@ impl<S: Sources> Subscription<S> {
         let is_reply_owed = S::HAS_HEARTBEATS || is_inside_batch;
         let liveness = self.failover.lock_endpoints().check_silence(index, is_reply_owed, now);
         self.due_lsn = due_lsn;
-        self.overdue_count += 1;
+        let interval = now - std::mem::replace(&mut self.checked_at, now);
+        self.lag += interval;
         match liveness {
             Liveness::Lost if S::HAS_HEARTBEATS => {
-                return self.close_source(index, &describe_silence());
+                return self.close_source(index, &Error::Unavailable("it is silent".into()));
             }
             Liveness::Silent if S::HAS_HEARTBEATS && self.alternative.is_some() => {
                 return self.finish_trial(true);
             }
-            Liveness::Live if !self.is_overdue() => (self.timely_at, self.overdue_count) = (now, 0),
+            Liveness::Live if !self.is_overdue() => self.lag = Duration::ZERO,
             _ => {}
         }
-        self.trial_lag = self.trial_lag.max(now - self.timely_at);
-        let interval = now - std::mem::replace(&mut self.checked_at, now);
+        self.trial_lag = self.trial_lag.max(self.lag);
         match self.judge_trial(now, interval) {
             Some(true) => return self.finish_trial(true),
             Some(false) => self.finish_trial(false),
@@ -278,25 +261,21 @@ impl<S: Sources> Subscription<S> {
 
     /// Opens an alternative that is preferred, or that may be much faster than `current_index`.
     fn start_trial(&mut self, current_index: usize, now: Instant) {
-        let lag = now - self.timely_at;
-        let candidates = self.rank_candidates(lag);
+        let candidates = self.rank_candidates(self.lag);
         let endpoints = self.failover.lock_endpoints();
         let is_eligible = |&index: &usize| {
             let is_preferred =
                 endpoints.get_preference(index) < endpoints.get_preference(current_index);
             index != current_index
                 && self.trial_times[index].is_some_and(|time| time <= now)
-                && (is_preferred || self.overdue_count > 0)
-                && endpoints.get_switch_delay(index, now) <= lag
+                && (is_preferred || !self.lag.is_zero())
+                && endpoints.get_switch_delay(index, now) <= self.lag
         };
         let Some(index) = candidates.into_iter().find(is_eligible) else { return };
-        (self.trial_times[index], self.trial_lag) = (None, lag);
-        let (sources, position) = (self.sources.clone(), self.position);
-        let open_source = async move {
-            let source = timeout(ATTEMPT_TIMEOUT, Source::open(&*sources, index, position)).await;
-            (index, source.unwrap_or_else(|_| Err(describe_silence())))
-        };
-        self.openings.push(open_source.boxed());
+        (self.trial_times[index], self.trial_lag) = (None, self.lag);
+        let source = Source::open(self.sources.clone(), index, self.position);
+        let source = run_with_timeout(ATTEMPT_TIMEOUT, source);
+        self.openings.push(source.map(move |source| (index, source)).boxed());
     }
 
     fn finish_opening(&mut self, index: usize, source: Result<Source<S>>) -> Result<()> {
@@ -308,42 +287,32 @@ impl<S: Sources> Subscription<S> {
             _ if self.current.as_ref().is_some_and(|current| current.index == index) => {}
             Err(error) => self.close_source(index, &error),
             Ok(_) if self.alternative.is_some() => self.record_loss(index),
-            // A slow handshake shows a congested path, where a second stream would only add to the lag.
-            Ok(source)
-                if now > source.trial_end + self.get_start_allowance(now)
-                    && self.position > source.start_lsn =>
-            {
-                if self.overdue_count > 0 {
-                    self.record_loss(index);
-                } else {
-                    self.trial_times[index] =
-                        Some(now + LATENCY_LIFETIME.min(now - self.selected_at));
-                }
-            }
             Ok(source) => {
-                self.alternative = Some(Source { trial_end: now + TRIAL_DURATION, ..source })
+                // Until its first bytes, it has extra time to connect or to receive a large record.
+                self.trial_end = now + TRIAL_DURATION + self.lag / 4;
+                (self.alternative, self.deficit_bytes) = (Some(source), None);
             }
         }
         Ok(())
     }
 
-    /// Returns the extra time that an alternative has to connect, or to receive a large record.
-    fn get_start_allowance(&self, now: Instant) -> Duration {
-        (now - self.timely_at) / 4
-    }
-
     /// At a check, returns whether the alternative has won, or `None` if no trial has ended.
     fn judge_trial(&mut self, now: Instant, interval: Duration) -> Option<bool> {
-        let allowance = self.get_start_allowance(now);
-        let (current, alternative) = (self.current.as_ref()?, self.alternative.as_mut()?);
+        let (current, alternative) = (self.current.as_ref()?, self.alternative.as_ref()?);
         let [current_bytes, alternative_bytes, due_bytes] =
             [current.received_lsn, alternative.received_lsn, self.due_lsn]
                 .map(|lsn| lsn.0.saturating_sub(alternative.start_lsn.0));
-        let deficit_bytes = current_bytes.saturating_sub(alternative_bytes);
-        if deficit_bytes < std::mem::replace(&mut alternative.deficit_bytes, deficit_bytes) {
-            alternative.trial_end += interval;
+        if alternative_bytes > 0 {
+            let deficit_bytes = current_bytes.saturating_sub(alternative_bytes);
+            match self.deficit_bytes.replace(deficit_bytes) {
+                None => self.trial_end = now + TRIAL_DURATION.saturating_sub(interval),
+                Some(previous_bytes) if deficit_bytes < previous_bytes => {
+                    self.trial_end += interval
+                }
+                Some(_) => {}
+            }
         }
-        if now < alternative.trial_end + allowance * u32::from(alternative_bytes == 0) {
+        if now < self.trial_end {
             return None;
         }
         let endpoints = self.failover.lock_endpoints();
@@ -364,7 +333,7 @@ impl<S: Sources> Subscription<S> {
         if !has_alternative_won {
             return self.record_loss(alternative.index);
         }
-        if self.overdue_count > 0 {
+        if !self.lag.is_zero() {
             self.record_loss(current.index);
         }
         self.failover.lock_endpoints().record_success(alternative.index);
@@ -373,7 +342,7 @@ impl<S: Sources> Subscription<S> {
 
     /// The loser is tried again once the lag is twice the latency recorded here, or that is forgotten.
     fn record_loss(&self, index: usize) {
-        let factor = if self.overdue_count > 0 { LOSS_FACTOR } else { 1 };
+        let factor = if self.lag.is_zero() { 1 } else { LOSS_FACTOR };
         self.failover.lock_endpoints().set_latency(index, factor * self.trial_lag, Instant::now());
     }
 }

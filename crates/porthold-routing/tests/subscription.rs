@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
-use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, Subscription};
+use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// The log grows by one batch each millisecond: 4 MB/s.
@@ -97,11 +97,11 @@ async fn run_subscription(links: [Link; 3]) -> Outcome {
     let nodes =
         Nodes { links, started_at, open_count: Arc::default(), selected_indexes: Arc::default() };
     let failover = Failover::new(EndpointSet::new(["a", "b", "c"], 0), 2);
-    let mut subscription = Subscription::new(nodes.clone(), failover, Lsn(0));
+    let mut subscription = follow_sources(nodes.clone(), failover, Lsn(0)).boxed();
     let (mut position, mut max_age) = (Lsn(0), Duration::ZERO);
     while started_at.elapsed() < DURATION {
         let expected = (position, Lsn(position.0 + BATCH_BYTES));
-        assert_eq!(subscription.read_batch().await, Ok(expected));
+        assert_eq!(subscription.next().await, Some(Ok(expected)));
         position = expected.1;
         if started_at.elapsed().as_secs() > 0 {
             max_age = max_age.max(nodes.get_commit_time(position).elapsed());

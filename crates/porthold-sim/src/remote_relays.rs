@@ -75,10 +75,10 @@ impl RelayNetwork for RemoteRelays {
             }
             let (child_output, relay_input) = open_channel(&self.link, &port.link);
             let (relay_output, child_input) = open_channel(&port.link, &self.link);
-            let accepted = porthold_relay::Link::new(Socket(relay_output, relay_input));
+            let accepted = Box::new(Socket(relay_output, relay_input));
             let relay = port.relay.clone();
             port.runtime.spawn(async move { relay.serve_child(accepted).await });
-            Ok(porthold_relay::Link::new(Socket(child_output, child_input)))
+            Ok(Box::new(Socket(child_output, child_input)) as _)
         })
     }
 }

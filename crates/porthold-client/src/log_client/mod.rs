@@ -1,16 +1,13 @@
 //! The client of the log service.
 
-mod bulk_reads;
+mod call;
 mod history;
-mod id_search;
-mod leader_route;
 mod nodes;
 mod observation;
-mod page_sets;
 mod reports;
 mod shared_calls;
-mod status;
 mod subscription;
+mod transfers;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -29,15 +26,13 @@ use porthold_core::{
     ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::JoinSet;
 
 use self::nodes::Nodes;
-use self::reports::Reports;
-use self::shared_calls::SharedCalls;
 use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
-use porthold_net::Delay;
-use porthold_net::Transport;
+use porthold_net::{Delay, Transport};
+use porthold_protocol::wire::LogMethod;
 use porthold_routing::{ChangeRead, Completion, Driver};
 
 /// The most batches that the injected stream delay holds.
@@ -47,16 +42,9 @@ const MAX_DELAYED_BATCHES: usize = 256;
 pub struct LogClient {
     nodes: Arc<Nodes>,
     runtime: Handle,
-    statuses: SharedCalls<(), LogStatus>,
-    id_searches: SharedCalls<(CommitId, Lsn), id_search::Matches>,
     /// Created on first use, because page nodes never need it.
     page_reads: OnceLock<Result<ReadClient<ChangeRead>>>,
-    transport: Transport,
-    page_set_stub: page_sets::IdleStub,
-    reports: Reports,
-    report_task: OnceLock<AbortOnDropHandle<()>>,
-    _history_task: AbortOnDropHandle<()>,
-    _save_task: Option<AbortOnDropHandle<()>>,
+    tasks: JoinSet<()>,
 }
 
 impl LogClient {
@@ -66,32 +54,27 @@ impl LogClient {
         transport: Transport,
         client_name: &str,
     ) -> Result<Self> {
-        let nodes = Arc::new(Nodes::new(cluster, transport.clone(), client_name)?);
-        let history_task = tokio::spawn(history::maintain_history(nodes.clone()));
-        Ok(Self {
-            statuses: status::start_calls(nodes.clone()),
-            id_searches: id_search::start_calls(nodes.clone()),
-            page_set_stub: page_sets::IdleStub::new(),
-            nodes,
-            runtime: Handle::current(),
-            page_reads: OnceLock::new(),
-            transport,
-            reports: Reports::default(),
-            report_task: OnceLock::new(),
-            _history_task: AbortOnDropHandle::new(history_task),
-            _save_task: None,
-        })
+        let nodes = Arc::new(Nodes::new(cluster, transport, client_name)?);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(shared_calls::answer_statuses(nodes.clone()));
+        tasks.spawn(shared_calls::answer_searches(nodes.clone()));
+        tasks.spawn(history::fetch_missing_epochs(nodes.clone()));
+        tasks.spawn(history::report_divergence(nodes.clone()));
+        for index in 0..nodes.get_count() {
+            tasks.spawn(reports::send_reports(nodes.clone(), index));
+        }
+        Ok(Self { nodes, runtime: Handle::current(), page_reads: OnceLock::new(), tasks })
     }
 
     /// Keeps the highest position that this client has seen in `last-record` in `directory`.
     /// After a restart, the log nodes can then still tell if they have lost what it has seen.
     #[must_use]
-    pub fn with_observation_file(self, directory: &Path) -> Self {
+    pub fn with_observation_file(mut self, directory: &Path) -> Self {
         let path = directory.join("last-record");
         let (observation, database) = (self.nodes.observation.clone(), self.nodes.cluster.database);
         observation.load_position(&path, database);
-        let save_task = self.runtime.spawn(observation.save_positions(path, database));
-        Self { _save_task: Some(AbortOnDropHandle::new(save_task)), ..self }
+        self.tasks.spawn_on(observation.save_positions(path, database), &self.runtime);
+        self
     }
 
     /// Starts a client of the page nodes that takes only images of this client's history.
@@ -102,7 +85,7 @@ impl LogClient {
     pub fn connect_pages(&self) -> Result<PageClient> {
         let Nodes { cluster, observation, .. } = &*self.nodes;
         let (check_history, name) = (self.create_history_check(), &observation.client);
-        PageClient::with_history_check(cluster.clone(), &self.transport, name, check_history)
+        PageClient::with_history_check(cluster.clone(), &self.nodes.transport, name, check_history)
     }
 
     fn create_history_check(&self) -> HistoryCheck {
@@ -120,14 +103,27 @@ impl LogClient {
         self.nodes.run_until(deadline, lsn, self.nodes.fetch_epoch_id(lsn)).await
     }
 
+    /// Streams every outcome at or below the durable LSN `through_lsn` that the log keeps, oldest
+    /// first, in batches of up to [`CommitIdBatch::MAX_EXPORTED_ENTRIES`]. The last one ends at
+    /// `through_lsn`. It continues on another node after a failure, for `batch_timeout` each time.
+    pub fn export_commit_ids(
+        &self,
+        through_lsn: Lsn,
+        batch_timeout: Duration,
+    ) -> impl Stream<Item = Result<CommitIdBatch>> + use<> {
+        let (nodes, create_deadline) =
+            (self.nodes.clone(), move || Deadline::now() + batch_timeout);
+        nodes.stream_commit_ids(LogMethod::ExportCommitIds, Lsn(0), through_lsn, create_deadline)
+    }
+
     /// Adds the payload bytes received of each kind, and the counters of per-page reads.
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
         for (name, counter) in [
-            ("log_subscription_bytes_total", &self.nodes.subscription_bytes),
-            ("log_subscription_connects_total", &self.nodes.subscription_connects),
-            ("log_page_set_bytes_total", &self.nodes.page_set_bytes),
-            ("log_commit_id_bytes_total", &self.nodes.commit_id_bytes),
-            ("log_lineage_bytes_total", &self.nodes.lineage_bytes),
+            ("log_subscription_bytes_total", &self.nodes.counters.subscription_bytes),
+            ("log_subscription_connects_total", &self.nodes.counters.subscription_connects),
+            ("log_page_set_bytes_total", &self.nodes.counters.page_set_bytes),
+            ("log_commit_id_bytes_total", &self.nodes.counters.commit_id_bytes),
+            ("log_lineage_bytes_total", &self.nodes.counters.lineage_bytes),
         ] {
             metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
         }
@@ -141,7 +137,7 @@ impl LogClient {
 
     /// Sets whether the page node that this client reports for serves reads.
     pub fn set_serving(&self, is_serving: bool) {
-        self.nodes.is_serving.store(is_serving, Ordering::Relaxed);
+        self.nodes.reports.is_serving.store(is_serving, Ordering::Relaxed);
     }
 
     /// Returns the shards of which the log's leader hears from no serving copy.
@@ -151,7 +147,7 @@ impl LogClient {
     /// As [`LogService::read_status`].
     pub async fn fetch_down_shards(&self, deadline: Deadline) -> Result<Vec<u32>> {
         self.read_status(deadline).await?;
-        Ok(self.nodes.down_shards.lock().clone())
+        Ok(self.nodes.last_status.lock().down_shards.clone())
     }
 
     /// Applies the injected stream delay.
@@ -175,7 +171,7 @@ impl LogClient {
             let (nodes, check_history) =
                 (cluster.list_nodes(Role::Log), self.create_history_check());
             // One lane, which avoids the first worker because that runs replay.
-            ReadClient::new(cluster.database, nodes, &self.transport, check_history, 1, 1)
+            ReadClient::new(cluster.database, nodes, &self.nodes.transport, check_history, 1, 1)
         });
         page_reads.as_ref().map(ReadClient::get_driver).map_err(Error::clone)
     }
@@ -227,15 +223,17 @@ impl LogIndex for LogClient {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CompactChangedPages>> {
-        let set =
-            page_sets::read_page_set(&self.nodes, &self.page_set_stub, after_lsn, through_lsn);
+        let set = self.nodes.read_page_set(after_lsn, through_lsn);
         Box::pin(self.nodes.run_until(deadline, through_lsn, set))
     }
 }
 
 impl LogService for LogClient {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        Box::pin(self.nodes.run_until(deadline, Lsn(0), self.statuses.send_request(())))
+        Box::pin(self.nodes.run_until(deadline, Lsn(0), async {
+            let reply = self.nodes.statuses.join_round(()).await;
+            (*reply.ok_or_else(|| Error::Unavailable("the log client has stopped".into()))?).clone()
+        }))
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
@@ -265,7 +263,8 @@ impl LogService for LogClient {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxStream<'static, Result<CommitIdBatch>> {
-        bulk_reads::read_commit_ids(self.nodes.clone(), after_lsn, through_lsn, deadline).boxed()
+        let (nodes, method) = (self.nodes.clone(), LogMethod::ReadCommitIds);
+        nodes.stream_commit_ids(method, after_lsn, through_lsn, move || deadline).boxed()
     }
 
     fn find_commit_id(
@@ -275,8 +274,13 @@ impl LogService for LogClient {
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
         Box::pin(self.nodes.run_until(deadline, through_lsn, async move {
-            let matches = self.id_searches.send_request((id, through_lsn)).await?;
-            Ok(CommitIdSearch { entry: matches.1.get(&id).copied(), through_lsn: matches.0 })
+            loop {
+                if let Some(reply) = self.nodes.id_searches.join_round((id, through_lsn)).await {
+                    let (lsn, entries) = (*reply).as_ref().map_err(Error::clone)?;
+                    let entry = entries.get(&id).copied();
+                    return Ok(CommitIdSearch { entry, through_lsn: *lsn });
+                }
+            }
         }))
     }
 
@@ -289,8 +293,9 @@ impl LogService for LogClient {
     }
 
     fn find_expired_lsn(&self, retention: Duration) -> Lsn {
-        let (log_retention, expired_lsn) = *self.nodes.expired_commit.lock();
-        if log_retention >= retention { expired_lsn } else { Lsn(0) }
+        let status = self.nodes.last_status.lock();
+        let is_old_enough = Duration::from_millis(status.retention_ms) >= retention;
+        Lsn(if is_old_enough { status.expired_lsn } else { 0 })
     }
 
     fn report_durable_lsn(&self, node: &str, lsn: Lsn) {
@@ -299,10 +304,7 @@ impl LogService for LogClient {
 
     fn report_durable_position(&self, node: &str, position: LogPosition) {
         self.nodes.observation.observe_durable_position(position);
-        self.reports.lock().insert(node.into(), position.lsn);
-        self.report_task.get_or_init(|| {
-            let task = reports::send_reports(self.nodes.clone(), self.reports.clone());
-            AbortOnDropHandle::new(self.runtime.spawn(task))
-        });
+        self.nodes.reports.durable_lsns.lock().insert(node.into(), position.lsn);
+        self.nodes.reports.started.set(()).ok();
     }
 }

@@ -5,7 +5,6 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -26,11 +25,9 @@ pub(crate) struct Observation {
     /// The highest position that was reported as durable, in whichever history.
     durable_position: Mutex<LogPosition>,
     /// The lowest LSN whose epoch a reply needed and the lineage lacked, until it is requested.
-    missing_lsn: Mutex<Option<Lsn>>,
-    lsn_missed: Notify,
+    pub(super) missing_lsn: Mutex<Option<Lsn>>,
+    pub(super) lsn_missed: Notify,
     history: RwLock<History>,
-    /// The leader that a node last named, as in `LogStatusReply`. A wrong one costs only speed.
-    leader_id: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -77,17 +74,6 @@ impl Observation {
 
     pub fn get_lineage(&self) -> Lineage {
         self.history.read().lineage.clone()
-    }
-
-    pub fn observe_leader(&self, leader_id: u64) {
-        if leader_id != 0 {
-            self.leader_id.store(leader_id, Ordering::Relaxed);
-        }
-    }
-
-    /// Returns whether the log node `index` is probably the leader, which readers avoid.
-    pub fn is_leader(&self, index: usize) -> bool {
-        self.leader_id.load(Ordering::Relaxed) == index as u64 + 1
     }
 
     /// Records a position that a page node has in its runs.
@@ -153,13 +139,6 @@ impl Observation {
         if lsn < horizon { Err(Error::TooOld { lsn, horizon }) } else { Ok(()) }
     }
 
-    /// Asks the log client to extend the lineage back to `lsn`, in the background.
-    pub fn request_epoch(&self, lsn: Lsn) {
-        let missing_lsn = &mut *self.missing_lsn.lock();
-        *missing_lsn = Some(missing_lsn.map_or(lsn, |other| other.min(lsn)));
-        self.lsn_missed.notify_one();
-    }
-
     /// Returns whether the lineage has the `position` of a per-page reply, or is empty. If it lacks that
     /// epoch, the error has the read retried while the log client fetches it.
     pub fn check_position(&self, position @ LogPosition { lsn, .. }: LogPosition) -> Result<bool> {
@@ -170,18 +149,10 @@ impl Observation {
             None => drop(history),
         }
         self.check_remembered(lsn)?;
-        self.request_epoch(lsn);
+        let missing_lsn = &mut *self.missing_lsn.lock();
+        *missing_lsn = Some(missing_lsn.map_or(lsn, |other| other.min(lsn)));
+        self.lsn_missed.notify_one();
         Err(Error::Unavailable(format!("waiting for the log to name the epoch of lsn={lsn}")))
-    }
-
-    /// Waits for [`Self::request_epoch`], and returns the lowest LSN since the last call.
-    pub(super) async fn wait_for_missing_lsn(&self) -> Lsn {
-        loop {
-            if let Some(lsn) = self.missing_lsn.lock().take() {
-                return lsn;
-            }
-            self.lsn_missed.notified().await;
-        }
     }
 
     /// Records a committed `position` that a relay has sent, unless the lineage lacks it.

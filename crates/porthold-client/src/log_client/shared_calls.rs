@@ -1,79 +1,78 @@
-//! Lets concurrent calls share one round trip, on a connection that is kept between them.
+//! Status reads and id searches. Concurrent calls share one round trip, on a call that stays open.
 
-use futures::future::join_all;
-use parking_lot::Mutex;
-use porthold_core::{Error, Result};
-use porthold_routing::ATTEMPT_TIMEOUT;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-const MAX_WAITERS: usize = 4096;
+use porthold_core::{
+    CommitId, CommitIdEntry, Epoch, Error, LogStatus, Lsn, Record, Result, Retention,
+    WriterIdentity,
+};
+use porthold_protocol::log_codec::decode_commit_id_entries;
+use porthold_protocol::wire::{LogInterval, LogMethod, LogStatusReply};
 
-pub(super) struct SharedCalls<Request, Reply> {
-    waiters: mpsc::Sender<(Request, oneshot::Sender<Result<Reply>>)>,
-    _task: AbortOnDropHandle<()>,
-}
+use super::call::{Call, create_request};
+use super::nodes::Nodes;
 
-impl<Request: Send + 'static, Reply: Clone + Send + 'static> SharedCalls<Request, Reply> {
-    /// Starts a task that passes the waiting requests to `query`, one batch at a time. So a caller
-    /// gets only the reply to a query that started after its call (invariant 9).
-    pub fn start<Query: Future<Output = Result<Reply>> + Send>(
-        query: impl Fn(Vec<Request>) -> Query + Send + 'static,
-    ) -> Self {
-        let (waiters, mut queue) = mpsc::channel(MAX_WAITERS);
-        let task = tokio::spawn(async move {
-            let mut batch = Vec::new();
-            while queue.recv_many(&mut batch, MAX_WAITERS).await > 0 {
-                let (requests, mut senders): (_, Vec<_>) = batch.drain(..).unzip();
-                // A query outlives its callers, since a connection can take longer than their timeouts.
-                let abandoned = async {
-                    join_all(senders.iter_mut().map(oneshot::Sender::closed)).await;
-                    sleep(ATTEMPT_TIMEOUT).await;
-                };
-                let reply = tokio::select! {
-                    biased;
-                    reply = query(requests) => reply,
-                    () = abandoned => continue,
-                };
-                for sender in senders {
-                    sender.send(reply.clone()).ok();
-                }
-            }
-        });
-        Self { waiters, _task: AbortOnDropHandle::new(task) }
-    }
+/// The LSN through which a node searched, and the entries that it found.
+pub(super) type Matches = (Lsn, HashMap<CommitId, CommitIdEntry>);
 
-    pub async fn send_request(&self, request: Request) -> Result<Reply> {
-        let (sender, reply) = oneshot::channel();
-        self.waiters.send((request, sender)).await.ok();
-        reply.await.map_err(|_| Error::Unavailable("the log client has stopped".into()))?
+pub(super) async fn answer_searches(nodes: Arc<Nodes>) {
+    let mut open_call = None::<Call<LogInterval>>;
+    loop {
+        nodes.id_searches.wait_for_caller().await;
+        let round = nodes.id_searches.take_round().expect("it has a caller");
+        let through_lsn = round.requests.iter().map(|(_, lsn)| *lsn).max().unwrap_or_default();
+        let (header, _) = create_request(LogMethod::FindCommitIds, Lsn(0), through_lsn);
+        let request = (header, round.requests.iter().flat_map(|(id, _)| id.0).collect());
+        let query = async {
+            let (call, (interval, payload)) = nodes.call_log(open_call.take(), request).await?;
+            open_call = Some(call);
+            let entries = decode_commit_id_entries(&payload).map(|entry| (entry.outcome.id, entry));
+            Ok((Lsn(interval.through_lsn), entries.collect()))
+        };
+        round.run_query(query).await;
     }
 }
 
-/// The connection that answered last, with the index of its endpoint. An attempt takes it, so a
-/// cancelled attempt closes it, and no late reply is ever read.
-pub(super) struct IdleConnection<Connection>(Mutex<Option<(usize, Connection)>>);
-
-impl<Connection> IdleConnection<Connection> {
-    pub fn new() -> Self {
-        Self(Mutex::new(None))
-    }
-
-    pub fn get_index(&self) -> Option<usize> {
-        Some(self.0.lock().as_ref()?.0)
-    }
-
-    pub fn take_connection(&self, index: usize) -> Option<Connection> {
-        Some(self.0.lock().take_if(|idle| idle.0 == index)?.1)
-    }
-
-    pub fn store_connection(&self, index: usize, connection: Connection) {
-        *self.0.lock() = Some((index, connection));
+pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
+    let mut open_call = None::<Call<LogStatusReply>>;
+    loop {
+        nodes.statuses.wait_for_caller().await;
+        let round = nodes.statuses.take_round().expect("it has a caller");
+        let position = nodes.subscribed_lsn.lock().upgrade();
+        let position = Lsn(position.map_or(0, |lsn| lsn.load(Ordering::Relaxed)));
+        let request = create_request(LogMethod::ReadStatus, position, Lsn(0));
+        let query = async {
+            let (call, (mut reply, _)) = nodes.call_log(open_call.take(), request).await?;
+            // A call sends each epoch once, so it is reused only after that is recorded.
+            nodes.observe_lineage(reply.lineage.take()).await?;
+            open_call = Some(call);
+            nodes.observation.observe_lsn(Lsn(reply.end_lsn));
+            nodes.observe_leader(reply.leader_id);
+            *nodes.last_status.lock() = reply.clone();
+            decode_status_reply(reply)
+        };
+        round.run_query(query).await;
     }
 }
 
-/// Makes the error of an established stream transient. A node judges a client when a call starts.
-pub(super) fn describe_lost_stream(error: Error) -> Error {
-    Error::Unavailable(format!("the stream ended: {error}"))
+fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {
+    let state = reply.state.unwrap_or_default();
+    let retention = if state.retention_record.is_empty() {
+        Retention::default()
+    } else if let (Record::Retention(retention), _) = Record::decode(&state.retention_record)? {
+        retention
+    } else {
+        return Err(Error::Corrupt("retention_record is another kind of record".into()));
+    };
+    let claim = state.writer.and_then(|writer| writer.claim);
+    Ok(LogStatus {
+        end_lsn: Lsn(reply.end_lsn),
+        epoch: Epoch(claim.as_ref().map_or(0, |claim| claim.epoch)),
+        writer: claim.map(|claim| WriterIdentity { name: claim.name, address: claim.address }),
+        is_writer_active: reply.is_writer_active,
+        is_writer_silent: reply.is_writer_silent,
+        retention,
+    })
 }

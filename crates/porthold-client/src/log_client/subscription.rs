@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use porthold_config::Role;
 use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipped_lsns};
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::{LogInterval, LogLineage, LogMethod};
 use porthold_routing::{
-    ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Progress, ProgressStream, Sources, Subscription,
+    EndpointSet, ErrorClass, Failover, Progress, ProgressStream, Sources, follow_sources,
 };
 
-use super::nodes::{Nodes, count_bytes, create_failover};
-use super::shared_calls::describe_lost_stream;
-use porthold_protocol::log_codec::{Packet, PacketReader};
-use porthold_protocol::wire::{LogInterval, LogLineage, LogShardRequest};
+use super::call::{Call, create_request, describe_lost_stream};
+use super::nodes::{Nodes, count_bytes};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -57,11 +57,10 @@ fn stream_intervals(
     start_lsn: Lsn,
 ) -> impl Stream<Item = Result<(Lsn, Packet<LogInterval>)>> {
     let sources = LogNodes { nodes: nodes.clone(), shard, busy_lsn: Arc::default() };
-    let subscription = Subscription::new(sources, create_failover(&nodes.cluster), start_lsn);
-    stream::try_unfold(Box::new(subscription), |mut subscription| async move {
-        Ok(Some((subscription.read_batch().await?, subscription)))
-    })
-    .map_err(move |error| nodes.interpret_error(error))
+    let names = nodes.cluster.list_nodes(Role::Log).map(|node| &node.name);
+    let endpoints = EndpointSet::new(names, rand::random());
+    follow_sources(sources, Failover::new(endpoints, nodes.get_count() / 2 + 1), start_lsn)
+        .map_err(move |error| nodes.interpret_error(error))
 }
 
 #[derive(Clone)]
@@ -83,21 +82,14 @@ impl Sources for LogNodes {
         index: usize,
         position: Lsn,
     ) -> Result<((), ProgressStream<Self::Batch>)> {
-        let nodes = &self.nodes;
-        let (mut stub, request) = (nodes.connect(index)?, nodes.create_request(position, position));
-        let response = match self.shard {
-            None => stub.subscribe(request).await,
-            Some(Shard { index: shard, count: shard_count }) => {
-                stub.subscribe_shard(LogShardRequest { request: Some(request), shard, shard_count })
-                    .await
-            }
-        };
-        let mut packets = nodes.create_reader(response)?;
-        let (heartbeat, _): (LogInterval, Bytes) = packets.read_packet(ATTEMPT_TIMEOUT).await?;
-        nodes.observation.observe_leader(heartbeat.leader_id);
-        nodes.subscription_connects.fetch_add(1, Ordering::Relaxed);
-        let reader =
-            NodeReader { sources: self.clone(), packets, lineage: heartbeat.lineage, position };
+        let mut request = create_request(LogMethod::Subscribe, position, position);
+        (request.0.shard, request.0.shard_count) =
+            self.shard.map(|it| (it.index, it.count)).unzip();
+        let (call, (heartbeat, _)) = self.nodes.send_request(index, None, request).await?;
+        let LogInterval { leader_id, lineage, .. } = heartbeat;
+        self.nodes.observe_leader(leader_id);
+        self.nodes.counters.subscription_connects.fetch_add(1, Ordering::Relaxed);
+        let reader = NodeReader { sources: self.clone(), call, lineage, position };
         let stream = stream::try_unfold(Box::new(reader), |mut reader| async move {
             Ok(Some((reader.read_progress().await?, reader)))
         });
@@ -119,8 +111,7 @@ impl Sources for LogNodes {
     fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize> {
         self.nodes.set_preferences(endpoints);
         let is_candidate = |index: &usize| {
-            !self.nodes.observation.is_leader(*index)
-                || lag >= endpoints.get_silence_timeout(*index)
+            !self.nodes.is_leader(*index) || lag >= endpoints.get_silence_timeout(*index)
         };
         (0..self.nodes.get_count()).filter(is_candidate).collect()
     }
@@ -132,7 +123,7 @@ impl Sources for LogNodes {
 
 struct NodeReader {
     sources: LogNodes,
-    packets: PacketReader<LogInterval>,
+    call: Call<LogInterval>,
     /// The lineage in the first packet, until it is recorded.
     lineage: Option<LogLineage>,
     position: Lsn,
@@ -140,12 +131,13 @@ struct NodeReader {
 
 impl NodeReader {
     async fn read_progress(&mut self) -> Result<Progress<Packet<LogInterval>>> {
-        let (nodes, position) = (&*self.sources.nodes, self.position);
+        let (nodes, position) = (&self.sources.nodes, self.position);
         nodes.observe_lineage(self.lineage.take()).await?;
-        let (mut interval, bytes) = match self.packets.read_fragment().await {
+        let (mut interval, bytes) = match self.call.replies.read_fragment().await {
             Ok(Some(packet)) => packet,
             Ok(None) => {
-                return Ok((Lsn(position.0 + self.packets.count_partial_bytes() as u64), None));
+                let partial_bytes = self.call.replies.count_partial_bytes() as u64;
+                return Ok((Lsn(position.0 + partial_bytes), None));
             }
             Err(error @ Error::Invalid(_)) => return Err(error),
             Err(error) => return Err(describe_lost_stream(error)),
@@ -156,8 +148,8 @@ impl NodeReader {
                 "after_lsn={after_lsn} does not continue lsn={position}"
             )));
         }
-        count_bytes(&nodes.subscription_bytes, &bytes);
-        nodes.observation.observe_leader(interval.leader_id);
+        count_bytes(&nodes.counters.subscription_bytes, &bytes);
+        nodes.observe_leader(interval.leader_id);
         // A heartbeat does not show that its position is committed.
         let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
         self.sources.busy_lsn.store(end_lsn.0, Ordering::Relaxed);

@@ -2,27 +2,25 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{self, BoxFuture};
-use futures::stream::{BoxStream, StreamExt};
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
-use porthold_routing::{ATTEMPT_TIMEOUT, ErrorClass};
+use porthold_routing::ErrorClass;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::LogClient;
-use super::leader_route::{Route, RouteMonitor, reach_leader};
+use super::call::{Call, create_request};
 use super::nodes::Nodes;
-use super::observation::Observation;
-use porthold_net::{Delay, TrafficClass};
-use porthold_protocol::log_codec::{Packet, PacketReader, split_packets};
-use porthold_protocol::wire::{LogAcknowledgement, LogGap, LogWrite, LogWriterClaim};
+use porthold_net::Delay;
+use porthold_protocol::log_codec::Packet;
+use porthold_protocol::wire::{LogAcknowledgement, LogGap, LogMethod, LogRequest, LogWriterClaim};
 
 /// One packet becomes one Raft entry. Only a single record makes a larger one.
 const MAX_PACKET_BYTES: usize = 1 << 20;
@@ -37,31 +35,16 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A batch, split at record boundaries into parts that each fit one packet.
-struct Append {
-    parts: Vec<LogBatch>,
-    end_lsn: Lsn,
-    completion: oneshot::Sender<Result<()>>,
-}
-
-/// What the last acknowledgement said about admitting commits.
-#[derive(Default)]
-struct Limits {
-    is_overloaded: AtomicBool,
-    is_subscriber_behind: AtomicBool,
-    is_id_budget_full: AtomicBool,
-    unix_seconds: AtomicU64,
-    archive_start_lsn: AtomicU64,
-}
+/// Whole records that fit one packet. The last part of an append has its completion.
+type Part = (LogBatch, Option<oneshot::Sender<Result<()>>>);
 
 pub(super) struct Writer {
     epoch: Epoch,
-    start_lsn: Lsn,
     /// Locked while an append is queued, so that the queue is in LSN order.
     end_lsn: Mutex<Lsn>,
     /// The caller of `append` bounds the bytes in this queue.
-    appends: mpsc::UnboundedSender<Append>,
-    limits: Arc<Limits>,
+    parts: mpsc::UnboundedSender<Part>,
+    last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
     /// Cancelled by `close`, and by `_drop_guard` through its parent.
     closing: CancellationToken,
     /// Cancelled when the writer's task ends.
@@ -92,80 +75,58 @@ impl LogClient {
     pub(super) async fn open_epoch(
         &self,
         previous_epoch: Epoch,
-        identity: WriterIdentity,
+        WriterIdentity { name, address }: WriterIdentity,
         gap: Option<LogGap>,
         deadline: Deadline,
     ) -> Result<Box<dyn LogWriter>> {
-        let writer = Writer::open(self.nodes.clone(), previous_epoch, identity, gap);
-        Ok(Box::new(self.nodes.run_until(deadline, Lsn(0), writer).await?))
-    }
-}
-
-impl Writer {
-    async fn open(
-        nodes: Arc<Nodes>,
-        previous_epoch: Epoch,
-        WriterIdentity { name, address }: WriterIdentity,
-        gap: Option<LogGap>,
-    ) -> Result<Self> {
-        let epoch = Epoch(previous_epoch.0.saturating_add(1));
+        let (nodes, epoch) = (self.nodes.clone(), previous_epoch.0.saturating_add(1));
         let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        let claim = LogWriterClaim {
-            epoch: epoch.0,
-            token,
-            name,
-            address,
-            epoch_id: rand::random_range(1..=u64::MAX),
-            gap,
-        };
-        let (appends, receiver) = mpsc::unbounded_channel();
-        let delayed_appends = Delay::new(nodes.cluster.injection.log_append_delay)
+        let epoch_id = rand::random_range(1..=u64::MAX);
+        let mut claim = create_request(LogMethod::Write, Lsn(0), Lsn(0));
+        claim.0.claim = Some(LogWriterClaim { epoch, token, name, address, epoch_id, gap });
+        let (parts, receiver) = mpsc::unbounded_channel();
+        let delayed_parts = Delay::new(nodes.cluster.injection.log_append_delay)
             .delay_stream(UnboundedReceiverStream::new(receiver), usize::MAX)?;
-        let (mut connection, first) = connect_to_leader(&nodes, &claim).await?;
-        let start_lsn = Lsn(first.epoch_lsn);
-        let limits = Arc::<Limits>::default();
+        let (call, first) =
+            nodes.run_until(deadline, Lsn(0), present_claim(&nodes, &claim)).await?;
+        let dropped = CancellationToken::new();
+        let writer = Writer {
+            epoch: Epoch(epoch),
+            end_lsn: Mutex::new(Lsn(first.epoch_lsn)),
+            parts,
+            last_acknowledgement: Arc::default(),
+            closing: dropped.child_token(),
+            closed: CancellationToken::new(),
+            _drop_guard: dropped.clone().drop_guard(),
+        };
         let mut pipeline = Pipeline {
-            appends: delayed_appends,
-            completions: VecDeque::new(),
+            nodes,
+            claim,
+            call,
             unacknowledged: VecDeque::new(),
             sent_count: 0,
             packet_ends: VecDeque::new(),
-            limits: limits.clone(),
-            observation: nodes.observation.clone(),
+            last_acknowledgement: writer.last_acknowledgement.clone(),
         };
         pipeline.acknowledge(first);
-        let (dropped, closed) = (CancellationToken::new(), CancellationToken::new());
-        let (closing, _drop_guard) = (dropped.child_token(), dropped.clone().drop_guard());
-        let (close_request, closed_guard) = (closing.clone(), closed.clone().drop_guard());
+        let (closing, closed_guard) = (writer.closing.clone(), writer.closed.clone().drop_guard());
         tokio::spawn(async move {
             let _guard = closed_guard;
             tokio::select! {
                 biased;
-                () = close_request.cancelled() => {}
-                () = pipeline.run(&nodes, &claim, &mut connection) => {}
+                () = closing.cancelled() => {}
+                () = pipeline.send_parts(delayed_parts) => {}
             }
-            if timeout(CLOSE_TIMEOUT, report_close(&nodes, &claim, connection, &dropped))
-                .await
-                .is_err()
-            {
-                tracing::warn!(
-                    epoch = claim.epoch,
-                    "the log did not confirm that the writer closed"
-                );
+            pipeline.unacknowledged.clear();
+            if timeout(CLOSE_TIMEOUT, pipeline.report_close(&dropped)).await.is_err() {
+                tracing::warn!(epoch, "the log did not confirm that the writer closed");
             }
         });
-        Ok(Self {
-            epoch,
-            start_lsn,
-            end_lsn: Mutex::new(start_lsn),
-            appends,
-            limits,
-            closing,
-            closed,
-            _drop_guard,
-        })
+        Ok(Box::new(writer))
     }
+}
 
+impl Writer {
     fn queue_append(&self, batch: &LogBatch) -> Result<oneshot::Receiver<Result<()>>> {
         let parts = split_batch(batch)?;
         let mut end_lsn = self.end_lsn.lock();
@@ -177,7 +138,11 @@ impl Writer {
         }
         *end_lsn = batch.end_lsn();
         let (completion, receiver) = oneshot::channel();
-        self.appends.send(Append { parts, end_lsn: *end_lsn, completion }).ok();
+        let mut completion = Some(completion);
+        for part in parts {
+            let completion = completion.take_if(|_| part.end_lsn() == *end_lsn);
+            self.parts.send((part, completion)).ok();
+        }
         Ok(receiver)
     }
 }
@@ -188,17 +153,13 @@ impl LogWriter for Writer {
     }
 
     fn start_lsn(&self) -> Lsn {
-        self.start_lsn
+        Lsn(self.last_acknowledgement.lock().epoch_lsn)
     }
 
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>> {
-        match self.queue_append(&batch) {
-            Ok(completion) => Box::pin(async {
-                let closed = || Error::Unknown("the log writer was closed".into());
-                completion.await.unwrap_or_else(|_| Err(closed()))
-            }),
-            Err(error) => Box::pin(future::ready(Err(error))),
-        }
+        let completion = self.queue_append(&batch);
+        let describe_closed = |_| Error::Unknown("the log writer was closed".into());
+        Box::pin(async move { completion?.await.map_err(describe_closed)? })
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {
@@ -207,23 +168,23 @@ impl LogWriter for Writer {
     }
 
     fn is_overloaded(&self) -> bool {
-        self.limits.is_overloaded.load(Ordering::Relaxed)
+        self.last_acknowledgement.lock().is_overloaded
     }
 
     fn get_unix_seconds(&self) -> Option<u64> {
-        Some(self.limits.unix_seconds.load(Ordering::Relaxed))
+        Some(self.last_acknowledgement.lock().unix_seconds)
     }
 
     fn get_archive_start_lsn(&self) -> Lsn {
-        Lsn(self.limits.archive_start_lsn.load(Ordering::Relaxed))
+        Lsn(self.last_acknowledgement.lock().archive_start_lsn)
     }
 
     fn is_subscriber_behind(&self) -> bool {
-        self.limits.is_subscriber_behind.load(Ordering::Relaxed)
+        self.last_acknowledgement.lock().is_subscriber_behind
     }
 
     fn is_id_budget_full(&self) -> bool {
-        self.limits.is_id_budget_full.load(Ordering::Relaxed)
+        self.last_acknowledgement.lock().is_id_budget_full
     }
 }
 
@@ -246,107 +207,71 @@ fn split_batch(batch: &LogBatch) -> Result<Vec<LogBatch>> {
     Ok(parts)
 }
 
-struct Connection {
-    packets: mpsc::Sender<Packet<LogWrite>>,
-    acknowledgements: PacketReader<LogAcknowledgement>,
-    route: RouteMonitor,
-    silence_timeout: Duration,
-}
-
 /// Presents `claim` to every node. Only the leader answers, once the epoch record is durable.
-async fn connect_to_leader(
+async fn present_claim(
     nodes: &Arc<Nodes>,
-    claim: &LogWriterClaim,
-) -> Result<(Connection, LogAcknowledgement)> {
-    let attempt = |route: Route| async move {
-        let (packets, receiver) = mpsc::channel(4);
-        let observation = Some(nodes.observation.encode());
-        let header = LogWrite { claim: Some(claim.clone()), observation, ..LogWrite::default() };
-        packets.try_send((header, Bytes::new())).expect("the channel is new");
-        let fragments = route.create_request(split_packets(nodes.database.clone(), receiver));
-        let mut acknowledgements = nodes.create_reader(
-            nodes.connect_as(TrafficClass::Urgent, route.node_index)?.write(fragments).await,
-        )?;
-        let (first, _) = acknowledgements.read_packet(ATTEMPT_TIMEOUT).await?;
-        Ok((packets, acknowledgements, first, route.start_monitor(nodes)))
-    };
-    let (index, (packets, acknowledgements, first, route)) =
-        reach_leader(nodes, None, attempt).await?;
-    let silence_timeout = nodes.leader_routes.lock_endpoints().get_silence_timeout(index);
-    let LogAcknowledgement { lineage, .. } = &first;
-    nodes.observe_lineage(lineage.clone()).await?;
-    Ok((
-        Connection {
-            packets,
-            acknowledgements,
-            route,
-            silence_timeout: silence_timeout.min(MAX_SILENCE_TIMEOUT),
-        },
-        first,
-    ))
-}
-
-/// Tells the log that the writer has closed, which the end of a stream does not prove.
-async fn report_close(
-    nodes: &Arc<Nodes>,
-    claim: &LogWriterClaim,
-    mut connection: Connection,
-    dropped: &CancellationToken,
-) {
-    loop {
-        let packet = (LogWrite { is_closing: true, ..LogWrite::default() }, Bytes::new());
-        if let Ok(Ok(())) =
-            timeout(connection.silence_timeout, connection.packets.send(packet)).await
-        {
-            while let Ok((reply, _)) =
-                connection.acknowledgements.read_packet(connection.silence_timeout).await
-            {
-                if reply.is_closed {
-                    return;
-                }
-            }
-        }
-        // A dropped writer opens no connection, and one that the log refuses has no role to give up.
-        let result = dropped.run_until_cancelled(connect_to_leader(nodes, claim)).await;
-        let Some(Ok((replacement, _))) = result else { return };
-        connection = replacement;
-    }
+    claim: &Packet<LogRequest>,
+) -> Result<(Call<LogAcknowledgement>, LogAcknowledgement)> {
+    let (call, (mut first, _)) = nodes.call_log::<LogAcknowledgement>(None, claim.clone()).await?;
+    nodes.observe_lineage(first.lineage.take()).await?;
+    Ok((call, first))
 }
 
 struct Pipeline {
-    appends: BoxStream<'static, Append>,
-    completions: VecDeque<(Lsn, oneshot::Sender<Result<()>>)>,
-    unacknowledged: VecDeque<LogBatch>,
-    /// How many of `unacknowledged` were sent on the current connection.
+    nodes: Arc<Nodes>,
+    claim: Packet<LogRequest>,
+    call: Call<LogAcknowledgement>,
+    unacknowledged: VecDeque<Part>,
+    /// How many of `unacknowledged` were sent on `call`.
     sent_count: usize,
-    /// The end LSN of each unacknowledged packet on the current connection.
+    /// The end LSN of each unacknowledged packet on `call`.
     packet_ends: VecDeque<Lsn>,
-    limits: Arc<Limits>,
-    observation: Arc<Observation>,
+    last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
 }
 
 impl Pipeline {
-    async fn run(
-        mut self,
-        nodes: &Arc<Nodes>,
-        claim: &LogWriterClaim,
-        connection: &mut Connection,
-    ) {
+    fn get_silence_timeout(&self) -> Duration {
+        let routes = self.nodes.leader_routes.lock_endpoints();
+        routes.get_silence_timeout(self.call.route).min(MAX_SILENCE_TIMEOUT)
+    }
+
+    /// The old call stays open meanwhile: closing it would report the writer as gone.
+    async fn replace_call(&mut self) -> Result<()> {
+        let (call, first) = present_claim(&self.nodes, &self.claim).await?;
+        (self.call, self.sent_count) = (call, 0);
+        self.packet_ends.clear();
+        self.acknowledge(first);
+        Ok(())
+    }
+
+    /// Tells the log that the writer has closed, which the end of a stream does not prove.
+    async fn report_close(&mut self, dropped: &CancellationToken) {
+        loop {
+            let packet = (LogRequest { is_closing: true, ..LogRequest::default() }, Bytes::new());
+            let silence_timeout = self.get_silence_timeout();
+            if let Ok(Ok(())) = timeout(silence_timeout, self.call.requests.send(packet)).await {
+                while let Ok((reply, _)) = self.call.replies.read_packet(silence_timeout).await {
+                    if reply.is_closed {
+                        return;
+                    }
+                }
+            }
+            // A dropped writer opens no call, and one that the log refuses has no role to give up.
+            if dropped.run_until_cancelled(self.replace_call()).await != Some(Ok(())) {
+                return;
+            }
+        }
+    }
+
+    async fn send_parts(&mut self, mut parts: BoxStream<'static, Part>) {
         let error = loop {
-            let Err(error) = self.exchange_packets(connection).await else { return };
-            if matches!(ErrorClass::from(&error), ErrorClass::Rejected | ErrorClass::Final) {
+            let Err(error) = self.exchange_packets(&mut parts).await else { return };
+            if !ErrorClass::from(&error).is_retryable() {
                 break error;
             }
             tracing::info!(%error, "the log writer is reconnecting");
-            // The old connection stays open meanwhile: closing it would report the writer as gone.
-            match connect_to_leader(nodes, claim).await {
-                Ok((replacement, first)) => {
-                    *connection = replacement;
-                    self.sent_count = 0;
-                    self.packet_ends.clear();
-                    self.acknowledge(first);
-                }
-                Err(error) => break error,
+            if let Err(error) = self.replace_call().await {
+                break error;
             }
         };
         // Any unacknowledged append may be durable, so the error must leave its outcome open.
@@ -354,20 +279,19 @@ impl Pipeline {
             Error::Fenced { .. } => error,
             _ => Error::Unknown(format!("the log refused the writer: {error}")),
         };
-        for (_, completion) in self.completions {
-            completion.send(Err(error.clone())).ok();
-        }
-        while let Some(append) = self.appends.next().await {
-            append.completion.send(Err(error.clone())).ok();
+        let mut parts = stream::iter(self.unacknowledged.drain(..)).chain(parts);
+        while let Some(part) = parts.next().await {
+            complete_part(part, Err(error.clone()));
         }
     }
 
     /// Runs until the connection fails, or returns `Ok` if the writer was dropped.
-    async fn exchange_packets(&mut self, connection: &mut Connection) -> Result<()> {
+    async fn exchange_packets(&mut self, parts: &mut BoxStream<'static, Part>) -> Result<()> {
+        let (silence_timeout, requests) = (self.get_silence_timeout(), self.call.requests.clone());
         let (mut sent_at, mut received_at) = (Instant::now(), Instant::now());
         let mut timer = std::pin::pin!(sleep_until(sent_at));
         loop {
-            if connection.route.has_shorter_route() {
+            if self.call.has_shorter_route() {
                 return Err(Error::Unavailable("the log leader is reachable directly".into()));
             }
             let unsent_bytes = self.count_unsent_bytes();
@@ -378,23 +302,22 @@ impl Pipeline {
                 Some(_) => sent_at + MAX_GROUP_DELAY,
             };
             let is_due = send_at <= Instant::now();
-            let silent_at = received_at + connection.silence_timeout;
+            let silent_at = received_at + silence_timeout;
             timer.as_mut().reset(if is_due { silent_at } else { send_at.min(silent_at) });
             tokio::select! {
                 biased;
-                fragment = connection.acknowledgements.read_fragment() => {
+                fragment = self.call.replies.read_fragment() => {
                     received_at = Instant::now();
                     if let Some((acknowledgement, _)) = fragment? {
                         self.acknowledge(acknowledgement);
                     }
                 }
-                append = self.appends.next(), if unsent_bytes < Some(MAX_PACKET_BYTES as u64) => {
-                    let Some(append) = append else { return Ok(()) };
-                    self.unacknowledged.extend(append.parts);
-                    self.completions.push_back((append.end_lsn, append.completion));
+                part = parts.next(), if unsent_bytes < Some(MAX_PACKET_BYTES as u64) => {
+                    let Some(part) = part else { return Ok(()) };
+                    self.unacknowledged.push_back(part);
                 }
                 // If the stream has closed, the first branch reports why.
-                Ok(permit) = connection.packets.reserve(), if is_due => {
+                Ok(permit) = requests.reserve(), if is_due => {
                     permit.send(self.take_packet());
                     sent_at = Instant::now();
                 }
@@ -406,45 +329,41 @@ impl Pipeline {
     }
 
     fn count_unsent_bytes(&self) -> Option<u64> {
-        let first = self.unacknowledged.get(self.sent_count)?;
-        Some(self.unacknowledged.back()?.end_lsn().0 - first.start_lsn.0)
+        let (first, _) = self.unacknowledged.get(self.sent_count)?;
+        Some(self.unacknowledged.back()?.0.end_lsn().0 - first.start_lsn.0)
     }
 
     /// Joins unsent parts into a packet. With none, returns a heartbeat.
-    fn take_packet(&mut self) -> Packet<LogWrite> {
-        let Some(first) = self.unacknowledged.get(self.sent_count) else {
+    fn take_packet(&mut self) -> Packet<LogRequest> {
+        let Some((first, _)) = self.unacknowledged.get(self.sent_count) else {
             return Packet::default();
         };
         let limit = first.end_lsn().max(Lsn(first.start_lsn.0 + MAX_PACKET_BYTES as u64));
-        let parts = self.unacknowledged.range(self.sent_count..);
+        let parts = self.unacknowledged.range(self.sent_count..).map(|(part, _)| part);
         let parts: Vec<&[u8]> =
             parts.take_while(|part| part.end_lsn() <= limit).map(|part| &part.bytes[..]).collect();
         let payload = if parts.len() == 1 { first.bytes.clone() } else { parts.concat().into() };
         self.sent_count += parts.len();
         self.packet_ends.push_back(Lsn(first.start_lsn.0 + payload.len() as u64));
-        (LogWrite { start_lsn: first.start_lsn.0, ..LogWrite::default() }, payload)
+        (LogRequest { after_lsn: first.start_lsn.0, ..LogRequest::default() }, payload)
     }
 
     fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) {
         let durable_lsn = Lsn(acknowledgement.durable_lsn);
-        self.observation.observe_lsn(durable_lsn);
-        self.limits.is_overloaded.store(acknowledgement.is_overloaded, Ordering::Relaxed);
-        self.limits.unix_seconds.store(acknowledgement.unix_seconds, Ordering::Relaxed);
-        self.limits
-            .archive_start_lsn
-            .fetch_max(acknowledgement.archive_start_lsn, Ordering::Relaxed);
-        self.limits
-            .is_subscriber_behind
-            .store(acknowledgement.is_subscriber_behind, Ordering::Relaxed);
-        self.limits.is_id_budget_full.store(acknowledgement.is_id_budget_full, Ordering::Relaxed);
+        self.nodes.observation.observe_lsn(durable_lsn);
+        let mut last = self.last_acknowledgement.lock();
+        let archive_start_lsn = last.archive_start_lsn.max(acknowledgement.archive_start_lsn);
+        *last = LogAcknowledgement { archive_start_lsn, ..acknowledgement };
+        drop(last);
         while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
-        while self.unacknowledged.pop_front_if(|part| part.end_lsn() <= durable_lsn).is_some() {
-            self.sent_count = self.sent_count.saturating_sub(1);
-        }
-        while let Some((_, completion)) =
-            self.completions.pop_front_if(|(end_lsn, _)| *end_lsn <= durable_lsn)
+        while let Some(part) = self.unacknowledged.pop_front_if(|it| it.0.end_lsn() <= durable_lsn)
         {
-            completion.send(Ok(())).ok();
+            self.sent_count = self.sent_count.saturating_sub(1);
+            complete_part(part, Ok(()));
         }
     }
+}
+
+fn complete_part((_, completion): Part, result: Result<()>) {
+    completion.and_then(|completion| completion.send(result).ok());
 }

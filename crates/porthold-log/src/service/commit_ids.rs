@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{CommitId, CommitIdEntry, Error, Lsn, Result};
-use porthold_protocol::log_codec::PacketReader;
-use porthold_protocol::wire::{LogCommitIdFile, LogFragment, LogInterval, LogRequest, LogSnapshot};
-use tonic::Streaming;
+use porthold_protocol::log_codec::{Packet, PacketReader};
+use porthold_protocol::wire::{LogCommitIdFile, LogInterval, LogRequest, LogSnapshot};
 
-use super::history::verify_client;
 use super::replies::Replies;
 use super::subscribe::wait_for_lsn;
 use crate::commit_ids::search_commit_ids;
@@ -31,25 +29,21 @@ pub(super) fn get_archive_start_lsn(storage: &Storage) -> u64 {
 /// Answers each request with the entries of the undated ids in its payload.
 pub(super) async fn serve_searches(
     shared: Arc<Shared>,
-    fragments: Streaming<LogFragment>,
+    (mut request, mut ids): Packet<LogRequest>,
+    mut requests: PacketReader<LogRequest>,
     replies: Replies,
 ) -> Result<()> {
-    let mut packets = PacketReader::<LogRequest>::new(shared.cluster.database, fragments);
-    let mut is_first = true;
     loop {
-        let Some((request, ids)) = packets.read_fragment().await? else { continue };
-        if std::mem::take(&mut is_first) {
-            verify_client(&shared, &shared.record_observation(request.observation, true)).await?;
-        }
         let through_lsn = Lsn(request.through_lsn);
         wait_for_lsn(&shared, through_lsn).await?;
-        let ids: Vec<_> = ids.as_chunks().0.iter().copied().map(CommitId).collect();
+        let batch: Vec<_> = ids.as_chunks().0.iter().copied().map(CommitId).collect();
         let search = shared.run_blocking(move |shared, storage| {
-            search_commit_ids(shared, storage, &ids, through_lsn)
+            search_commit_ids(shared, storage, &batch, through_lsn)
         });
         let (entries, Lsn(through_lsn)) = search.await?;
         let payload = entries.into_iter().flat_map(CommitIdEntry::encode).collect();
         replies.send(LogInterval { through_lsn, ..LogInterval::default() }, payload).await?;
+        (request, ids) = requests.wait_for_packet().await?;
     }
 }
 

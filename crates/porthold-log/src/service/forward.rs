@@ -15,8 +15,7 @@ use porthold_protocol::log_codec::FORWARD_HEADER;
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogDurableReport, LogFragment, decode_status};
 use tokio_stream::StreamExt;
-use tokio_stream::adapters::MapWhile;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Request, Streaming};
 
 use super::replies::{StreamResult, spawn_handler};
 use crate::shared::Shared;
@@ -29,9 +28,6 @@ const FORWARDED_HEADER: &str = "porthold-forwarded";
 
 /// The next report follows within 250 ms.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A client's messages, up to its first error.
-type Messages<T> = MapWhile<Streaming<T>, fn(Result<T, Status>) -> Option<T>>;
 
 pub(super) fn is_forwarding_requested<T>(request: &Request<T>) -> bool {
     request.metadata().contains_key(FORWARD_HEADER)
@@ -47,19 +43,16 @@ pub(super) fn is_trusted<T>(request: &Request<T>) -> bool {
     require_write_access(request).is_ok() && !request.metadata().contains_key(READ_ONLY_HEADER)
 }
 
-/// Repeats `request` on the leader with `call`, until either side ends it or the leader changes.
-pub(super) fn forward_call<T: Send + 'static, Call>(
+/// Repeats `request` on the leader, until either side ends it or the leader changes.
+pub(super) fn forward_call(
     shared: &Arc<Shared>,
-    class: TrafficClass,
-    request: Request<Streaming<T>>,
-    call: impl FnOnce(Stub<Channel>, Request<Messages<T>>) -> Call + Send + 'static,
-) -> StreamResult
-where
-    Call: Future<Output = Result<Response<Streaming<LogFragment>>, Status>> + Send,
-{
+    request: Request<Streaming<LogFragment>>,
+) -> StreamResult {
     let is_read_only = !is_trusted(&request);
-    let messages: Messages<T> = request.into_inner().map_while(Result::ok);
-    let mut request = Request::new(messages);
+    let is_write = request.metadata().get(FORWARD_HEADER).is_some_and(|value| value == "1");
+    let class =
+        if is_write && !is_read_only { TrafficClass::Urgent } else { TrafficClass::Standard };
+    let mut request = Request::new(request.into_inner().map_while(Result::ok));
     request.metadata_mut().insert(FORWARDED_HEADER, 1.into());
     if is_read_only {
         request.metadata_mut().insert(READ_ONLY_HEADER, 1.into());
@@ -69,11 +62,11 @@ where
         let mut views = shared.get_consensus()?.view.clone();
         let view = views.wait_for(|view| shared.peers.contains_key(&view.leader_id)).await;
         let leader_id = view.map(|view| view.leader_id).map_err(|_| describe_change())?;
-        let stub =
+        let mut stub =
             Stub::new(shared.transport.connect_as(class, &shared.peers[&leader_id].address)?);
         let _count = shared.forwarded_streams.clone();
         let copy_replies = async {
-            let mut fragments = call(stub, request).await.map_err(decode_status)?.into_inner();
+            let mut fragments = stub.call(request).await.map_err(decode_status)?.into_inner();
             while let Some(fragment) = fragments.message().await.map_err(decode_status)? {
                 replies.send_fragment(fragment).await?;
             }

@@ -15,7 +15,7 @@ use crate::shared::Shared;
 
 /// The most epochs that a stream sends unasked, at 16 bytes each.
 const MAX_UPDATE_EPOCHS: usize = 1024;
-/// The most epochs in one reply of `ReadLineage`.
+/// The most epochs in one reply of `READ_LINEAGE`.
 const MAX_REPLY_EPOCHS: usize = 8192;
 
 impl ClientObservation {
@@ -82,7 +82,7 @@ fn encode_lineage(lineage: &Lineage, part: &Lineage, end_lsn: u64) -> LogLineage
     LogLineage { epochs: encode_epochs(part), end_lsn, forgotten_lsn, gaps: Vec::new() }
 }
 
-/// Answers `ReadLineage`.
+/// Answers `READ_LINEAGE`.
 pub(super) async fn serve_lineage(
     shared: Arc<Shared>,
     after_lsn: Lsn,

@@ -13,7 +13,7 @@ use super::subscribe::wait_for_lsn;
 use crate::shared::Shared;
 
 /// Sends heartbeats until the set is merged, and then the set. Every refusal precedes the first
-/// heartbeat, after which the client asks no other node.
+/// packet, after which the client asks no other node.
 pub(super) async fn serve_page_set(
     shared: Arc<Shared>,
     after_lsn: Lsn,
@@ -30,13 +30,14 @@ pub(super) async fn serve_page_set(
         shared.index.find_page_set(after_lsn, through_lsn)
     });
     let mut pending = pin!(pending.await?);
+    replies.send(LogPageSet::default(), Bytes::new()).await?;
     loop {
-        replies.send(LogPageSet::default(), Bytes::new()).await?;
         if let Ok(packet) = timeout(HEARTBEAT_INTERVAL, &mut pending).await {
             let (header, payload) = packet?;
             return replies
                 .send(LogPageSet { through_lsn: through_lsn.0, ..header }, payload)
                 .await;
         }
+        replies.send_heartbeat().await?;
     }
 }

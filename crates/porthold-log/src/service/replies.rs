@@ -21,6 +21,7 @@ const MAX_QUEUED_FRAGMENTS: usize = 2;
 pub(super) type FragmentStream = ReceiverStream<Result<LogFragment, Status>>;
 pub(super) type StreamResult = Result<Response<FragmentStream>, Status>;
 
+#[derive(Clone)]
 pub(super) struct Replies {
     database: Bytes,
     fragments: mpsc::Sender<Result<LogFragment, Status>>,
@@ -33,6 +34,13 @@ impl Replies {
             self.send_fragment(fragment).await?;
         }
         Ok(())
+    }
+
+    /// Sends a fragment that adds nothing to the next packet.
+    pub async fn send_heartbeat(&self) -> Result<()> {
+        let empty = split_packet(self.database.clone(), ((), Bytes::new())).next();
+        let empty = empty.expect("a packet has a fragment");
+        self.send_fragment(LogFragment { is_header_incomplete: true, ..empty }).await
     }
 
     pub async fn send_fragment(&self, fragment: LogFragment) -> Result<()> {

@@ -11,7 +11,7 @@ use porthold_protocol::wire::LogInterval;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::history::{SentEpochs, verify_client};
+use super::history::SentEpochs;
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use super::shard_cache::ShardCache;
 use crate::observations::ClientObservation;
@@ -109,7 +109,6 @@ pub(super) async fn serve_subscription(
     mut position: Lsn,
     replies: Replies,
 ) -> Result<()> {
-    verify_client(&shared, &observation).await?;
     let storage = shared.get_storage()?;
     let shard_count = shared.cluster.shard_count;
     let (mut released_lsn, first_heartbeat_delay) = match content {

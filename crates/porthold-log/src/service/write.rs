@@ -2,29 +2,24 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Epoch, Error, LogBatch, Lsn, MAX_ABOVE_LSN, Record, Result};
 use porthold_protocol::log_codec::PacketReader;
-use porthold_protocol::wire::{
-    LogAcknowledgement, LogFragment, LogLineage, LogWrite, LogWriterClaim,
-};
+use porthold_protocol::wire::{LogAcknowledgement, LogLineage, LogRequest, LogWriterClaim};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tonic::{Request, Streaming};
 
+use super::LogService;
 use super::commit_ids::get_archive_start_lsn;
-use super::forward::is_forwarded;
 use super::history::SentEpochs;
-use super::presence::{StreamGuard, WriterPresence, WriterState};
+use super::presence::{StreamGuard, WriterState};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use super::subscriber_lag::SubscriberLag;
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger batch is validated off the runtime's worker threads.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 
@@ -37,16 +32,13 @@ struct Session {
 }
 
 pub(super) async fn serve_writer(
-    shared: Arc<Shared>,
-    presence: Arc<WriterPresence>,
-    lag: Arc<SubscriberLag>,
-    request: Request<Streaming<LogFragment>>,
+    LogService { shared, presence, subscriber_lag: lag, .. }: LogService,
+    observation: ClientObservation,
+    claim: Option<LogWriterClaim>,
+    is_forwarded: bool,
+    packets: PacketReader<LogRequest>,
     replies: Replies,
 ) -> Result<()> {
-    let (is_forwarded, fragments) = (is_forwarded(&request), request.into_inner());
-    let mut packets = PacketReader::<LogWrite>::new(shared.cluster.database, fragments);
-    let (LogWrite { claim, observation, .. }, _) = packets.read_packet(CLAIM_TIMEOUT).await?;
-    let observation = shared.record_observation(observation, true);
     let claim = claim.ok_or_else(|| Error::Invalid("the first packet has no claim".into()))?;
     if let Some(lsn) = claim.gap.as_ref().map(|gap| Lsn(gap.restored_lsn.max(gap.through_lsn)))
         && lsn > MAX_ABOVE_LSN
@@ -99,7 +91,7 @@ async fn open_session(
 async fn receive_appends(
     shared: &Arc<Shared>,
     Session { term, epoch, epoch_lsn }: Session,
-    mut packets: PacketReader<LogWrite>,
+    mut packets: PacketReader<LogRequest>,
     guard: &StreamGuard<'_>,
 ) -> Result<()> {
     let mut end_lsn = epoch_lsn;
@@ -118,13 +110,13 @@ async fn receive_appends(
         guard.record_activity(true);
         // The writer skips what is acknowledged, which an earlier stream may have just delivered.
         end_lsn = end_lsn.max(shared.committed_lsn.borrow().0);
-        if !(epoch_lsn..=end_lsn).contains(&header.start_lsn) {
+        if !(epoch_lsn..=end_lsn).contains(&header.after_lsn) {
             return Err(Error::Invalid(format!(
                 "append has start_lsn={}, but the log ends at {end_lsn}",
-                header.start_lsn
+                header.after_lsn
             )));
         }
-        let batch = LogBatch { start_lsn: Lsn(header.start_lsn), bytes };
+        let batch = LogBatch { start_lsn: Lsn(header.after_lsn), bytes };
         end_lsn = end_lsn.max(batch.end_lsn().0);
         let retention_record = if batch.bytes.len() <= MAX_INLINE_BYTES {
             validate_batch(&batch)?

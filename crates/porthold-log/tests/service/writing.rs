@@ -15,7 +15,7 @@ use porthold_core::{
 use porthold_net::Transport;
 use porthold_protocol::log_codec::{PacketReader, encode_database, split_packet};
 use porthold_protocol::wire::log_client::LogClient as LogStub;
-use porthold_protocol::wire::{LogAcknowledgement, LogWrite, LogWriterClaim};
+use porthold_protocol::wire::{LogAcknowledgement, LogMethod, LogRequest, LogWriterClaim};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{
@@ -93,7 +93,15 @@ async fn two_streams_of_one_writer_append_each_record_once() {
     let encode_packet = |claim, start_lsn, bytes| {
         split_packet(
             encode_database(database),
-            (LogWrite { claim, start_lsn, ..LogWrite::default() }, bytes),
+            (
+                LogRequest {
+                    method: LogMethod::Write.into(),
+                    claim,
+                    after_lsn: start_lsn,
+                    ..LogRequest::default()
+                },
+                bytes,
+            ),
         )
         .next()
         .unwrap()
@@ -104,7 +112,7 @@ async fn two_streams_of_one_writer_append_each_record_once() {
         let claim = LogWriterClaim { epoch: 1, ..LogWriterClaim::default() };
         sender.unbounded_send(encode_packet(Some(claim), 0, Bytes::new())).unwrap();
         let mut stub = LogStub::new(Transport::default().connect(address).unwrap());
-        let replies = stub.write(fragments).await.unwrap().into_inner();
+        let replies = stub.call(fragments).await.unwrap().into_inner();
         let mut replies = PacketReader::<LogAcknowledgement>::new(database, replies);
         assert_eq!(replies.read_packet(TIMEOUT).await.unwrap().0.durable_lsn, 17);
         streams.push((sender, replies));

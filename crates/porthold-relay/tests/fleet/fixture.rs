@@ -80,18 +80,14 @@ fn create_links(ends: [Arc<Interface>; 2]) -> [Link; 2] {
     let [(first_output, second_input), (second_output, first_input)] =
         [(), ()].map(|()| mpsc::channel(16));
     [(0, first_output, first_input), (1, second_output, second_input)].map(
-        |(end, output, input)| {
+        |(end, output, input)| -> Link {
             let input = stream::unfold((input, ends.clone()), |(mut input, ends)| async move {
                 let message: Option<(Instant, Bytes)> = input.recv().await;
                 sleep_until(message.as_ref().map_or(Instant::now(), |message| message.0)).await;
                 wait_until_connected(&ends).await;
                 Some((message?.1, (input, ends)))
             });
-            Link::new(Endpoint {
-                interface: ends[end].clone(),
-                output,
-                input: input.fuse().boxed(),
-            })
+            Box::new(Endpoint { interface: ends[end].clone(), output, input: input.fuse().boxed() })
         },
     )
 }

@@ -104,16 +104,23 @@ async fn asks_the_log_if_a_relayed_status_is_behind_or_of_another_history() {
 
 #[tokio::test(start_paused = true)]
 async fn members_whose_cluster_files_differ_form_no_cycle() {
-    let fleet = Fleet::new(2);
-    for index in 0..2 {
-        let parents = vec![format!("replica-{}", 1 - index)];
-        fleet.start_member_at(
-            index,
-            TreePosition { name: format!("replica-{index}"), level: 1, parents, is_relay: true },
-        );
+    for size in 2..=5 {
+        let fleet = Fleet::new(size);
+        for index in 0..size {
+            let (name, parent) =
+                (format!("replica-{index}"), format!("replica-{}", (index + 1) % size));
+            let tree = TreePosition { name, level: 1, parents: vec![parent], is_relay: true };
+            fleet.start_member_at(index, tree);
+        }
+        // On an idle log, a parent that would close the cycle keeps up as well as any source.
+        for _ in 0..4 {
+            fleet.write_commits(SECOND).await;
+            let max_age = fleet.verify_members(&[]).await;
+            assert!(max_age < Duration::from_millis(100), "size={size} max_age={max_age:?}");
+            sleep(6 * SECOND).await;
+            assert_eq!(fleet.count_log_subscribers(), 1, "size={size}");
+        }
     }
-    fleet.write_commits(SECOND).await;
-    assert!(fleet.verify_members(&[]).await < Duration::from_millis(100));
 }
 
 #[tokio::test(start_paused = true)]

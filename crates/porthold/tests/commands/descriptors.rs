@@ -12,7 +12,7 @@ use std::time::Duration;
 use porthold_cluster::Cluster;
 use porthold_net::{Credentials, Stream, Transport};
 use porthold_protocol::version::PROTOCOL_VERSIONS;
-use porthold_protocol::wire::LogRequest;
+use porthold_protocol::wire::LogDurableReport;
 use porthold_protocol::wire::log_client::LogClient;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use socket2::{SockFilter, SockRef};
@@ -250,7 +250,8 @@ fn refuses_leaked_clients_of_a_log_node_but_not_its_peers() {
         let mut client =
             LogClient::new(Transport::new(Credentials::default()).connect(&address).unwrap());
         // A served call is refused as well, because it names no database.
-        let status = runtime.block_on(client.subscribe(LogRequest::default())).unwrap_err();
+        let status =
+            runtime.block_on(client.report_durable_lsn(LogDurableReport::default())).unwrap_err();
         refusal_count += usize::from(status.message().contains("max_connections="));
         leaked.push(client);
     }

@@ -1,0 +1,166 @@
+//! The one way to call the log: a stream of requests and replies on a connection of its own. So it
+//! never queues behind bulk data, or inherits the TCP backoff of a partition that has healed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use porthold_core::{Error, Lsn, Result};
+use porthold_net::TrafficClass;
+use porthold_protocol::log_codec::{FORWARD_HEADER, Packet, PacketReader, split_packets};
+use porthold_protocol::wire::{LogMethod, LogRequest, LogStatusReply, decode_status};
+use porthold_routing::{ATTEMPT_TIMEOUT, ErrorClass};
+use prost::Message;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::nodes::Nodes;
+
+/// A commit waits for a search, and only a primary searches.
+const SEARCH_HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// Any other call is costly for its node, and a whole fleet may make it at once.
+const BULK_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// The time that the leader has to answer before followers are asked. With the silence timeout, it
+/// is well below the second after which the log reports a writer as inactive.
+const FORWARD_DELAY: Duration = Duration::from_millis(100);
+/// The pause between two rounds of [`Nodes::wait_for_leader`].
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// An open call. An attempt owns it, so a cancelled attempt closes it, and no late reply is read.
+pub(super) struct Call<Reply> {
+    /// The index of its node, plus the number of nodes if that node forwards it to the leader.
+    pub route: usize,
+    pub requests: mpsc::Sender<Packet<LogRequest>>,
+    pub replies: PacketReader<Reply>,
+    /// Of the last request, without the wait for an election, which says nothing about the link.
+    latency: Duration,
+    /// Runs while the call is forwarded, until the leader answers directly.
+    leader_probe: Option<AbortOnDropHandle<()>>,
+}
+
+/// A call, and the first reply to its last request.
+type Answer<Reply> = (Call<Reply>, Packet<Reply>);
+
+/// Returns a request for `(after_lsn, through_lsn]`, with no payload.
+pub(super) fn create_request(
+    method: LogMethod,
+    Lsn(after_lsn): Lsn,
+    Lsn(through_lsn): Lsn,
+) -> Packet<LogRequest> {
+    let method = method.into();
+    (LogRequest { method, after_lsn, through_lsn, ..LogRequest::default() }, Bytes::new())
+}
+
+/// Makes the error of an established stream transient. A node judges a client when a call starts.
+pub(super) fn describe_lost_stream(error: Error) -> Error {
+    Error::Unavailable(format!("the stream ended: {error}"))
+}
+
+impl<Reply> Call<Reply> {
+    pub fn has_shorter_route(&self) -> bool {
+        self.leader_probe.as_ref().is_some_and(AbortOnDropHandle::is_finished)
+    }
+}
+
+impl Nodes {
+    /// Sends `request` on `open_call`, if there is one, and hedges and retries it on new calls.
+    /// It ends as [`Failover::race_plan`](porthold_routing::Failover::race_plan) does.
+    pub async fn call_log<Reply: Message + Default>(
+        self: &Arc<Self>,
+        open_call: Option<Call<Reply>>,
+        request: Packet<LogRequest>,
+    ) -> Result<Answer<Reply>> {
+        let open_call = open_call.filter(|call| !call.has_shorter_route());
+        let (first, open_call) = (open_call.as_ref().map(|call| call.route), Mutex::new(open_call));
+        let attempt = |route| {
+            let open_call = open_call.lock().take_if(|call| call.route == route);
+            self.send_request(route, open_call, request.clone()).map_err(move |error| {
+                // A forwarded rejection may be of the follower, and not of this client.
+                let is_rejected = ErrorClass::from(&error) == ErrorClass::Rejected;
+                let is_doubtful = is_rejected && self.is_forwarded(route);
+                if is_doubtful { Error::Unavailable(error.to_string()) } else { error }
+            })
+        };
+        let hedge_delay = match request.0.method() {
+            LogMethod::ReadStatus | LogMethod::Write => {
+                let answer = self.leader_routes.race_plan(&self.plan_routes(first), attempt).await;
+                let (mut call, reply) = answer.map_err(|error| self.interpret_error(error))?;
+                let now = Instant::now();
+                self.leader_routes.lock_endpoints().record_latency(call.route, call.latency, now);
+                if self.is_forwarded(call.route) && call.leader_probe.is_none() {
+                    tracing::warn!("reaching the log's leader through a follower");
+                    let probe = tokio::spawn(self.clone().wait_for_leader(PROBE_INTERVAL));
+                    call.leader_probe = Some(AbortOnDropHandle::new(probe));
+                }
+                return Ok((call, reply));
+            }
+            LogMethod::FindCommitIds => SEARCH_HEDGE_DELAY,
+            _ => BULK_HEDGE_DELAY,
+        };
+        self.set_preferences(&mut self.readers.lock_endpoints());
+        let answer = self.readers.race_endpoints(first, hedge_delay, attempt).await;
+        answer.map_err(|error| self.interpret_error(error))
+    }
+
+    fn is_forwarded(&self, route: usize) -> bool {
+        route >= self.get_count()
+    }
+
+    /// Plans the route `first` and, once that is silent, every other. A node that is not the leader
+    /// holds a direct call until it is elected, and only a follower answers a forwarded one.
+    fn plan_routes(&self, first: Option<usize>) -> Vec<(usize, Duration)> {
+        let routes = self.leader_routes.lock_endpoints();
+        let delay = first.map_or(Duration::ZERO, |route| routes.get_silence_timeout(route));
+        let mut plan = Vec::from_iter(first.map(|route| (route, Duration::ZERO)));
+        for route in (0..routes.get_count()).filter(|route| Some(*route) != first) {
+            plan.push((route, delay + FORWARD_DELAY * u32::from(self.is_forwarded(route))));
+        }
+        plan
+    }
+
+    /// Makes one attempt, on `open_call` or else on a new call by `route`. The caller bounds it.
+    pub async fn send_request<Reply: Message + Default>(
+        &self,
+        route: usize,
+        open_call: Option<Call<Reply>>,
+        mut request: Packet<LogRequest>,
+    ) -> Result<Answer<Reply>> {
+        let (sent_at, is_write) = (Instant::now(), request.0.method() == LogMethod::Write);
+        request.0.observation = Some(self.observation.encode());
+        if let Some(mut call) = open_call {
+            // If the stream has closed, the read reports why.
+            call.requests.try_send(request).ok();
+            let reply = call.replies.wait_for_packet().await.map_err(describe_lost_stream)?;
+            return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
+        }
+        let (requests, receiver) = mpsc::channel(4);
+        requests.try_send(request).expect("the channel is new");
+        let mut fragments = tonic::Request::new(split_packets(self.database.clone(), receiver));
+        let class = if is_write { TrafficClass::Urgent } else { TrafficClass::Standard };
+        if self.is_forwarded(route) {
+            fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
+        }
+        let response = Box::pin(self.connect(class, route)?.call(fragments)).await;
+        let (latency, response) = (sent_at.elapsed(), response.map_err(decode_status)?);
+        let mut replies = PacketReader::new(self.cluster.database, response.into_inner());
+        let reply = replies.wait_for_packet().await?;
+        Ok((Call { route, requests, replies, latency, leader_probe: None }, reply))
+    }
+
+    /// After `delay`, presents the observation to every node directly, until the leader accepts it.
+    pub async fn wait_for_leader(self: Arc<Self>, delay: Duration) {
+        let probe = |index| {
+            let request = create_request(LogMethod::ReadStatus, Lsn(0), Lsn(0));
+            let answer = self.send_request::<LogStatusReply>(index, None, request);
+            timeout(ATTEMPT_TIMEOUT, answer.map_ok(drop))
+        };
+        sleep(delay).await;
+        while !join_all((0..self.get_count()).map(probe)).await.contains(&Ok(Ok(()))) {
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+}
