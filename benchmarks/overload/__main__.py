@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=Path("target/release/porthold"))
     add("--baseline", type=Path, help="a second binary, whose best rates count as ideals too")
     add("--no-ideals", action="store_true", help="skip the sweeps that measure the ideals")
+    add("--runs", type=int, default=1, help="repeat each cell; its runs share their ideals")
     add("--rate-factor", type=float, default=1, help="multiply the request rates")
     add("--limit-factor", type=float, default=1, help="multiply the link and CPU limits")
     add("--shards", type=int, help="replace each cell's shard count")
@@ -39,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     for binary in arguments.binary, arguments.baseline:
         if binary and not binary.is_file():
             parser.error(f"binary={str(binary)!r} is not a file")
-    for key in "rate_factor", "limit_factor", "shards", "replicas":
+    for key in "runs", "rate_factor", "limit_factor", "shards", "replicas":
         if (value := getattr(arguments, key)) is not None and value <= 0:
             parser.error(f"{key}={value} is not positive")
     return arguments
@@ -67,20 +68,22 @@ def main() -> int:
     ]
     print("Goodput as a share of the offered load (and of the ideal)")
     print(f"{'cell':22}{''.join(f'{column:>15}' for column in COLUMNS)}{'recovery':>10}")
-    exit_codes = set()
+    sweep_runners, exit_codes = [] if arguments.no_ideals else runners, set()
     for name in (name for each in arguments.patterns for name in CELLS if fnmatch(name, each)):
         cell = adjust_cell(CELLS[name], arguments)
         try:
-            result = measure_cell(runners[0], [] if arguments.no_ideals else runners, name, cell)
-            exit_code, row = format_result(cell, result)
-            if arguments.verbose:
-                row = "\n".join([row, *format_details(result.run)])
+            rows = []
+            for result in measure_cell(runners[0], sweep_runners, name, cell, arguments.runs):
+                exit_code, row = format_result(cell, result)
+                details = format_details(result.run) if arguments.verbose else []
+                rows.append((exit_code, "\n".join([row, *details])))
         except ViolationError as error:
-            exit_code, row = 1, f"VIOLATION in {error}"
+            rows = [(1, f"VIOLATION in {error}")]
         except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:
-            exit_code, row = 3, f"ERROR: {error}"
-        exit_codes.add(exit_code)
-        print(f"{name:22}{row}", flush=True)
+            rows = [(3, f"ERROR: {error}")]
+        for exit_code, row in rows:
+            exit_codes.add(exit_code)
+            print(f"{name:22}{row}", flush=True)
     return 1 if 1 in exit_codes else max(exit_codes)
 
 

@@ -42,6 +42,7 @@ class Cell:
                 fault,
                 link_megabytes_per_second=fault.link_megabytes_per_second * factor,
                 cpu_cores=fault.cpu_cores * factor,
+                delay_seconds=fault.delay_seconds / factor,
             )
             for fault in self.faults
         ]
@@ -69,10 +70,10 @@ del LONG_STALL_PATTERNS["log"]
 CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
-    "primary-link": Cell([limit_link("primary", 4.8)]),
+    "primary-link": Cell([limit_link("primary", 3)]),
     "primary-cpu": Cell([limit_cpu("primary", 0.25)], rates=Rates(10_000, 450, 300)),
     "log-link": Cell([limit_link("log-*", 2)]),
-    "log-cpu": Cell([limit_cpu("log-*", 0.05)]),
+    "log-cpu": Cell([limit_cpu("log-*", 0.04)], rates=Rates(8000, 450, 300)),
     "page-link": Cell([limit_link("page-*", 9)]),
     "page-cpu": Cell([limit_cpu("page-*", 0.1)], rates=Rates(4000, 900, 2400)),
     "replica-link": Cell([limit_link("replica-*", 6)], min_commit_share=0.99),
@@ -124,6 +125,16 @@ CELLS = {
     "slow-follower-cpu": Cell([select_busiest(limit_cpu("followers", 0.005))], grace_seconds=1),
     "slow-relay-link": Cell(
         [select_busiest(limit_link("replica-*", 0.7))],
+        RELAYS,
+        grace_seconds=1,
+        may_fail_own_queries=True,
+    ),
+    "slow-page-delay": Cell([select_busiest(Fault("page-*", delay_seconds=0.6))], grace_seconds=1),
+    "slow-follower-delay": Cell(
+        [select_busiest(Fault("followers", delay_seconds=0.6))], grace_seconds=1
+    ),
+    "slow-relay-delay": Cell(
+        [select_busiest(Fault("replica-*", delay_seconds=0.15))],
         RELAYS,
         grace_seconds=1,
         may_fail_own_queries=True,

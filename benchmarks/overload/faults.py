@@ -20,6 +20,8 @@ class Fault:
     is_busiest_only: bool = False
     link_megabytes_per_second: float = 0
     cpu_cores: float = 0
+    # Added to every round trip to the nodes.
+    delay_seconds: float = 0
     # The bounds of a stall's length. The gap between two is three times as long.
     stall_seconds: tuple[float, float] | None = None
     is_paused: bool = False
@@ -44,6 +46,8 @@ class Fault:
                 isolation.limit_link(name, self.link_megabytes_per_second * 1e6, undo)
             if self.cpu_cores:
                 isolation.limit_cpu(name, self.cpu_cores, undo)
+            if self.delay_seconds:
+                isolation.delay_link(name, self.delay_seconds, undo, cluster.cleanup)
             if self.is_paused:
                 cluster.processes[name].send_signal(signal.SIGSTOP)
                 undo.callback(cluster.processes[name].send_signal, signal.SIGCONT)

@@ -5,6 +5,8 @@ so a link's queue is in the network and not in the sender's socket.
 """
 
 import os
+import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -62,6 +64,24 @@ def limit_link(name: str, bytes_per_second: float, undo: ExitStack) -> None:
         # Deleting the qdisc would drop its queue.
         unlimited = "tbf rate 30gbit burst 16mb limit 64mb"
         undo.callback(run_command, f"{command} change dev {device} root {unlimited}")
+
+
+def delay_link(name: str, delay_seconds: float, undo: ExitStack, cleanup: ExitStack) -> None:
+    """Delays the packets to a node. The delay line runs until `cleanup`, so that it drops none."""
+    router, script = f"{qualify_name(name)}-router", Path(__file__).with_name("delay_line.py")
+    run_command(f"ip -n {router} tuntap add delay mode tun")
+    run_command(f"ip netns exec {router} sysctl -q net.ipv4.conf.delay.rp_filter=2")
+    words = ["ip", "netns", "exec", router, sys.executable, script, "delay", delay_seconds]
+    process = cleanup.enter_context(subprocess.Popen([*map(str, words)], stdout=subprocess.PIPE))
+    cleanup.callback(process.kill)
+    if not (process.stdout and process.stdout.readline()):
+        raise RuntimeError(f"the delay line has exit_code={process.wait()}")
+    commands = """link set delay up txqueuelen 10000
+        address add 10.0.0.1/32 dev delay
+        route add default dev delay table 1
+        rule add iif uplink table 1"""
+    run_command(f"ip -n {router} -batch -", input_text=commands)
+    undo.callback(run_command, f"ip -n {router} rule delete iif uplink table 1")
 
 
 def get_cgroup(name: str) -> Path:

@@ -43,38 +43,42 @@ def count_late_failures(run: Run, cell: Cell, seconds: range) -> int:
     return failure_count
 
 
+def compute_columns(run: Run, key: str) -> list[float]:
+    return select_columns(run.compute_rates(key, range(FAULT_START, FAULT_END)))
+
+
 def measure_ideals(
-    runners: list[Runner], name: str, cell: Cell, goodputs: list[float], offered: list[float]
+    runners: list[Runner], name: str, cell: Cell, runs: list[Run]
 ) -> list[float | None]:
-    """Sweeps only where the goodput is under MIN_GOODPUT of the offered rate."""
-    is_low = [rate < MIN_GOODPUT * limit for rate, limit in zip(goodputs, offered, strict=True)]
+    """Sweeps only where the worst goodput of `runs` is under MIN_GOODPUT of the offered rate.
+
+    Queries are swept beside the lowest commit rate of `runs`, which gives the highest ideal.
+    """
+    offered = compute_columns(runs[0], "scheduled")
+    goodputs = list(zip(*(compute_columns(run, "verified") for run in runs), strict=True))
+    is_low = [min(each) < MIN_GOODPUT * rate for each, rate in zip(goodputs, offered, strict=True)]
     candidates: list[list[float]] = [[] for _ in COLUMNS]
-    for index, runner in enumerate(runners):
+    for index, runner in enumerate(runners if cell.grace_seconds is None else []):
         label = f"{name}-{index}"
         if is_low[0]:
             candidates[0] += [rates.commits for rates in sweep_commits(runner, label, cell)]
         if any(is_low[1:]):
-            results = sweep_queries(runner, label, cell, goodputs[0])
-            for columns in goodputs, *map(select_columns, results):
+            results = sweep_queries(runner, label, cell, min(goodputs[0]))
+            for columns in [min(each) for each in goodputs], *map(select_columns, results):
                 candidates[1].append(columns[1])
                 candidates[2].append(columns[2])
     pairs = zip(candidates, offered, strict=True)
     return [min(max(rates), limit) if rates else None for rates, limit in pairs]
 
 
-def measure_cell(runner: Runner, sweep_runners: list[Runner], name: str, cell: Cell) -> Result:
-    schedule = Schedule([cell.rates.scale_by(cell.load_factor)], FAULT_SECONDS, RECOVERY_SECONDS)
-    run = runner.run_cell(name, cell, schedule)
-    offered = select_columns(run.compute_rates("scheduled", range(FAULT_START, FAULT_END)))
-    goodputs = select_columns(run.compute_rates("verified", range(FAULT_START, FAULT_END)))
-    ideals: list[float | None] = [None] * len(COLUMNS)
-    missed_targets = []
-    if cell.grace_seconds is None:
-        ideals = measure_ideals(sweep_runners, name, cell, goodputs, offered)
-        for column, goodput, ideal in zip(COLUMNS, goodputs, ideals, strict=True):
-            if ideal is not None and goodput < MIN_GOODPUT * ideal:
-                missed_targets.append(column)
-    else:
+def judge_run(run: Run, cell: Cell, ideals: list[float | None]) -> Result:
+    offered, goodputs = compute_columns(run, "scheduled"), compute_columns(run, "verified")
+    missed_targets = [
+        column
+        for column, goodput, ideal in zip(COLUMNS, goodputs, ideals, strict=True)
+        if ideal is not None and goodput < MIN_GOODPUT * ideal
+    ]
+    if cell.grace_seconds is not None:
         seconds = range(FAULT_START + cell.grace_seconds, FAULT_END + RECOVERY_SECONDS)
         if failure_count := count_late_failures(run, cell, seconds):
             missed_targets.append(f"{failure_count} failures after {cell.grace_seconds} s")
@@ -86,3 +90,12 @@ def measure_cell(runner: Runner, sweep_runners: list[Runner], name: str, cell: C
         missed_targets.append("recovery")
     is_valid = is_healthy(run, DEMAND_START)
     return Result(run, offered, goodputs, ideals, recovery_seconds, missed_targets, is_valid)
+
+
+def measure_cell(
+    runner: Runner, sweep_runners: list[Runner], name: str, cell: Cell, run_count: int
+) -> list[Result]:
+    schedule = Schedule([cell.rates.scale_by(cell.load_factor)], FAULT_SECONDS, RECOVERY_SECONDS)
+    runs = [runner.run_cell(f"{name}-run-{index}", cell, schedule) for index in range(run_count)]
+    ideals = measure_ideals(sweep_runners, name, cell, runs)
+    return [judge_run(run, cell, ideals) for run in runs]
