@@ -17,6 +17,8 @@ const INDEX_BITS: u32 = 17;
 const MAX_REQUESTS: usize = 1 << INDEX_BITS;
 /// The interval between the checks of an overdue request doubles up to this.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A request is first checked within this time, so that a longer stall of this process is noticed.
+const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_millis(20);
 /// Probes leave this much of the hedge budget to overdue requests.
 const PROBE_RESERVE_TOKENS: f64 = 8.0;
 /// A request leaves a standing queue only if its remaining time is at least its age divided by this.
@@ -147,7 +149,10 @@ impl<R: Request> Dispatcher<R> {
         {
             result = Err(error);
         }
-        self.router.record_reply(&attempt, result.as_ref().err().map(ErrorClass::from), now);
+        // An overdue check shows that this process was stalled, so the reply may have waited unread.
+        let stall = self.checks.get_next_due().map_or(Duration::ZERO, |due| now - due);
+        let error = result.as_ref().err().map(ErrorClass::from);
+        self.router.record_reply(&attempt, error, stall, now);
         match (index, result) {
             (Some(index), Err(error)) => self.handle_error(index, endpoint, error, now),
             (Some(index), result) => self.finish_entry(index, result),
@@ -427,7 +432,10 @@ impl<R: Request> Dispatcher<R> {
                 self.send_hedge(index, endpoint, now);
             }
         }
-        self.schedule_check(index, now + self.router.endpoints.get_hedge_delay());
+        self.schedule_check(
+            index,
+            now + self.router.endpoints.get_hedge_delay().min(MAX_FIRST_CHECK_DELAY),
+        );
         true
     }
 

@@ -219,7 +219,14 @@ impl Router {
     }
 
     /// Records the reply to a finished `attempt`, which has the class `error` if it is one.
-    pub fn record_reply(&mut self, attempt: &Attempt, error: Option<ErrorClass>, now: Instant) {
+    /// This process has just been stalled for `stall`.
+    pub fn record_reply(
+        &mut self,
+        attempt: &Attempt,
+        error: Option<ErrorClass>,
+        stall: Duration,
+        now: Instant,
+    ) {
         let &Attempt { endpoint, sent_at, window: Some(priority), is_timed: true } = attempt else {
             return;
         };
@@ -235,7 +242,7 @@ impl Router {
             }
             _ => {
                 let seconds = (now - sent_at).as_secs_f64();
-                window.record_reply(sent_at, seconds, now);
+                window.record_reply(sent_at, seconds, stall.as_secs_f64(), now);
                 self.endpoints.record_reply_latency(endpoint, seconds, now);
             }
         }

@@ -119,11 +119,17 @@ impl Window {
     }
 
     /// Records the reply, after `seconds`, to an attempt that no longer counts in `in_flight`.
-    pub fn record_reply(&mut self, sent_at: Instant, seconds: f64, now: Instant) {
+    pub fn record_reply(
+        &mut self,
+        sent_at: Instant,
+        seconds: f64,
+        stall_seconds: f64,
+        now: Instant,
+    ) {
         self.newest_sent_at = self.newest_sent_at.max(sent_at);
         let ordered_seconds = (now - self.newest_sent_at).as_secs_f64();
         // It falls slowly, because a small limit hides reordering.
-        let difference = seconds - ordered_seconds - self.reordering_seconds;
+        let difference = stall_seconds.max(seconds - ordered_seconds) - self.reordering_seconds;
         self.reordering_seconds += difference / if difference > 0.0 { 4.0 } else { 32.0 };
         self.detect_step(sent_at, ordered_seconds, now);
         self.base_seconds = self.base_seconds.min(seconds);
