@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{Error, PageId, Priority, Result};
+use porthold_core::{Error, Lsn, PageId, Priority, Result};
 use tokio::time::Instant;
 
 use super::load::Load;
@@ -33,6 +33,14 @@ const MAX_STALLED_WAITS: usize = 32;
 const STALL_THRESHOLD: Duration = Duration::from_millis(50);
 /// The least that all loads together may copy from the tail, however small `log_memory` is.
 const MIN_RECORD_LIMIT_BYTES: usize = 4 << 20;
+/// A read may queue for its remaining time over this. The rest covers the request itself and the
+/// error of the estimate.
+const WAIT_DIVISOR: u32 = 2;
+/// The same for a query's first miss, for this time after a refusal. See `journal/admission.md`.
+const NEW_QUERY_WAIT_DIVISOR: u32 = 8;
+const REFUSAL_MEMORY: Duration = Duration::from_millis(500);
+/// A prime, because records of equal length make LSNs multiples of it.
+const ADMITTED_LSN_COUNT: usize = 4093;
 
 fn refuse_if(shared: &Shared, is_refused: bool) -> Result<()> {
     if !is_refused {
@@ -54,8 +62,8 @@ pub(super) fn admit_read(
     let miss_limit = MAX_WAITING_MISSES
         + if misses.len() <= MAX_SMALL_READ_MISSES { SMALL_READ_HEADROOM } else { 0 }
         + if priority == Priority::Commit { COMMIT_HEADROOM } else { 0 };
-    // The other half covers the request itself and the error of the estimate.
-    let is_late = |wait: Duration| !wait.is_zero() && wait > (deadline - now) / 2;
+    let divisor = state.loads.usage.get_wait_divisor(lsn, priority, now);
+    let is_late = |wait: Duration| !wait.is_zero() && wait > (deadline - now) / divisor;
     let is_refused =
         misses.iter().take(MAX_CONCURRENT_MISSES).map(|it| it.slice.page).any(|page| {
             if state.loads.usage.is_shard_full(shared, page, miss_limit) {
@@ -76,6 +84,9 @@ pub(super) fn admit_read(
                 _ => is_image_late,
             }
         });
+    if priority == Priority::Demand {
+        state.loads.usage.record_admission(lsn, is_refused, now);
+    }
     refuse_if(shared, is_refused)
 }
 
@@ -86,6 +97,9 @@ pub(super) struct Usage {
     /// The misses that wait for the page service to catch up.
     pub(super) wait_count: usize,
     last_wait_progress: Instant,
+    refused_at: Option<Instant>,
+    /// The LSNs of recently admitted reads, each at its remainder.
+    admitted_lsns: Box<[Lsn]>,
     record_bytes: usize,
     pub(super) waiter_count: usize,
     pub(super) fetch_count: usize,
@@ -98,6 +112,8 @@ impl Usage {
             shard_miss_counts: vec![0; shard_count.max(1) as usize].into(),
             wait_count: 0,
             last_wait_progress: Instant::now(),
+            refused_at: None,
+            admitted_lsns: vec![Lsn(0); ADMITTED_LSN_COUNT].into(),
             record_bytes: 0,
             waiter_count: 0,
             fetch_count: 0,
@@ -106,6 +122,24 @@ impl Usage {
 
     pub(super) fn locate_shard(&self, shared: &Shared, page: PageId) -> usize {
         (shared.services.pages.locate_shard(page) as usize).min(self.shard_miss_counts.len() - 1)
+    }
+
+    /// Returns how many times its expected wait the remaining time of a read at `lsn` must be.
+    ///
+    /// A query's later reads have less time left than its first, so with one divisor a standing
+    /// queue would serve first reads and refuse the rest. The reads of a query share an LSN.
+    fn get_wait_divisor(&self, lsn: Lsn, priority: Priority, now: Instant) -> u32 {
+        let is_yielding = priority == Priority::Demand
+            && self.refused_at.is_some_and(|time| now < time + REFUSAL_MEMORY)
+            && self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] != lsn;
+        if is_yielding { NEW_QUERY_WAIT_DIVISOR } else { WAIT_DIVISOR }
+    }
+
+    fn record_admission(&mut self, lsn: Lsn, is_refused: bool, now: Instant) {
+        match is_refused {
+            true => self.refused_at = Some(now),
+            false => self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] = lsn,
+        }
     }
 
     fn is_shard_full(&self, shared: &Shared, page: PageId, limit: usize) -> bool {

@@ -63,6 +63,8 @@ pub struct Fleet {
     /// The pages from which commits and queries draw theirs.
     pub commit_pages: Range<u64>,
     pub query_pages: Range<u64>,
+    /// The pages of a query's first read. Any others are read after it.
+    pub first_read_page_count: usize,
     /// The size of each commit's record.
     pub record_bytes: u64,
     /// The primary, and then the replicas.
@@ -88,6 +90,7 @@ impl Fleet {
             page_link: Link::start(),
             commit_pages: 0..PAGE_COUNT,
             query_pages: 0..PAGE_COUNT,
+            first_read_page_count: QUERY_PAGE_COUNT,
             record_bytes: 0,
             computes: Vec::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -158,7 +161,8 @@ impl Fleet {
             commits.push(tokio::spawn(commit));
             let replica = self.computes[1 + (index % REPLICA_COUNT) as usize].clone();
             let pages = std::array::from_fn(|_| draw_page(&self.query_pages));
-            queries.push(tokio::spawn(run_query(replica, pages, self.log.clone())));
+            let query = run_query(replica, pages, self.first_read_page_count, self.log.clone());
+            queries.push(tokio::spawn(query));
         }
         let visible_lsn = self.find_min_visible_lsn();
         let report = Report {
@@ -181,13 +185,17 @@ async fn run_commit(primary: Compute, page: PageId) -> Result<()> {
 async fn run_query(
     replica: Compute,
     pages: [PageId; QUERY_PAGE_COUNT],
+    first_read_page_count: usize,
     log: MemoryLog,
 ) -> Result<()> {
     let deadline = Instant::now() + TIMEOUT;
     let snapshot = replica.snapshot(Position::Min(Lsn(0)), deadline).await?;
     let slices = pages.map(|page| Slice { page, offset: 0, length: 1 });
     let (mut counters, mut page_lsns) = ([0; QUERY_PAGE_COUNT], [Lsn(0); QUERY_PAGE_COUNT]);
-    snapshot.read_batch(&slices, &mut counters, &mut page_lsns, ReadOptions::new(deadline)).await?;
+    for range in [0..first_read_page_count, first_read_page_count..QUERY_PAGE_COUNT] {
+        let (output, page_lsns) = (&mut counters[range.clone()], &mut page_lsns[range.clone()]);
+        snapshot.read_batch(&slices[range], output, page_lsns, ReadOptions::new(deadline)).await?;
+    }
     let expected = pages.map(|page| log.list_page_changes(page, snapshot.lsn()).len() as u8);
     assert_eq!(counters, expected, "pages={pages:?} lsn={}", snapshot.lsn());
     Ok(())

@@ -59,6 +59,17 @@ async fn page_link_carries_every_commit_and_then_whole_queries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn page_link_carries_no_first_miss_of_a_query_whose_second_is_refused() {
+    for (first_read_page_count, percent) in [(1, 20), (1, 50), (2, 30), (3, 50)] {
+        let mut fleet = start_warm_fleet().await;
+        fleet.first_read_page_count = first_read_page_count;
+        let (link, rate) = (fleet.page_link.clone(), FRAGMENT_DEMAND + PAGE_DEMAND * percent / 100);
+        let report = offer_limited_load(&mut fleet, &link, rate).await;
+        assert_goodput(&report, 0.99, 0.8 * percent as f64 / 100.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn page_link_that_commits_fill_carries_only_their_fragments() {
     let mut fleet = start_warm_fleet().await;
     let link = fleet.page_link.clone();
