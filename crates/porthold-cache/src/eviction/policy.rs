@@ -101,8 +101,8 @@ impl EvictionPolicy {
         self.tick as u16
     }
 
-    pub(crate) fn prefetch_ghost(&self, page: PageId) {
-        prefetch_line(&self.ghosts[hash_to_index(page, self.ghosts.len())]);
+    pub(crate) fn locate_ghost(&self, page: PageId) -> *const u8 {
+        std::ptr::from_ref(&self.ghosts[hash_to_index(page, self.ghosts.len())]).cast()
     }
 
     fn get_ghost(&mut self, page: PageId) -> (&mut u32, u32) {

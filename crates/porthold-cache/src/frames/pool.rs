@@ -144,9 +144,9 @@ impl FramePool {
         self.prefaulter.count_pending_bytes()
     }
 
-    /// Starts loading what installing `page` reads.
-    pub(crate) fn prefetch_install(&self, page: PageId) {
-        self.policy.prefetch_ghost(page);
+    /// Returns the address that installing `page` reads, to prefetch.
+    pub(crate) fn locate_ghost(&self, page: PageId) -> *const u8 {
+        self.policy.locate_ghost(page)
     }
 
     pub(crate) fn has_free_frame(&self) -> bool {

@@ -175,7 +175,8 @@ impl Region {
     ///
     /// # Safety
     ///
-    /// As [`Self::store`]. Only a sequentially consistent store is ordered before these.
+    /// As [`Self::store`]. Only a sequentially consistent store is ordered before these, and the caller
+    /// ends them with [`atomic_copy::fence_bypassing_stores`].
     pub(super) unsafe fn store_bypassing_cache(&self, offset: usize, bytes: &[u8]) {
         // SAFETY: as in `store`.
         unsafe { atomic_copy::store_bypassing_cache(self.get_pointer(offset, bytes.len()), bytes) }

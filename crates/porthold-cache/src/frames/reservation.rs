@@ -1,6 +1,7 @@
 //! A frame that one thread fills without the cache's lock.
 #![allow(unsafe_code)]
 
+use super::atomic_copy::fence_bypassing_stores;
 use super::checksum::hash_image;
 use super::table::{FrameId, FrameTable};
 
@@ -20,12 +21,14 @@ impl ReservedFrame {
     pub(crate) fn fill(&mut self, table: &FrameTable, image: &[u8]) {
         assert_eq!(std::ptr::from_ref(table).addr(), self.table_address);
         assert_eq!(image.len(), table.page_size);
-        if let Some(word_sum) = &mut self.word_sum {
-            *word_sum = hash_image(image);
-        }
         // SAFETY: the frame has no guard, and only the owner of `self` writes it. The sequence number
         // was stored with sequentially consistent ordering.
         unsafe { table.images.store_bypassing_cache(table.get_image_offset(self.frame), image) };
+        // The hash runs while the stores drain to memory.
+        if let Some(word_sum) = &mut self.word_sum {
+            *word_sum = hash_image(image);
+        }
+        fence_bypassing_stores();
         self.is_filled = true;
     }
 }

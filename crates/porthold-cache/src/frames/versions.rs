@@ -96,7 +96,6 @@ impl FramePool {
         page: PageId,
         placement: &mut Placement,
     ) -> Option<ReservedFrame> {
-        self.prefetch_install(page);
         self.prepare_install(page, placement).then(|| self.reserve_frame())?
     }
 

@@ -22,6 +22,7 @@ use self::page_sets::PageSetList;
 use self::tail::{LogTail, TailEntry};
 use self::window::WindowIndex;
 use crate::LastWrittenKind;
+use crate::frames::prefetch_line;
 
 /// Bounds the tail entries that one lookup visits, however hot the page.
 const MAX_TAIL_STEPS: usize = 4096;
@@ -85,20 +86,23 @@ impl History {
 
     /// Starts loading what the first lookup of `page` reads.
     pub(crate) fn prefetch_page(&self, page: PageId) {
-        self.prefetch_records(page);
+        prefetch_line(self.locate_records(page));
         if let LastWrittenIndex::Window(window) = &self.index {
             window.prefetch_bucket(page);
         }
     }
 
-    /// Starts loading what [`Self::list_records_after`] usually reads.
-    pub(crate) fn prefetch_records(&self, page: PageId) {
-        self.tail.prefetch_head(page);
+    /// Returns the address that [`Self::list_records_after`] usually reads, to prefetch.
+    pub(crate) fn locate_records(&self, page: PageId) -> *const u8 {
+        self.tail.locate_head(page)
     }
 
     /// Records replayed `changes`. `durable_lsn` is what the page service has durably applied.
     pub(crate) fn record_changes(&mut self, changes: &[Change<'_>], durable_lsn: Option<Lsn>) {
-        changes.iter().filter_map(Change::page).for_each(|page| self.tail.prefetch_head(page));
+        changes
+            .iter()
+            .filter_map(Change::page)
+            .for_each(|page| prefetch_line(self.locate_records(page)));
         let mut evicted = SmallVec::<[(PageId, Lsn); 64]>::new();
         for &change in changes {
             match change {

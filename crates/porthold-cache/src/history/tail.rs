@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use porthold_core::{Lsn, PageId};
 
-use crate::frames::{PrefaultedArray, prefetch_line};
+use crate::frames::PrefaultedArray;
 use crate::hash::{hash_for_sample, hash_to_index};
 
 /// Ring bytes for each hash bucket: about one typical entry.
@@ -83,8 +83,8 @@ impl LogTail {
         self.end_position as usize - 1
     }
 
-    pub(super) fn prefetch_head(&self, page: PageId) {
-        prefetch_line(&self.heads[hash_to_index(page, self.heads.len())]);
+    pub(super) fn locate_head(&self, page: PageId) -> *const u8 {
+        std::ptr::from_ref(&self.heads[hash_to_index(page, self.heads.len())]).cast()
     }
 
     fn read_entry(&self, position: u64) -> (TailEntry<'_>, u64) {

@@ -15,7 +15,7 @@ use super::table::{RequestList, Tag};
 use crate::Cache;
 use crate::cache::{Shared, State};
 use crate::eviction::Placement;
-use crate::frames::ReservedFrame;
+use crate::frames::{ReservedFrame, prefetch_line};
 use crate::metrics::Counter;
 
 /// Replies handled for each hold of the lock.
@@ -77,12 +77,11 @@ fn handle_replies(cache: &Cache, replies: impl Iterator<Item = (Tag, Reply)>) {
 fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
     let (shared, now) = (&*cache.0, Instant::now());
     let (mut loads, mut images, mut results) = (Batch::new(), Batch::new(), Batch::new());
-    let mut requests = RequestList::new();
-    for (_, reply) in replies.iter() {
-        if let Reply::Image(Ok(image)) = reply {
-            shared.frames.prefetch_bucket(image.page);
-        }
-    }
+    let (mut requests, mut addresses) = (RequestList::new(), Batch::new());
+    shared.frames.prefetch_headers(replies.iter().filter_map(|(_, reply)| match reply {
+        Reply::Image(Ok(image)) => Some(image.page),
+        _ => None,
+    }));
     let mut state = shared.state.lock();
     replies.iter().for_each(|&(tag, _)| state.loads.prefetch_load(tag));
     for (tag, reply) in replies.drain(..) {
@@ -93,7 +92,10 @@ fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
                 let frame = (!plan.is_fragment(shared)
                     && state.history.is_tail_complete(plan.page, plan.lsn))
                 .then(|| {
-                    state.history.prefetch_records(plan.page);
+                    addresses.push([
+                        state.history.locate_records(plan.page),
+                        state.pool.locate_ghost(plan.page),
+                    ]);
                     state.pool.reserve_frame_for(plan.page, &mut plan.placement)
                 });
                 loads.push((tag, load, frame.flatten()));
@@ -102,6 +104,8 @@ fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
         }
     }
     drop(state);
+    // A prefetch waits for its TLB miss, so these do not run under the lock.
+    addresses.iter().flatten().copied().for_each(prefetch_line);
 
     for (tag, load, mut frame) in loads.drain(..) {
         let (placement, result) = (load.plan.placement, load.build_image(shared));

@@ -3,11 +3,11 @@
 //! A request is not cancelled with its read. A load that has lost every waiter takes the replies in
 //! flight, and is installed if they complete it, but sends nothing more.
 
-use std::collections::{BTreeMap, hash_map};
+use std::collections::{BTreeMap, HashMap, hash_map};
+use std::hash::BuildHasherDefault;
 
 use crossbeam_utils::CachePadded;
 use porthold_core::{Error, Lsn, PageId, Priority, Result};
-use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -18,6 +18,7 @@ use super::inbox::Waiter;
 use super::load::{Load, LoadPlan, Reply, Request, describe_timeout};
 use crate::cache::Shared;
 use crate::frames::prefetch_line;
+use crate::hash::RangeHasher;
 use crate::metrics::{Counter, get_stripe_index};
 
 const SLAB_COUNT: usize = 32;
@@ -61,7 +62,7 @@ pub(crate) struct LoadTable {
     /// One for each thread, which so reuses its own cache lines and not those of another's last load.
     slabs: [CachePadded<Slab<Entry>>; SLAB_COUNT],
     /// The newest load of each whole page, which later misses join.
-    tags_by_page: FxHashMap<PageId, Tag>,
+    tags_by_page: HashMap<PageId, Tag, BuildHasherDefault<RangeHasher>>,
     sequence_number: u32,
     pub(super) usage: Usage,
     pub(crate) congestion: Congestion,
@@ -106,7 +107,7 @@ impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
         Self {
             slabs: Default::default(),
-            tags_by_page: FxHashMap::default(),
+            tags_by_page: HashMap::default(),
             sequence_number: 0,
             usage: Usage::new(shard_count),
             congestion: Congestion::new(),

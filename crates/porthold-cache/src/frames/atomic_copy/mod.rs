@@ -18,9 +18,11 @@ mod x86_64;
 
 // Unit tests use the portable form, whose accesses the model checkers see.
 #[cfg(any(test, not(target_arch = "x86_64")))]
-pub(super) use portable::{load_bytes, store_bytes, store_bytes as store_bypassing_cache};
+pub(super) use portable::{
+    fence_bypassing_stores, load_bytes, store_bytes, store_bytes as store_bypassing_cache,
+};
 #[cfg(all(not(test), target_arch = "x86_64"))]
-pub(super) use x86_64::{load_bytes, store_bypassing_cache, store_bytes};
+pub(super) use x86_64::{fence_bypassing_stores, load_bytes, store_bypassing_cache, store_bytes};
 
 #[cfg(test)]
 mod tests {
@@ -62,6 +64,10 @@ mod tests {
     #[cfg(target_arch = "x86_64")]
     fn x86_64_copies_are_exact() {
         check_copies(x86_64::load_bytes, x86_64::store_bytes);
-        check_copies(x86_64::load_bytes, x86_64::store_bypassing_cache);
+        check_copies(x86_64::load_bytes, |target, source| {
+            // SAFETY: `check_copies` passes a range of its own buffer.
+            unsafe { x86_64::store_bypassing_cache(target, source) };
+            x86_64::fence_bypassing_stores();
+        });
     }
 }

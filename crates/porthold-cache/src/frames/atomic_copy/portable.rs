@@ -69,3 +69,6 @@ pub(in crate::frames) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
         });
     }
 }
+
+/// Does nothing, because these stores do not bypass the cache.
+pub(in crate::frames) fn fence_bypassing_stores() {}

@@ -85,10 +85,10 @@ pub(in crate::frames) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
 /// # Safety
 ///
 /// See the parent module. These stores are not ordered after earlier ones, except by a sequentially
-/// consistent store.
+/// consistent store. [`fence_bypassing_stores`] must precede any other access to the target.
 pub(in crate::frames) unsafe fn store_bypassing_cache(target: *mut u8, source: &[u8]) {
     let (vectors, remainder) = source.as_chunks::<VECTOR_BYTES>();
-    // SAFETY: the stores are aligned and inside the range. The fence orders them before later stores.
+    // SAFETY: the stores are aligned and inside the range.
     unsafe {
         if !remainder.is_empty() || !target.cast::<__m128i>().is_aligned() {
             return store_bytes(target, source);
@@ -101,6 +101,11 @@ pub(in crate::frames) unsafe fn store_bypassing_cache(target: *mut u8, source: &
                 options(nostack, preserves_flags),
             );
         }
-        _mm_sfence();
     }
+}
+
+/// Orders every earlier [`store_bypassing_cache`] before later stores.
+pub(in crate::frames) fn fence_bypassing_stores() {
+    // SAFETY: x86-64 includes SSE.
+    unsafe { _mm_sfence() }
 }
