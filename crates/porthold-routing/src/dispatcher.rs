@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::queue::Queue;
-use crate::router::{Attempt, EndpointMask, Router};
+use crate::router::{Attempt, Route, Router};
 use crate::schedule::Schedule;
 use crate::{EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
 
@@ -46,16 +46,10 @@ struct Entry<R> {
     id: u64,
     /// `None` once it has finished or was cancelled. The entry stays until it has no attempts.
     request: Option<R>,
-    options: RequestOptions,
-    submitted_at: Instant,
-    /// Oldest first, and at most one for each endpoint.
-    attempts: SmallVec<[Attempt; 1]>,
-    /// The endpoints that answered with an error.
-    failed: EndpointMask,
-    last_endpoint: usize,
+    route: Route,
     is_queued: bool,
     /// The tick of the next check. The entry's id in any other tick is obsolete.
-    check_tick: u64,
+    check_tick: Instant,
 }
 
 /// The state machine of the requests to one group of equivalent endpoints.
@@ -75,8 +69,7 @@ pub struct Dispatcher<R: Request> {
 }
 
 impl<R: Request> Dispatcher<R> {
-    /// Creates a dispatcher for 1 to [`MAX_ENDPOINTS`](crate::MAX_ENDPOINTS) endpoints. Each gets
-    /// requests after [`Self::handle_progress`].
+    /// Creates a dispatcher for at least one endpoint. Each gets requests after [`Self::handle_progress`].
     pub fn new(endpoints: EndpointSet, now: Instant) -> Self {
         Self {
             completions: Vec::new(),
@@ -93,23 +86,21 @@ impl<R: Request> Dispatcher<R> {
         self.counters.requests += 1;
         let index = self.entries.vacant_key();
         let id = self.counters.requests << INDEX_BITS | (index % MAX_REQUESTS) as u64;
-        if index == MAX_REQUESTS {
-            self.complete_request(request, Err(REFUSAL));
-            return id;
-        }
-        self.router.endpoints.record_request();
-        self.entries.insert(Entry {
-            id,
+        let route = Route {
             options: request.get_options(),
-            request: Some(request),
             submitted_at: now,
             attempts: SmallVec::new(),
-            failed: EndpointMask::default(),
+            failed: Default::default(),
             last_endpoint: 0,
-            is_queued: false,
-            check_tick: 0,
-        });
-        self.check_entry(index, now);
+        };
+        let request = Some(request);
+        self.entries.insert(Entry { id, request, route, is_queued: false, check_tick: now });
+        if index == MAX_REQUESTS {
+            self.finish_entry(index, Err(REFUSAL));
+        } else {
+            self.router.endpoints.record_request();
+            self.check_entry(index, now);
+        }
         id
     }
 
@@ -210,15 +201,14 @@ impl<R: Request> Dispatcher<R> {
 
     /// Expires, hedges and resends the requests whose check is due.
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some((tick, mut ids)) = self.checks.pop_due(now) {
-            for id in ids.drain(..) {
+        while let Some((tick, ids)) = self.checks.pop_due(now) {
+            for id in ids {
                 if let Some(index) = self.find_unfinished(id)
                     && self.entries[index].check_tick == tick
                 {
                     self.check_entry(index, now);
                 }
             }
-            self.checks.spare_ids = ids;
         }
         self.send_queued(now);
     }
@@ -269,10 +259,7 @@ impl<R: Request> Dispatcher<R> {
 
     fn list_held_ids(&self, endpoint: usize) -> Vec<u64> {
         let entries = self.entries.iter().map(|(_, entry)| entry);
-        entries
-            .filter(|entry| entry.get_holders().contains(endpoint))
-            .map(|entry| entry.id)
-            .collect()
+        entries.filter(|it| it.route.find_attempt(endpoint).is_some()).map(|it| it.id).collect()
     }
 
     fn set_applied_lsn(&mut self, endpoint: usize, applied_lsn: Option<Lsn>, now: Instant) {
@@ -288,26 +275,25 @@ impl<R: Request> Dispatcher<R> {
 
     fn remove_attempt(&mut self, endpoint: usize, id: u64) -> Option<Attempt> {
         let index = self.find_entry(id)?;
-        let attempts = &mut self.entries[index].attempts;
-        let attempt = attempts.remove(attempts.iter().position(|it| it.endpoint == endpoint)?);
+        let route = &mut self.entries[index].route;
+        let attempt = route.attempts.remove(route.find_attempt(endpoint)?);
         self.router.finish_attempt(&attempt);
         self.remove_if_unused(index);
         Some(attempt)
     }
 
     fn remove_if_unused(&mut self, index: usize) {
-        if self.entries[index].request.is_none() && self.entries[index].attempts.is_empty() {
+        if self.entries[index].request.is_none() && self.entries[index].route.attempts.is_empty() {
             self.entries.remove(index);
         }
     }
 
     fn handle_error(&mut self, index: usize, endpoint: usize, error: Error, now: Instant) {
-        let (entry, destinations) = (&mut self.entries[index], &self.router.destinations);
-        let is_repeated = entry.failed.contains(endpoint);
-        entry.failed = entry.failed.with(endpoint);
-        let has_untried = (0..destinations.len()).any(|other| !entry.failed.contains(other));
+        let (route, destinations) = (&mut self.entries[index].route, &self.router.destinations);
+        let is_repeated = !route.failed.insert(endpoint);
+        let has_untried = route.failed.len() < destinations.len();
         let backoff = match ErrorClass::from(&error) {
-            _ if !entry.attempts.is_empty() => return,
+            _ if !route.attempts.is_empty() => return,
             // Moving to an untried endpoint, or waiting for one that has stopped serving, needs no
             // budget, so that losing a node is never an error.
             ErrorClass::Transient
@@ -316,11 +302,11 @@ impl<R: Request> Dispatcher<R> {
             {
                 Some(Duration::ZERO)
             }
-            ErrorClass::Overloaded if entry.options.priority == Priority::Prefetch => None,
+            ErrorClass::Overloaded if route.options.priority == Priority::Prefetch => None,
             ErrorClass::Overloaded | ErrorClass::Transient => self.router.endpoints.try_retry(),
             ErrorClass::Rejected | ErrorClass::Final => None,
         };
-        match backoff.filter(|&backoff| now + backoff < entry.options.deadline) {
+        match backoff.filter(|&backoff| now + backoff < route.options.deadline) {
             None => self.finish_entry(index, Err(error)),
             Some(backoff) => {
                 self.counters.retries += 1;
@@ -331,14 +317,14 @@ impl<R: Request> Dispatcher<R> {
 
     /// Takes the next step of an unfinished request, and schedules the one after.
     fn check_entry(&mut self, index: usize, now: Instant) {
-        let entry = &self.entries[index];
-        let RequestOptions { priority, deadline, need_lsn, .. } = entry.options;
+        let route = &self.entries[index].route;
+        let RequestOptions { priority, deadline, need_lsn, .. } = route.options;
         if now >= deadline {
-            let error = self.router.describe_timeout(entry.last_endpoint, need_lsn);
+            let error = self.router.describe_timeout(route);
             return self.finish_entry(index, Err(error));
         }
         let has_queue = self.queues[..=priority as usize].iter().any(|it| it.get_first().is_some());
-        if let Some(attempt) = entry.find_useful_attempt(&self.router) {
+        if let Some(attempt) = self.router.find_useful_attempt(route) {
             let (age, hedge_delay) =
                 (now - attempt.sent_at, self.router.endpoints.get_hedge_delay());
             // If no endpoint has reported `need_lsn`, the request may just be waiting for it.
@@ -347,7 +333,7 @@ impl<R: Request> Dispatcher<R> {
                 && self.router.applied_lsn >= Some(need_lsn)
             {
                 self.router.raise_latency(attempt.endpoint, 2 * age, now);
-                let endpoint = self.entries[index].choose_endpoint(&self.router, now);
+                let endpoint = self.router.choose_endpoint(route, now);
                 self.send_hedge(index, endpoint, now);
             }
             let interval = if age < hedge_delay { hedge_delay - age } else { age };
@@ -360,7 +346,7 @@ impl<R: Request> Dispatcher<R> {
 
     fn enqueue_entry(&mut self, index: usize) {
         let entry = &mut self.entries[index];
-        let queue = &mut self.queues[entry.options.priority as usize];
+        let queue = &mut self.queues[entry.route.options.priority as usize];
         if !std::mem::replace(&mut entry.is_queued, true) {
             queue.push(entry.id);
         }
@@ -393,15 +379,15 @@ impl<R: Request> Dispatcher<R> {
 
     /// Sends or fails a request. Returns false if it has to wait for a slot or a serving endpoint.
     fn try_send(&mut self, index: usize, now: Instant) -> bool {
-        let (entry, router) = (&self.entries[index], &self.router);
-        let options = entry.options;
+        let (route, router) = (&self.entries[index].route, &self.router);
+        let options = route.options;
         // An endpoint that holds a queued request may be serving again.
-        if entry.find_useful_attempt(router).is_none() {
-            let choice = match entry.choose_endpoint(router, now) {
+        if router.find_useful_attempt(route).is_none() {
+            let choice = match router.choose_endpoint(route, now) {
                 // Invariant 14: its reply would come too late, and so would all behind it.
                 Some(_)
                     if !self.estimate_wait(options.priority).is_zero()
-                        && options.deadline - now < (now - entry.submitted_at) / MAX_AGE_RATIO =>
+                        && options.deadline - now < (now - route.submitted_at) / MAX_AGE_RATIO =>
                 {
                     Err(REFUSAL)
                 }
@@ -422,11 +408,11 @@ impl<R: Request> Dispatcher<R> {
                     return true;
                 }
             };
-            self.counters.retries += u64::from(!entry.attempts.is_empty());
+            self.counters.retries += u64::from(!route.attempts.is_empty());
             self.router.record_turn(endpoint);
             self.send_attempt(index, endpoint, now);
             if self.router.endpoints.hedge_budget.tokens > PROBE_RESERVE_TOKENS
-                && self.entries[index].attempts.len() == 1
+                && self.entries[index].route.attempts.len() == 1
             {
                 let endpoint = self.router.choose_probe(&options, now);
                 self.send_hedge(index, endpoint, now);
@@ -450,48 +436,19 @@ impl<R: Request> Dispatcher<R> {
 
     fn send_attempt(&mut self, index: usize, endpoint: usize, now: Instant) {
         let entry = &mut self.entries[index];
-        entry.attempts.push(self.router.start_attempt(endpoint, entry.id, &entry.options, now));
-        entry.last_endpoint = endpoint;
+        self.router.start_attempt(endpoint, entry.id, &mut entry.route, now);
     }
 
     fn schedule_check(&mut self, index: usize, check_at: Instant) {
         let entry = &mut self.entries[index];
-        entry.check_tick = self.checks.insert(entry.id, check_at.min(entry.options.deadline));
+        entry.check_tick = self.checks.insert(entry.id, check_at.min(entry.route.options.deadline));
     }
 
     fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
         let request = self.entries[index].request.take().expect("the entry is unfinished");
         self.remove_if_unused(index);
-        self.complete_request(request, result);
-    }
-
-    fn complete_request(&mut self, request: R, result: Result<R::Reply>) {
         self.counters.timeouts += u64::from(matches!(result, Err(Error::Timeout { .. })));
         self.counters.overloads += u64::from(matches!(result, Err(Error::Overloaded { .. })));
         self.completions.push((request, result));
-    }
-}
-
-impl<R> Entry<R> {
-    fn get_holders(&self) -> EndpointMask {
-        self.attempts.iter().fold(EndpointMask::default(), |mask, it| mask.with(it.endpoint))
-    }
-
-    /// Returns the latest attempt whose endpoint can still be expected to answer.
-    fn find_useful_attempt(&self, router: &Router) -> Option<Attempt> {
-        self.attempts
-            .iter()
-            .rfind(|it| router.is_suitable(it.endpoint, self.options.need_lsn))
-            .copied()
-    }
-
-    fn choose_endpoint(&self, router: &Router, now: Instant) -> Option<usize> {
-        router.choose_endpoint(
-            &self.options,
-            self.get_holders(),
-            self.failed,
-            self.submitted_at,
-            now,
-        )
     }
 }

@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 use std::time::Duration;
-use std::vec::Drain;
 
 use crossbeam_utils::CachePadded;
 use futures::stream::FuturesUnordered;
@@ -25,7 +24,7 @@ const UNKNOWN_LSN: u64 = u64::MAX;
 /// A request that knows where its result goes.
 pub trait Deliver: Request + Sized {
     /// Takes requests that completed together. No lock is held, so it may submit more.
-    fn deliver_results(results: Drain<'_, (Self, Result<Self::Reply>)>);
+    fn deliver_results(results: Vec<(Self, Result<Self::Reply>)>);
 }
 
 struct State<R: Request> {
@@ -158,37 +157,23 @@ impl<R: Deliver> Driver<R> {
         let output = change(&mut state, now);
         let State { dispatcher, senders, timer } = &mut *state;
         for (endpoint, sender) in senders.iter_mut().enumerate() {
-            if let Some((waker, _)) =
-                sender.take_if(|(_, count)| dispatcher.count_unsent(endpoint) >= *count)
-            {
-                wakers.push(waker);
-            }
+            let ready = sender.take_if(|(_, count)| dispatcher.count_unsent(endpoint) >= *count);
+            wakers.extend(ready.map(|(waker, _)| waker));
         }
-        if let Some(timeout) = dispatcher.get_next_timeout()
-            && let Some((waker, _)) =
-                timer.take_if(|(_, armed)| armed.is_none_or(|armed| timeout < armed))
-        {
-            wakers.push(waker);
+        if let Some(timeout) = dispatcher.get_next_timeout() {
+            let late = timer.take_if(|(_, armed)| armed.is_none_or(|armed| timeout < armed));
+            wakers.extend(late.map(|(waker, _)| waker));
         }
         for priority in [Priority::Commit, Priority::Demand, Priority::Prefetch] {
-            store_if_changed(
-                &self.wait_micros[priority as usize],
-                dispatcher.estimate_wait(priority).as_micros() as u64,
-            );
+            let wait = dispatcher.estimate_wait(priority);
+            store_if_changed(&self.wait_micros[priority as usize], wait.as_micros() as u64);
         }
-        store_if_changed(
-            &self.applied_lsn,
-            dispatcher.get_applied_lsn().map_or(UNKNOWN_LSN, |lsn| lsn.0),
-        );
-        let storage = Vec::with_capacity(dispatcher.completions.len());
-        let has_completions = !dispatcher.completions.is_empty();
-        let completions =
-            has_completions.then(|| std::mem::replace(&mut dispatcher.completions, storage));
+        let applied_lsn = dispatcher.get_applied_lsn();
+        store_if_changed(&self.applied_lsn, applied_lsn.map_or(UNKNOWN_LSN, |lsn| lsn.0));
+        let completions = Vec::from_iter(dispatcher.completions.drain(..));
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
-        if let Some(mut completions) = completions {
-            R::deliver_results(completions.drain(..));
-        }
+        R::deliver_results(completions);
         output
     }
 }

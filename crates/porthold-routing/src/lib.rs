@@ -28,5 +28,4 @@ pub use failover::{ATTEMPT_TIMEOUT, Failover, run_with_timeout};
 pub use page_requests::{ChangeRead, Completion, Fetch};
 pub use request::{Request, RequestOptions};
 pub use rounds::{Round, Rounds};
-pub use router::MAX_ENDPOINTS;
 pub use subscription::{Progress, ProgressStream, Sources, follow_sources};

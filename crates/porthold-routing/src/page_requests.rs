@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::vec::Drain;
 
 use porthold_core::{
     ChangeSink, FetchSink, PageChanges, PageChangesRequest, PageImage, PageRequest, Result,
@@ -67,20 +66,16 @@ impl Request for ChangeRead {
 }
 
 impl Deliver for Fetch {
-    fn deliver_results(results: Drain<'_, (Self, Result<PageImage>)>) {
-        deliver_runs(
-            results.map(|(fetch, result)| (fetch.completion, result)),
-            FetchSink::complete_fetches,
-        );
+    fn deliver_results(results: Vec<(Self, Result<PageImage>)>) {
+        let results = results.into_iter().map(|(fetch, result)| (fetch.completion, result));
+        deliver_runs(results, FetchSink::complete_fetches);
     }
 }
 
 impl Deliver for ChangeRead {
-    fn deliver_results(results: Drain<'_, (Self, Result<PageChanges>)>) {
-        deliver_runs(
-            results.map(|(read, result)| (read.completion, result)),
-            ChangeSink::complete_reads,
-        );
+    fn deliver_results(results: Vec<(Self, Result<PageChanges>)>) {
+        let results = results.into_iter().map(|(read, result)| (read.completion, result));
+        deliver_runs(results, ChangeSink::complete_reads);
     }
 }
 

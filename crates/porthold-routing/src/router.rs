@@ -1,16 +1,15 @@
 //! Which endpoint gets an attempt, from their health, applied LSNs and windows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, Priority};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::window::Window;
 use crate::{EndpointSet, ErrorClass, RequestOptions};
 
-/// The most endpoints that a dispatcher takes.
-pub const MAX_ENDPOINTS: usize = 64;
 /// Every serving endpoint reports its applied LSN within this time.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The attempts that may wait at one endpoint for an LSN. They take no slot of a window.
@@ -23,17 +22,20 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// An error counts as a reply of at least this latency, so that a refusing endpoint is slow, not idle.
 const ERROR_LATENCY: Duration = Duration::from_millis(100);
 
-/// A set of endpoints, by index.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct EndpointMask(u64);
+/// Where one request has been sent.
+pub(crate) struct Route {
+    pub options: RequestOptions,
+    pub submitted_at: Instant,
+    /// Oldest first, and at most one for each endpoint.
+    pub attempts: SmallVec<[Attempt; 1]>,
+    /// The endpoints that answered with an error.
+    pub failed: BTreeSet<usize>,
+    pub last_endpoint: usize,
+}
 
-impl EndpointMask {
-    pub fn contains(self, index: usize) -> bool {
-        self.0 >> index & 1 == 1
-    }
-
-    pub fn with(self, index: usize) -> Self {
-        Self(self.0 | 1 << index)
+impl Route {
+    pub fn find_attempt(&self, endpoint: usize) -> Option<usize> {
+        self.attempts.iter().position(|attempt| attempt.endpoint == endpoint)
     }
 }
 
@@ -77,11 +79,6 @@ pub(crate) struct Router {
 
 impl Router {
     pub fn new(endpoints: EndpointSet, now: Instant) -> Self {
-        let count = endpoints.get_count();
-        assert!(
-            (1..=MAX_ENDPOINTS).contains(&count),
-            "{count} endpoints, expected 1 to {MAX_ENDPOINTS}"
-        );
         let create_destination = |_| Destination {
             applied_lsn: None,
             outbox: VecDeque::new(),
@@ -91,7 +88,7 @@ impl Router {
             parked_count: 0,
         };
         Self {
-            destinations: (0..count).map(create_destination).collect(),
+            destinations: (0..endpoints.get_count()).map(create_destination).collect(),
             applied_lsn: None,
             settled_lsn: Lsn(0),
             settling: (Lsn(0), now),
@@ -115,28 +112,30 @@ impl Router {
     /// Returns whether `endpoint` is serving, and is not behind another that could serve `need_lsn`
     /// sooner. Reports have different ages, so the newest alone proves no lag.
     #[inline]
-    pub fn is_suitable(&self, endpoint: usize, need_lsn: Lsn) -> bool {
+    fn is_suitable(&self, endpoint: usize, need_lsn: Lsn) -> bool {
         self.destinations[endpoint].applied_lsn >= Some(need_lsn.min(self.settled_lsn))
     }
 
-    /// Returns the best suitable endpoint outside `holders` that has a slot. One that is slow or in
-    /// `failed` replaces a better one that is full only once the request's age exceeds its latency.
-    pub fn choose_endpoint(
-        &self,
-        options: &RequestOptions,
-        holders: EndpointMask,
-        failed: EndpointMask,
-        submitted_at: Instant,
-        now: Instant,
-    ) -> Option<usize> {
+    /// Returns the latest attempt whose endpoint can still be expected to answer.
+    pub fn find_useful_attempt(&self, route: &Route) -> Option<Attempt> {
+        let need_lsn = route.options.need_lsn;
+        route.attempts.iter().rfind(|it| self.is_suitable(it.endpoint, need_lsn)).copied()
+    }
+
+    /// Returns the best suitable endpoint that has a slot and no attempt of `route`. One that is slow or
+    /// has failed it replaces a better one that is full only once the request's age exceeds its latency.
+    pub fn choose_endpoint(&self, route: &Route, now: Instant) -> Option<usize> {
+        let Route { options, failed, submitted_at, .. } = route;
         let (turn_endpoint, turn_length) = self.turn;
         let (mut best_health, mut choice) = ((true, true), None);
         for endpoint in (turn_endpoint + 1..self.destinations.len()).chain(0..turn_endpoint + 1) {
-            if holders.contains(endpoint) || !self.is_suitable(endpoint, options.need_lsn) {
+            if route.find_attempt(endpoint).is_some()
+                || !self.is_suitable(endpoint, options.need_lsn)
+            {
                 continue;
             }
             let destination = &self.destinations[endpoint];
-            let health = (failed.contains(endpoint), self.endpoints.is_slow(endpoint, now));
+            let health = (failed.contains(&endpoint), self.endpoints.is_slow(endpoint, now));
             let has_turn =
                 destination.is_distant && endpoint == turn_endpoint && turn_length < TURN_REQUESTS;
             let order = match options.affinity {
@@ -154,7 +153,7 @@ impl Router {
         }
         let ((health, ..), endpoint) = choice?;
         (health == best_health
-            || self.endpoints.get_latency(endpoint, now) <= Some(now - submitted_at))
+            || self.endpoints.get_latency(endpoint, now) <= Some(now - *submitted_at))
         .then_some(endpoint)
     }
 
@@ -193,24 +192,15 @@ impl Router {
             (endpoint, if endpoint == turn_endpoint { turn_length % TURN_REQUESTS + 1 } else { 1 });
     }
 
-    pub fn start_attempt(
-        &mut self,
-        endpoint: usize,
-        id: u64,
-        options: &RequestOptions,
-        now: Instant,
-    ) -> Attempt {
-        let window = self.select_window(options);
+    pub fn start_attempt(&mut self, endpoint: usize, id: u64, route: &mut Route, now: Instant) {
+        let window = self.select_window(&route.options);
         let destination = &mut self.destinations[endpoint];
         *destination.get_slot_count(window) += 1;
         destination.outbox.push_back(id);
         self.endpoints.start_attempt(endpoint);
-        Attempt {
-            endpoint,
-            sent_at: now,
-            window,
-            is_timed: destination.applied_lsn >= Some(options.need_lsn),
-        }
+        let is_timed = destination.applied_lsn >= Some(route.options.need_lsn);
+        route.attempts.push(Attempt { endpoint, sent_at: now, window, is_timed });
+        route.last_endpoint = endpoint;
     }
 
     pub fn finish_attempt(&mut self, attempt: &Attempt) {
@@ -269,7 +259,8 @@ impl Router {
     }
 
     /// Reports lag only for an endpoint that is serving, since the progress of any other is unknown.
-    pub fn describe_timeout(&self, endpoint: usize, need_lsn: Lsn) -> Error {
+    pub fn describe_timeout(&self, route: &Route) -> Error {
+        let (endpoint, need_lsn) = (route.last_endpoint, route.options.need_lsn);
         let name = self.endpoints.get_name(endpoint);
         match self.destinations[endpoint].applied_lsn {
             Some(have_lsn) => Error::Timeout { waiting_on: name.into(), need_lsn, have_lsn },

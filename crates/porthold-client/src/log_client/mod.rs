@@ -127,10 +127,8 @@ impl LogClient {
         ] {
             metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
         }
-        let page_reads = self.page_reads.get().and_then(|it| it.as_ref().ok());
-        let page_read_bytes = page_reads.map_or(0, ReadClient::count_received_bytes);
-        metrics.insert("log_page_read_bytes_total".into(), page_read_bytes as f64);
-        if let Some(page_reads) = page_reads {
+        metrics.insert("log_page_read_bytes_total".into(), 0.0);
+        if let Some(Ok(page_reads)) = self.page_reads.get() {
             page_reads.collect_metrics("log_page_read", metrics);
         }
     }

@@ -10,7 +10,7 @@ use porthold_config::NodeConfig;
 use porthold_core::{DatabaseId, Error, LogPosition, Lsn, PageImage, PageRequest, Result};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
-use porthold_routing::{Completion, Driver, EndpointSet, Fetch, MAX_ENDPOINTS};
+use porthold_routing::{Completion, Driver, EndpointSet, Fetch};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -69,9 +69,8 @@ impl<R: WireRequest> ReadClient<R> {
         client_index: usize,
     ) -> Result<Self> {
         let nodes: Vec<_> = nodes.collect();
-        if !(1..=MAX_ENDPOINTS).contains(&nodes.len()) {
-            let (node_count, limit) = (nodes.len(), MAX_ENDPOINTS);
-            return Err(Error::Invalid(format!("{node_count} copies, expected 1 to {limit}")));
+        if nodes.is_empty() {
+            return Err(Error::Invalid("0 copies, expected at least 1".into()));
         }
         // Reports a malformed address now, instead of on every attempt to connect.
         nodes.iter().try_for_each(|node| transport.connect(&node.address).map(drop))?;
@@ -126,11 +125,6 @@ impl<R: WireRequest> ReadClient<R> {
         })
     }
 
-    /// Returns the payload bytes of all replies.
-    pub(crate) fn count_received_bytes(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.received_bytes.load(Relaxed)).sum()
-    }
-
     /// Adds the client's measurements to any already present, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
         for (index, lane) in self.lanes.iter().enumerate() {
@@ -145,6 +139,7 @@ impl<R: WireRequest> ReadClient<R> {
                 ("timeouts_total", counters.timeouts),
                 ("overloaded_total", counters.overloads),
                 ("drains_total", counters.drains),
+                ("bytes_total", lane.received_bytes.load(Relaxed)),
                 ("in_flight", request_count.saturating_sub(queued_count) as u64),
                 ("queued", queued_count as u64),
                 ("serving_nodes", serving_count as u64),

@@ -4,69 +4,58 @@
 use std::collections::VecDeque;
 
 use porthold_core::{Deadline, Priority};
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 const PRIORITIES: [Priority; 3] = [Priority::Commit, Priority::Demand, Priority::Prefetch];
 
-/// The items of one priority.
-struct Class<T> {
-    /// Each client's items, oldest first, with their deadlines. No queue is empty.
-    queues: FxHashMap<u64, VecDeque<(Deadline, T)>>,
-    /// The clients of `queues`, in the order of their turns.
-    turns: VecDeque<u64>,
-}
+/// A client, and its items with their deadlines, oldest first. It has at least one.
+type Turn<T> = (u64, VecDeque<(Deadline, T)>);
 
 pub(super) struct FairQueue<T> {
-    classes: [Class<T>; 3],
+    /// By priority, and then in the order in which they are served.
+    turns: [VecDeque<Turn<T>>; 3],
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let create_class = |_| Class { queues: FxHashMap::default(), turns: VecDeque::new() };
-        Self { classes: PRIORITIES.map(create_class) }
+        Self { turns: Default::default() }
     }
 }
 
 impl<T> FairQueue<T> {
     pub fn is_empty(&self) -> bool {
-        self.classes.iter().all(|class| class.turns.is_empty())
+        self.turns.iter().all(VecDeque::is_empty)
     }
 
     pub fn push(&mut self, client: u64, priority: Priority, deadline: Deadline, item: T) {
-        let class = &mut self.classes[priority as usize];
-        let queue = class.queues.entry(client).or_default();
-        if queue.is_empty() {
-            class.turns.push_back(client);
+        let turns = &mut self.turns[priority as usize];
+        match turns.iter_mut().rfind(|turn| turn.0 == client) {
+            Some((_, items)) => items.push_back((deadline, item)),
+            None => turns.push_back((client, [(deadline, item)].into())),
         }
-        queue.push_back((deadline, item));
     }
 
     /// Removes the next client's oldest item of the highest priority that has any, if `try_admit`
     /// accepts that priority.
     pub fn pop(&mut self, try_admit: impl FnOnce(Priority) -> bool) -> Option<T> {
-        let (class, priority) =
-            self.classes.iter_mut().zip(PRIORITIES).find(|(class, _)| !class.turns.is_empty())?;
-        let client = class.turns.pop_front_if(|_| try_admit(priority))?;
-        let queue = class.queues.get_mut(&client).expect("a client with a turn has items");
-        let item = queue.pop_front();
-        if queue.is_empty() {
-            class.queues.remove(&client);
-        } else {
-            class.turns.push_back(client);
+        let (turns, priority) =
+            self.turns.iter_mut().zip(PRIORITIES).find(|it| !it.0.is_empty())?;
+        let (client, mut items) = turns.pop_front_if(|_| try_admit(priority))?;
+        let (_, item) = items.pop_front()?;
+        if !items.is_empty() {
+            turns.push_back((client, items));
         }
-        item.map(|(_, item)| item)
+        Some(item)
     }
 
     /// Removes each client's oldest items while their deadline has passed.
     pub fn remove_expired(&mut self, now: Instant, mut expire: impl FnMut(T)) {
-        for class in &mut self.classes {
-            class.turns.retain(|client| {
-                let queue = class.queues.get_mut(client).expect("a client with a turn has items");
-                while let Some((_, item)) = queue.pop_front_if(|(deadline, _)| *deadline <= now) {
+        for turns in &mut self.turns {
+            turns.retain_mut(|(_, items)| {
+                while let Some((_, item)) = items.pop_front_if(|(deadline, _)| *deadline <= now) {
                     expire(item);
                 }
-                !queue.is_empty() || class.queues.remove(client).is_none()
+                !items.is_empty()
             });
         }
     }
