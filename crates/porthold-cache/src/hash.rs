@@ -1,9 +1,6 @@
 //! Hashing of page numbers.
 
-use std::hash::{BuildHasher, Hasher};
-
 use porthold_core::PageId;
-use rustc_hash::FxBuildHasher;
 
 /// Spreads page numbers over the high bits of a word (Fibonacci hashing).
 #[inline]
@@ -22,24 +19,4 @@ pub(crate) fn hash_to_index(page: PageId, length: usize) -> usize {
 pub(crate) fn hash_for_sample(page: PageId) -> u64 {
     // The complement keeps page 0, which is usually the hottest, out of every sample.
     !hash_page(page) >> 28
-}
-
-/// Gives adjacent page numbers adjacent buckets of a `HashMap`, so that a read of a range of pages
-/// takes few cache lines from the other cores.
-#[derive(Default)]
-pub(crate) struct RangeHasher(u64);
-
-impl Hasher for RangeHasher {
-    fn write(&mut self, _bytes: &[u8]) {
-        unreachable!("the key is a PageId");
-    }
-
-    fn write_u64(&mut self, page: u64) {
-        // The map takes the bucket from the low bits, and a tag from the high ones.
-        self.0 = FxBuildHasher.hash_one(page / 8) ^ (page % 8) ^ (page << 61);
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
-    }
 }

@@ -189,12 +189,17 @@ impl EvictionPolicy {
         {
             return Some((Placement::Ordinary as usize, tick));
         }
-        let oldest = (0..FREQUENCY_COUNT)
-            .filter_map(|index| Some((index, *self.queues[index].first_key_value()?.0)));
-        oldest.min_by_key(|&(frequency, tick)| {
+        // A loop, because `min_by_key` copies its accumulator in a way that stalls store forwarding.
+        let (mut best_rank, mut choice) = ((true, i64::MAX), None);
+        for (frequency, queues) in self.queues.iter().enumerate() {
+            let Some((&tick, _)) = queues.first_key_value() else { continue };
             let is_new = self.tick - tick < MIN_AGE_TICKS;
-            (is_new, tick.saturating_add(BONUS_TICKS[self.weight][frequency]))
-        })
+            let rank = (is_new, tick.saturating_add(BONUS_TICKS[self.weight][frequency]));
+            if rank < best_rank {
+                (best_rank, choice) = (rank, Some((frequency, tick)));
+            }
+        }
+        choice
     }
 
     /// Returns the frames that [`Self::evict`] is likely to examine next, and starts loading their tickets.

@@ -95,6 +95,7 @@ fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
                     addresses.push([
                         state.history.locate_records(plan.page),
                         state.pool.locate_ghost(plan.page),
+                        state.loads.locate_bucket(plan.page),
                     ]);
                     state.pool.reserve_frame_for(plan.page, &mut plan.placement)
                 });

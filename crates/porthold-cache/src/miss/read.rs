@@ -15,6 +15,7 @@ use super::sharing::{Join, JoinPolicy};
 use super::table::{RequestList, WaiterKey};
 use crate::cache::State;
 use crate::eviction::Placement;
+use crate::frames::prefetch_line;
 use crate::metrics::Counter;
 use crate::sync::Mutex;
 use crate::{Cache, ReadOptions, ReadSource, Slice, Snapshot};
@@ -202,6 +203,7 @@ impl PendingRead {
             let state = &mut *guard;
             // Otherwise each miss would wait for memory in turn.
             for miss in &self.misses[batch.clone()] {
+                prefetch_line(state.loads.locate_bucket(miss.slice.page));
                 state.history.prefetch_page(miss.slice.page);
             }
             if self.started_count == 0 {

@@ -3,8 +3,7 @@
 //! A request is not cancelled with its read. A load that has lost every waiter takes the replies in
 //! flight, and is installed if they complete it, but sends nothing more.
 
-use std::collections::{BTreeMap, HashMap, hash_map};
-use std::hash::BuildHasherDefault;
+use std::collections::BTreeMap;
 
 use crossbeam_utils::CachePadded;
 use porthold_core::{Error, Lsn, PageId, Priority, Result};
@@ -18,10 +17,11 @@ use super::inbox::Waiter;
 use super::load::{Load, LoadPlan, Reply, Request, describe_timeout};
 use crate::cache::Shared;
 use crate::frames::prefetch_line;
-use crate::hash::RangeHasher;
+use crate::hash::hash_to_index;
 use crate::metrics::{Counter, get_stripe_index};
 
 const SLAB_COUNT: usize = 32;
+const BUCKET_COUNT: usize = 4096;
 
 /// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
 /// half locates the entry.
@@ -61,8 +61,8 @@ pub(super) struct Entry {
 pub(crate) struct LoadTable {
     /// One for each thread, which so reuses its own cache lines and not those of another's last load.
     slabs: [CachePadded<Slab<Entry>>; SLAB_COUNT],
-    /// The newest load of each whole page, which later misses join.
-    tags_by_page: HashMap<PageId, Tag, BuildHasherDefault<RangeHasher>>,
+    /// The newest load of each whole page, which later misses join. A `HashMap` cannot be prefetched.
+    buckets: Vec<SmallVec<[(PageId, Tag); 1]>>,
     sequence_number: u32,
     pub(super) usage: Usage,
     pub(crate) congestion: Congestion,
@@ -73,6 +73,11 @@ pub(crate) struct LoadTable {
 /// Returns the index of the slab of `tag`, and its key there.
 fn locate_entry(tag: Tag) -> (usize, usize) {
     (tag as usize % SLAB_COUNT, tag as u32 as usize / SLAB_COUNT)
+}
+
+/// Adjacent pages share cache lines, which other cores have usually written last.
+fn select_bucket(page: PageId) -> usize {
+    hash_to_index(PageId(page.0 / 8), BUCKET_COUNT) ^ (page.0 % 8) as usize
 }
 
 impl Entry {
@@ -107,7 +112,7 @@ impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
         Self {
             slabs: Default::default(),
-            tags_by_page: HashMap::default(),
+            buckets: vec![SmallVec::new(); BUCKET_COUNT],
             sequence_number: 0,
             usage: Usage::new(shard_count),
             congestion: Congestion::new(),
@@ -125,8 +130,14 @@ impl LoadTable {
         }
     }
 
+    /// Returns the address that starting or ending a load of `page` reads, to prefetch.
+    pub(super) fn locate_bucket(&self, page: PageId) -> *const u8 {
+        std::ptr::from_ref(&self.buckets[select_bucket(page)]).cast()
+    }
+
     pub(super) fn find_load(&self, page: PageId) -> Option<&Entry> {
-        let (slab_index, key) = locate_entry(*self.tags_by_page.get(&page)?);
+        let &(_, tag) = self.buckets[select_bucket(page)].iter().find(|it| it.0 == page)?;
+        let (slab_index, key) = locate_entry(tag);
         Some(&self.slabs[slab_index][key])
     }
 
@@ -183,7 +194,9 @@ impl LoadTable {
             requests.push((tag, Request::Completion));
         }
         if !entry.load.plan.is_fragment(shared) {
-            self.tags_by_page.insert(page, tag);
+            let bucket = &mut self.buckets[select_bucket(page)];
+            bucket.retain(|it| it.0 != page);
+            bucket.push((page, tag));
         }
         self.usage.add_entry(slot.insert(entry), 1);
         Ok(WaiterKey { tag, joined_index: None })
@@ -226,11 +239,7 @@ impl LoadTable {
         }
         let entry = self.slabs[slab_index].remove(key);
         self.usage.add_entry(&entry, -1);
-        if let hash_map::Entry::Occupied(newest) = self.tags_by_page.entry(entry.load.plan.page)
-            && *newest.get() == tag
-        {
-            newest.remove();
-        }
+        self.buckets[select_bucket(entry.load.plan.page)].retain(|it| it.1 != tag);
         entry.waiters
     }
 

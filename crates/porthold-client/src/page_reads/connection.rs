@@ -28,8 +28,7 @@ const MAX_REPLY_FRAME_BYTES: usize = 1 << 20;
 /// A frame with this many requests is sent without waiting for more, and the most that one takes.
 const FULL_FRAME_REQUESTS: usize = 64;
 const MAX_FRAME_REQUESTS: usize = 1024;
-/// A shorter batch interval saves less than its timer costs.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(100);
+/// With a shorter round trip, a batch interval adds latency and saves less than its timer costs.
 const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(1);
 
 pub(super) async fn maintain_connection<R: WireRequest>(
@@ -116,9 +115,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
     /// and batches grow with the request rate and with any queue in the network or an event loop.
     /// See `journal/read-transport.md`.
     fn get_batch_interval(&self) -> Duration {
-        Some(self.round_trip / 2)
-            .filter(|interval| *interval >= MIN_BATCH_INTERVAL)
-            .unwrap_or_default()
+        if self.round_trip >= DISTANT_ROUND_TRIP { self.round_trip / 2 } else { Duration::ZERO }
     }
 
     fn read_clock_micros(&self, now: Instant) -> u32 {
