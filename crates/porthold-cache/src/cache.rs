@@ -108,6 +108,8 @@ impl Cache {
         config.validate()?;
         let pool = FramePool::new(&config)?;
         let shared = Arc::new_cyclic(|weak_shared| {
+            let mut history = History::new(config.last_written, config.log_memory_bytes as usize);
+            history.use_shared_memory(&pool);
             let (images, records) =
                 create_sources(&config, &services, ReplySink(weak_shared.clone()));
             Shared {
@@ -120,7 +122,7 @@ impl Cache {
                 publication: CachePadded::default(),
                 state: CachePadded::new(Mutex::new(State {
                     pool,
-                    history: History::new(config.last_written, config.log_memory_bytes as usize),
+                    history,
                     loads: LoadTable::new(services.pages.count_shards()),
                     fragments: FragmentPolicy::new(config.whole_fetches_per_second),
                     replayed_lsn: Lsn(0),

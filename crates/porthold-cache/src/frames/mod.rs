@@ -10,7 +10,7 @@
 //! | `pool` | Allocation and eviction |
 //! | `versions` | Installing images and applying records |
 //! | `stamp`, `survivors` | Generations, and frames that survive a skip or a restart |
-//! | `shared_file`, `checksum` | The shared memory that outlives the process |
+//! | `shared_file`, `shared_table`, `checksum` | The shared memory that outlives the process |
 //! | `prefault`, `prefaulted_array` | Commit memory ahead of use |
 
 mod atomic_copy;
@@ -25,6 +25,7 @@ mod prefaulted_array;
 mod region;
 mod reservation;
 mod shared_file;
+mod shared_table;
 mod stamp;
 mod survivors;
 mod table;

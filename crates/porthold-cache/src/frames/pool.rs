@@ -11,9 +11,10 @@ use super::prefault::Prefaulter;
 use super::region::prefetch_line;
 use super::reservation::ReservedFrame;
 use super::shared_file::{Marker, SharedFile};
+use super::shared_table::SharedTable;
 use super::stamp::{UNLINKED, get_next_generation};
 use super::survivors::Survivors;
-use super::table::{BUCKETS_PER_FRAME, FrameId, FrameTable};
+use super::table::{BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameTable};
 use super::undo::MAX_UNDO_BYTES;
 use super::writer::FrameWriter;
 use crate::CacheConfig;
@@ -114,6 +115,16 @@ impl FramePool {
 
     pub(crate) fn table(&self) -> &Arc<FrameTable> {
         self.writer.table()
+    }
+
+    /// Returns shared memory for a table of each of `lengths`, or for none. Call it at most once.
+    pub(crate) fn map_tables(&self, lengths: &[usize]) -> Vec<SharedTable> {
+        let frame_bytes = self.table().page_size + size_of::<FrameHeader>();
+        let total_bytes = u64::from(self.frame_limit) * frame_bytes as u64;
+        self.file
+            .as_ref()
+            .and_then(|file| file.map_tables(lengths, total_bytes).ok())
+            .unwrap_or_default()
     }
 
     pub(crate) fn resident_count(&self) -> u64 {

@@ -13,6 +13,7 @@ use std::sync::{Arc, Weak};
 use bytemuck::Pod;
 
 use super::region::Region;
+use super::shared_table::SharedTable;
 
 /// Until this much is used there is no thread.
 const MIN_USED_BYTES: usize = 256 << 10;
@@ -87,6 +88,10 @@ impl SequentialPrefaulter {
 /// A zeroed array that takes no memory until it is used.
 pub struct PrefaultedArray<T> {
     region: Arc<Region>,
+    /// Set if `region` is in shared memory.
+    shared_table: Option<SharedTable>,
+    /// The length of the slice. Only an array in shared memory has further items.
+    usable_count: usize,
     prefaulter: SequentialPrefaulter,
     random_write_count: usize,
     item_type: PhantomData<T>,
@@ -98,15 +103,41 @@ impl<T: Pod> PrefaultedArray<T> {
         let length = item_count * size_of::<T>();
         Self {
             region: Arc::new(Region::reserve(length).expect("out of memory")),
+            shared_table: None,
+            usable_count: item_count,
             prefaulter: SequentialPrefaulter::new(length),
             random_write_count: 0,
             item_type: PhantomData,
         }
     }
 
-    /// Keeps memory committed ahead of the first `used_bytes`.
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.prefaulter.length
+    }
+
+    /// Moves an unused array to `table`, of [`Self::count_bytes`]. Its slice then has only the items
+    /// that [`Self::commit_ahead`] has covered, until [`Self::count_random_write`] is called.
+    pub(crate) fn move_to_table(&mut self, table: SharedTable) {
+        assert_eq!(table.region.as_raw_slice().len(), self.count_bytes());
+        (self.region, self.usable_count) = (table.region.clone(), 0);
+        self.shared_table = Some(table);
+    }
+
+    #[cold]
+    fn extend_slice(&mut self, prepare_bytes: impl FnOnce(&mut SharedTable) -> usize) {
+        if let Some(table) = &mut self.shared_table {
+            self.usable_count = prepare_bytes(table) / size_of::<T>();
+        }
+    }
+
+    /// Keeps memory committed ahead of the first `used_bytes`. Call it before they are written.
     #[inline]
     pub fn commit_ahead(&mut self, used_bytes: usize) {
+        if used_bytes.min(self.count_bytes()) > self.usable_count * size_of::<T>() {
+            self.extend_slice(|table| {
+                table.prepare_prefix(used_bytes.next_multiple_of(size_of::<T>()))
+            });
+        }
         self.prefaulter.advance(used_bytes, &self.region, |region| region);
     }
 
@@ -122,10 +153,13 @@ impl<T: Pod> PrefaultedArray<T> {
         self.commit_all();
     }
 
-    /// Notes a write at a random index. Once they have touched about an eighth of the array's pages,
-    /// the others are committed.
+    /// Precedes a write at a random index. Once they have touched about an eighth of the array's
+    /// pages, the others are committed.
     #[inline]
     pub fn count_random_write(&mut self) {
+        if self.random_write_count == 0 {
+            self.extend_slice(SharedTable::prepare_all);
+        }
         self.random_write_count += 1;
         if self.random_write_count == self.prefaulter.length / BYTES_PER_RANDOM_WRITE {
             self.commit_all();
@@ -138,16 +172,19 @@ impl<T: Pod> Deref for PrefaultedArray<T> {
 
     #[inline(always)]
     fn deref(&self) -> &[T] {
-        // SAFETY: writing needs `&mut self`. Committing memory does not change its contents.
-        bytemuck::cast_slice(unsafe { &*self.region.as_raw_slice() })
+        // SAFETY: the region is aligned and holds that many `Pod` items. Writing needs `&mut self`, and
+        // committing memory does not change its contents.
+        unsafe { std::slice::from_raw_parts(self.region.as_raw_slice().cast(), self.usable_count) }
     }
 }
 
 impl<T: Pod> DerefMut for PrefaultedArray<T> {
     #[inline(always)]
     fn deref_mut(&mut self) -> &mut [T] {
-        // SAFETY: every reference to the region borrows `self`, and the thread makes none.
-        bytemuck::cast_slice_mut(unsafe { &mut *self.region.as_raw_slice() })
+        // SAFETY: as above. Every reference to the region borrows `self`, and the thread makes none.
+        unsafe {
+            std::slice::from_raw_parts_mut(self.region.as_raw_slice().cast(), self.usable_count)
+        }
     }
 }
 

@@ -72,6 +72,11 @@ impl Region {
         let _ = self.map.advise(Advice::HugePage);
     }
 
+    /// Stops the kernel from moving each page to its active list, under one lock, when it is unmapped.
+    pub(super) fn disable_recency_tracking(&self) {
+        let _ = self.map.advise(Advice::Random);
+    }
+
     /// Commits the huge page that starts at `offset`, so that its first use does not fault. Failure
     /// only loses that gain. Unless `is_new`, it is not collapsed again, which interrupts every core.
     pub(super) fn populate(&self, offset: usize, is_new: bool) {
@@ -94,8 +99,31 @@ impl Region {
     /// Commits the part of `range` that is in the region. Failure only loses that gain.
     pub(super) fn populate_range(&self, range: Range<usize>) {
         if let Some(length) = range.end.min(self.length).checked_sub(range.start) {
-            _ = self.map.advise_range(Advice::PopulateWrite, self.start + range.start, length);
+            // A read fault on shared memory maps the neighboring pages too, and for writing.
+            let advice = if self.is_shared { Advice::PopulateRead } else { Advice::PopulateWrite };
+            _ = self.map.advise_range(advice, self.start + range.start, length);
         }
+    }
+
+    /// Replaces the bytes from `offset`, a multiple of the page size or the region's length, with
+    /// private zeros. Their memory is freed.
+    ///
+    /// # Safety
+    ///
+    /// No reference may overlap those bytes.
+    pub(super) unsafe fn make_suffix_private(&self, offset: usize) -> io::Result<()> {
+        let length = self.length - offset;
+        if length > 0 {
+            let address = self.get_pointer(offset, length).cast();
+            let protection = ProtFlags::READ | ProtFlags::WRITE;
+            let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+            // SAFETY: the range is part of the reservation, and the caller excludes references to it.
+            unsafe {
+                self.release(offset..self.length);
+                rustix::mm::mmap_anonymous(address, length, protection, flags)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the memory of the whole pages in `range` to the kernel.

@@ -5,6 +5,7 @@
 //! | 0 | `FileFormat` header, then a hash of the layout and the boot id |
 //! | 2 MiB | Two copies of the [`Marker`], each with a checksum |
 //! | 4 MiB | Frame headers, then images, each sized for the machine's memory and sparse |
+//! | After the images | [`SharedTable`]s, if the file system has room for them |
 //!
 //! Nothing is synced. Within one boot the file holds every store that the dead process made.
 
@@ -13,6 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::sync::Arc;
 
 use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
 use rustix::fs::{FallocateFlags, OFlags};
@@ -20,6 +22,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::pool::count_max_frames;
 use super::region::{HUGE_PAGE_BYTES, Region};
+use super::shared_table::SharedTable;
 use super::stamp::MAX_SAVED_GENERATION;
 use super::table::FrameHeader;
 use crate::sync::AtomicU64;
@@ -46,7 +49,7 @@ pub(super) struct Marker {
 
 /// An open file, locked for this process.
 pub(super) struct SharedFile {
-    file: File,
+    file: Arc<File>,
     /// A second, unmapped description of the file. A lock on `file` would last as long as its
     /// mappings, which the kernel may tear down after a killed process has been reaped.
     _lock: File,
@@ -55,6 +58,18 @@ pub(super) struct SharedFile {
     max_frame_count: usize,
     /// Seeds every checksum, so that data from another database, layout or boot fails it.
     pub(super) seed: u64,
+}
+
+/// Returns the space that `file` holds, and that its file system has left.
+fn count_available_bytes(file: &File) -> io::Result<u64> {
+    let space = rustix::fs::fstatvfs(file)?;
+    Ok(space.f_bavail * space.f_frsize + file.metadata()?.blocks() * 512)
+}
+
+/// Reserves space in the file system for `length` bytes of `file` from `offset`.
+pub(super) fn allocate_range(file: &File, offset: u64, length: usize) -> io::Result<()> {
+    let allocate = || rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length as u64);
+    Ok(rustix::io::retry_on_intr(allocate)?)
 }
 
 impl SharedFile {
@@ -80,8 +95,7 @@ impl SharedFile {
         }
         let lock = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
         lock.try_lock()?;
-        let space = rustix::fs::fstatvfs(&file)?;
-        if space.f_bavail * space.f_frsize + metadata.blocks() * 512 < capacity_bytes {
+        if count_available_bytes(&file)? < capacity_bytes {
             file.set_len(0)?;
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -93,21 +107,22 @@ impl SharedFile {
         let expected_header =
             [&FORMAT.encode_header(config.database)[..], &seed.to_le_bytes()].concat();
         let markers = Region::map_file(&file, MARKER_OFFSET, MARKER_BYTES)?;
-        let shared = Self { file, _lock: lock, markers, page_size, max_frame_count, seed };
-        let length = shared.get_images_offset() + (max_frame_count * page_size) as u64;
+        let shared =
+            Self { file: Arc::new(file), _lock: lock, markers, page_size, max_frame_count, seed };
+        let length = shared.get_images_end();
 
         let mut header = vec![0; expected_header.len()];
-        let is_intact = metadata.len() == length
+        let is_intact = metadata.len() >= length
             && shared.file.read_exact_at(&mut header, 0).is_ok()
             && header == expected_header
-            && shared.allocate(MARKER_OFFSET, MARKER_BYTES).is_ok();
+            && allocate_range(&shared.file, MARKER_OFFSET, MARKER_BYTES).is_ok();
         let marker = is_intact.then(|| shared.read_marker()).flatten();
         let marker = marker.filter(|marker| marker.generation <= MAX_SAVED_GENERATION);
         if marker.is_none() {
             shared.file.set_len(0)?;
             shared.file.set_len(length)?;
             shared.file.write_all_at(&expected_header, 0)?;
-            shared.allocate(MARKER_OFFSET, MARKER_BYTES)?;
+            allocate_range(&shared.file, MARKER_OFFSET, MARKER_BYTES)?;
         }
         Ok((shared, marker))
     }
@@ -115,6 +130,10 @@ impl SharedFile {
     fn get_images_offset(&self) -> u64 {
         let header_bytes = self.max_frame_count * size_of::<FrameHeader>();
         HEADERS_OFFSET + header_bytes.next_multiple_of(HUGE_PAGE_BYTES) as u64
+    }
+
+    fn get_images_end(&self) -> u64 {
+        self.get_images_offset() + (self.max_frame_count * self.page_size) as u64
     }
 
     /// Maps the frame headers and the images.
@@ -126,10 +145,25 @@ impl SharedFile {
         ))
     }
 
-    fn allocate(&self, offset: u64, length: usize) -> io::Result<()> {
-        let allocate =
-            || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length as u64);
-        Ok(rustix::io::retry_on_intr(allocate)?)
+    /// Maps a table for each of `lengths`. Call it at most once. It fails, and frees an earlier
+    /// process's tables, if they would leave the frames less than `frame_bytes`.
+    pub(super) fn map_tables(
+        &self,
+        lengths: &[usize],
+        frame_bytes: u64,
+    ) -> io::Result<Vec<SharedTable>> {
+        let mut end_offset = self.get_images_end();
+        if count_available_bytes(&self.file)? < frame_bytes + lengths.iter().sum::<usize>() as u64 {
+            self.file.set_len(end_offset)?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let map_table = |&length: &usize| {
+            let offset = end_offset.next_multiple_of(HUGE_PAGE_BYTES as u64);
+            end_offset = offset + length as u64;
+            SharedTable::map(self.file.clone(), offset, length)
+        };
+        let tables = lengths.iter().map(map_table).collect();
+        self.file.set_len(end_offset).and(tables)
     }
 
     /// Reserves space for `frames`, which is not empty. Touching a frame without it raises SIGBUS
@@ -140,7 +174,8 @@ impl SharedFile {
             (self.get_images_offset(), self.page_size),
         ];
         arrays.into_iter().try_for_each(|(offset, item_bytes)| {
-            self.allocate(
+            allocate_range(
+                &self.file,
                 offset + u64::from(frames.start) * item_bytes as u64,
                 frames.len() * item_bytes,
             )
@@ -218,6 +253,25 @@ mod tests {
             let marker = Marker { generation, frame_count: 1, position: LogPosition::default() };
             open_file().0.write_marker(Some(marker));
             assert_eq!(open_file().1.is_some(), is_kept);
+        }
+    }
+
+    #[test]
+    fn tables_keep_the_marker_and_yield_their_space_to_the_frames() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = porthold_core::DatabaseId(1);
+        let config = SharedMemoryConfig { path: directory.path().join("cache"), database };
+        let open_file = || SharedFile::open(&config, 8192, 256, 0).unwrap();
+        let marker = Marker { generation: 8, frame_count: 1, position: LogPosition::default() };
+        open_file().0.write_marker(Some(marker));
+        for (frame_bytes, expected_bytes) in [(0, 100), (u64::MAX / 2, 0)] {
+            let (file, marker) = open_file();
+            assert!(marker.is_some());
+            assert_eq!(file.map_tables(&[100], frame_bytes).is_ok(), expected_bytes > 0);
+            assert_eq!(
+                config.path.metadata().unwrap().len(),
+                file.get_images_end() + expected_bytes
+            );
         }
     }
 

@@ -22,7 +22,7 @@ use self::page_sets::PageSetList;
 use self::tail::{LogTail, TailEntry};
 use self::window::WindowIndex;
 use crate::LastWrittenKind;
-use crate::frames::prefetch_line;
+use crate::frames::{FramePool, prefetch_line};
 
 /// Bounds the tail entries that one lookup visits, however hot the page.
 const MAX_TAIL_STEPS: usize = 4096;
@@ -68,6 +68,17 @@ impl History {
         let (page_sets, discards) = create_page_sets_and_discards(memory_bytes);
         let (tail, start_lsn) = (LogTail::new(tail_bytes), Lsn(0));
         Self { tail, evicted_lsn: start_lsn, index, page_sets, discards, start_lsn, memory_bytes }
+    }
+
+    /// Moves the tail and the index of an unused history to the shared memory of `pool`, if it has any.
+    pub(crate) fn use_shared_memory(&mut self, pool: &FramePool) {
+        let LastWrittenIndex::Window(window) = &mut self.index else { return };
+        let (buffer, buckets) = (&mut self.tail.buffer, window.get_array());
+        let tables = pool.map_tables(&[buffer.count_bytes(), buckets.count_bytes()]);
+        if let Ok([buffer_table, bucket_table]) = <[_; 2]>::try_from(tables) {
+            buffer.move_to_table(buffer_table);
+            buckets.move_to_table(bucket_table);
+        }
     }
 
     /// Starts committing the table that every miss and every replayed change reads.

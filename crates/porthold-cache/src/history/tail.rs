@@ -45,7 +45,7 @@ pub(super) struct TailEntry<'a> {
 /// Entries occupy the positions `start_position..end_position`. An entry starts at its position
 /// modulo `ring_bytes`, and may run on into the slack after the ring instead of wrapping.
 pub(super) struct LogTail {
-    buffer: PrefaultedArray<u8>,
+    pub(super) buffer: PrefaultedArray<u8>,
     ring_bytes: u64,
     max_entry_bytes: usize,
     heads: PrefaultedArray<Head>,
@@ -109,6 +109,8 @@ impl LogTail {
             on_evict(oldest.page, oldest.lsn);
             self.start_position += (HEADER_BYTES + oldest.record.len()) as u64;
         }
+        self.buffer.commit_ahead(self.end_position as usize + entry_bytes);
+        self.heads.count_random_write();
         let bucket = hash_to_index(entry.page, self.heads.len());
         let head = &mut self.heads[bucket];
         let kept_bits = if head.position < self.start_position { 0 } else { head.filter };
@@ -124,8 +126,6 @@ impl LogTail {
         output[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
         output[HEADER_BYTES..].copy_from_slice(entry.record);
         self.end_position += entry_bytes as u64;
-        self.buffer.commit_ahead(self.end_position as usize);
-        self.heads.count_random_write();
     }
 
     /// Returns the entries that share a bucket with `page`, newest first. It includes other pages,

@@ -213,6 +213,10 @@ impl WindowIndex {
         Self { buckets, bucket_bits, floor: Lsn(0), newest_lsn: Lsn(0) }
     }
 
+    pub(crate) fn get_array(&mut self) -> &mut PrefaultedArray<impl Pod + use<>> {
+        &mut self.buckets
+    }
+
     /// Commits as much memory as the log tail, which is twice as large, has used. So all of it is
     /// committed before the first record leaves the tail.
     pub(crate) fn commit_ahead(&mut self, tail_bytes: usize) {
@@ -239,8 +243,8 @@ impl WindowIndex {
         changes.clone().for_each(|(page, _)| self.prefetch_bucket(page));
         for (page, lsn) in changes {
             let (index, tag) = self.locate_page(page);
-            self.buckets[index].insert(tag, lsn.0, floor.0);
             self.buckets.count_random_write();
+            self.buckets[index].insert(tag, lsn.0, floor.0);
             self.newest_lsn = self.newest_lsn.max(lsn);
         }
     }
