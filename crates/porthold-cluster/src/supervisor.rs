@@ -154,12 +154,8 @@ impl Supervisor {
         match operation {
             Operation::List | Operation::Exit => {}
             Operation::Create => self.start_nodes(nodes, true, false)?,
-            Operation::Start { is_cold } | Operation::Restart { is_cold } => {
-                if matches!(operation, Operation::Restart { .. }) {
-                    self.stop_nodes(nodes, Signal::KILL);
-                }
-                self.start_nodes(nodes, false, is_cold)?;
-            }
+            Operation::Start { is_cold } => self.start_nodes(nodes, false, is_cold)?,
+            Operation::Restart { is_cold } => self.restart_nodes(nodes, is_cold)?,
             Operation::Kill => self.stop_nodes(nodes, Signal::KILL),
             Operation::Pause => {
                 self.signal_nodes(nodes, Signal::STOP);
@@ -234,6 +230,20 @@ impl Supervisor {
                 .describe("run", &self.executable)?;
             tracing::info!(node = node.name, pid = child.id(), "started");
             self.children.insert(node.name.clone(), child);
+        }
+        Ok(())
+    }
+
+    /// Kills all of `nodes` at once, and starts each as soon as its own process has exited.
+    fn restart_nodes(&mut self, nodes: &[NodeConfig], is_cold: bool) -> Result<()> {
+        self.signal_nodes(nodes, Signal::KILL);
+        let (mut exiting, deadline) = (nodes.to_vec(), Instant::now() + SIGNAL_TIMEOUT);
+        while !exiting.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(CHILD_POLL_INTERVAL);
+            self.reap_children();
+            let has_exited = |node: &mut NodeConfig| !self.children.contains_key(&node.name);
+            let exited = Vec::from_iter(exiting.extract_if(.., has_exited));
+            self.start_nodes(&exited, false, is_cold)?;
         }
         Ok(())
     }
