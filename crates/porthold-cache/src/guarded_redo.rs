@@ -23,6 +23,11 @@ impl Redo for GuardedRedo {
         self.0.is_bytewise()
     }
 
+    fn overwrites_range(&self, record: &[u8], range: Range<usize>) -> bool {
+        let result = catch_unwind(AssertUnwindSafe(|| self.0.overwrites_range(record, range)));
+        result.map_err(describe_panic).unwrap_or_default()
+    }
+
     fn predict_range(&self, record: &[u8]) -> Range<usize> {
         let prediction = catch_unwind(AssertUnwindSafe(|| self.0.predict_range(record)));
         prediction.map_err(describe_panic).unwrap_or_default()

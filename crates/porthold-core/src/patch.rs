@@ -167,6 +167,14 @@ impl Redo for PatchRedo {
         true
     }
 
+    fn overwrites_range(&self, record: &[u8], range: Range<usize>) -> bool {
+        let covers_range = |(offset, run): (usize, &[u8])| {
+            offset <= range.start && range.end <= offset + run.len()
+        };
+        PatchView::parse(record)
+            .is_ok_and(|patch| patch.is_zeroing() || patch.runs().any(covers_range))
+    }
+
     fn predict_range(&self, record: &[u8]) -> Range<usize> {
         let first_run = record.get(1..).and_then(|mut runs| split_run(&mut runs));
         first_run.map_or(0..0, |(offset, run)| offset..offset + run.len())

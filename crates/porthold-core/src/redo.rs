@@ -19,6 +19,12 @@ pub trait Redo: Send + Sync + 'static {
         false
     }
 
+    /// Returns whether `record` sets every byte of `range`, whatever the page held. If the redo
+    /// [is bytewise](Self::is_bytewise), a commit then reads recently written bytes with no fetch.
+    fn overwrites_range(&self, _record: &[u8], _range: Range<usize>) -> bool {
+        false
+    }
+
     /// Returns a range of the page that `record` probably changes, which replay then prefetches
     /// into the processor's cache. A wrong answer costs only time.
     fn predict_range(&self, _record: &[u8]) -> Range<usize> {

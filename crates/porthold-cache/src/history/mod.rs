@@ -215,6 +215,13 @@ impl History {
         (bound.min(lsn), records)
     }
 
+    /// Returns the last record of `page` at exactly `lsn`, if the tail has it.
+    pub(crate) fn find_record(&self, page: PageId, lsn: Lsn) -> Option<&[u8]> {
+        let entries = (lsn > self.evicted_lsn).then(|| self.tail.walk_bucket(page))?;
+        let mut entries = entries.take(MAX_TAIL_STEPS).take_while(|entry| entry.lsn >= lsn);
+        Some(entries.find(|entry| (entry.page, entry.lsn) == (page, lsn))?.record)
+    }
+
     /// Returns every replayed change to `page` above `after_lsn`, or `None` if that cannot be proved.
     pub(crate) fn list_records_after(
         &self,

@@ -11,13 +11,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use porthold_core::{
     Error, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord, PageRequest,
-    Priority, Result,
+    Priority, Redo, Result,
 };
 use tokio::time::Instant;
 
 use super::roll_forward::roll_forward;
 use crate::cache::{Shared, State};
 use crate::eviction::Placement;
+use crate::history::History;
 use crate::metrics::Counter;
 use crate::source::ImageRequest;
 use crate::{CacheServices, ReadOptions, ReadSource};
@@ -150,8 +151,33 @@ impl Load {
         if is_fragment {
             shared.metrics.add(Counter::FragmentLoads, 1);
             self.plan.range = range;
+            self.skip_overwritten_base(&state.history, &**redo);
         }
         is_fragment
+    }
+
+    /// Completes a fragment that one of the tail's records overwrites: any base gives the same result.
+    fn skip_overwritten_base(&mut self, history: &History, redo: &dyn Redo) {
+        let LoadPlan { page, required_lsn, ref range, .. } = self.plan;
+        let overwrites_fragment = |record: &[u8]| redo.overwrites_range(record, range.clone());
+        let is_first_needed = |it: &PageRecord| {
+            it.lsn > required_lsn && it.record.as_deref().is_some_and(overwrites_fragment)
+        };
+        if let Some(index) = self.tail_records.iter().rposition(is_first_needed) {
+            self.tail_records.drain(..index);
+        } else if let Some(record) = history.find_record(page, required_lsn)
+            && overwrites_fragment(record)
+        {
+            // The plan left it out because the page service has applied it.
+            let record = Some(Bytes::copy_from_slice(record));
+            self.tail_records.insert(0, PageRecord { lsn: required_lsn, record });
+            self.plan.required_lsn = Lsn(required_lsn.0 - 1);
+        } else {
+            return;
+        }
+        let (through_lsn, bytes) = (self.plan.required_lsn, vec![0; range.len()].into());
+        let base = PageImage { page, page_lsn: Lsn(0), through_lsn, bytes };
+        (self.base, self.base_counter) = (Part::Ready(base), Counter::TailLoads);
     }
 
     /// Returns how a load that has sent nothing proceeds if nothing fails.

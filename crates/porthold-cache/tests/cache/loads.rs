@@ -474,3 +474,43 @@ async fn panic_in_a_future_of_the_service_fails_only_its_read() {
     assert!(matches!(read_bytes(fixture, [4], 0, Priority::Demand).await, Err(Error::Invalid(_))));
     assert_eq!(read_bytes(fixture, [8], 0, Priority::Demand).await, Ok(vec![8]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn fragment_is_fetched_only_if_no_record_in_the_tail_overwrites_it() {
+    for is_lagging in [false, true] {
+        let (fixture, service) = &create_fixture(true);
+        let before_lsn = fixture.cache.visible_lsn();
+        if is_lagging {
+            fixture.pages.set_applied_limit(before_lsn);
+        }
+        let [first_lsn, _, last_lsn] =
+            [(1, &[50, 51][..]), (2, &[60]), (9, &[1])].map(|(offset, bytes)| {
+                fixture.log.commit_writes(&[0, 1, 2, 3, 4].map(|page| (page, offset, bytes)))
+            });
+        fixture.replay();
+        let cases = [
+            // Of the records that the page service has applied, only the last is considered.
+            (last_lsn, 1, [50, 60], !is_lagging),
+            (last_lsn, 0, [1, 50], true),
+            (last_lsn, 2, [60, 0], true),
+            (before_lsn, 1, [103, 0], true),
+            (first_lsn, 1, [50, 51], false),
+        ];
+        for (page, (lsn, offset, expected, is_fetched)) in (0..).map(PageId).zip(cases) {
+            let options = ReadOptions { priority: Priority::Commit, ..create_options() };
+            let (snapshot, mut bytes) = (fixture.cache.snapshot_at(lsn).unwrap(), [0; 2]);
+            let (page_lsn, ()) =
+                futures::join!(snapshot.read(page, offset, &mut bytes, options), async {
+                    let fetches = std::mem::take(&mut *service.started.lock());
+                    assert_eq!(fetches.len(), usize::from(is_fetched), "page={page}");
+                    fetches
+                        .iter()
+                        .for_each(|fetch| fetch.deliver_result(Ok(service.compute_reply(fetch))));
+                });
+            assert_eq!(
+                (page_lsn, bytes),
+                (Ok(fixture.pages.compute_image(page, lsn).page_lsn), expected)
+            );
+        }
+    }
+}

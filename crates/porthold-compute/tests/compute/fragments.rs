@@ -48,6 +48,8 @@ async fn fragment_takes_the_changes_of_the_log_the_tail_and_the_commits_during_i
     primary.run_commit("discard", &[create_discard(0, 2), write(101, b"!")]).await.unwrap();
     primary.run_commit("after", &[check(b"\0!\0")]).await.unwrap();
     let metrics = ["cache_fragment_loads_total", "cache_log_loads_total", "cache_resident_pages"];
-    assert_eq!(metrics.map(|name| primary.get_metric(name)), [3, 3, 0]);
+    assert_eq!(metrics.map(|name| primary.get_metric(name)), [3, 2, 0]);
+    // The last fragment needs only the tail's record, which zeroes the page.
+    assert_eq!(primary.get_metric("cache_tail_loads_total"), 1);
     assert_eq!(primary.read_number(Position::At(lsn), 1).await, Ok((0, lsn)));
 }
