@@ -5,19 +5,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use async_stream::try_stream;
 use bytes::{Bytes, BytesMut};
-use futures::stream::{self, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use porthold_core::{
     Error, LogBatch, LogPosition, Lsn, MAX_RECORD_BYTES, Result, count_skipped_lsns,
 };
 use porthold_protocol::relay::RelayMessage;
 use porthold_routing::{Progress, ProgressStream, Round};
-use tokio::time::{Instant, Interval};
+use tokio::time::Instant;
 
 use crate::Link;
 use crate::link::{create_pacer, describe_unexpected};
 use crate::shared::{Parent, Shared};
-use crate::status::{Answer, MAX_ROUND_COUNT};
+use crate::status::MAX_ROUND_COUNT;
 
 /// The limit for the log to name a new epoch, which includes an election.
 const LINEAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,120 +35,107 @@ pub(crate) async fn open_relay(
         return Err(describe_unexpected("a path"));
     };
     let parent = Arc::new(Parent { index, ..Parent::default() });
-    let reader = RelayReader {
-        shared,
-        link,
-        parent: parent.clone(),
-        pacer: create_pacer(),
-        rounds: VecDeque::new(),
-        start_lsn,
-        position: start_lsn,
-        chunks: BytesMut::new(),
-    };
-    reader.record_path(path)?;
-    let stream = stream::unfold(Box::new(reader), |mut reader| async move {
-        let progress = reader.read_progress().await;
-        if let Err(Error::Corrupt(_)) = progress {
-            reader.shared.counters.rejected_messages.fetch_add(1, Ordering::Relaxed);
-        }
-        Some((progress, reader))
+    record_path(&shared, &parent, path)?;
+    let chunks = read_chunks(shared.clone(), parent.clone(), link);
+    let stream = join_chunks(shared.clone(), chunks, start_lsn).inspect_err(move |error| {
+        let is_rejected = matches!(error, Error::Corrupt(_));
+        shared.counters.rejected_messages.fetch_add(is_rejected.into(), Ordering::Relaxed);
     });
     Ok((parent, stream.boxed()))
 }
 
-struct RelayReader {
-    shared: Arc<Shared>,
-    link: Link,
-    parent: Arc<Parent>,
-    pacer: Interval,
-    /// Each unanswered status request and its send time, oldest first.
-    rounds: VecDeque<(Round<(), Answer>, Instant)>,
-    /// The end of the last whole batch.
-    start_lsn: Lsn,
-    /// What has arrived since, which ends at `position`.
-    chunks: BytesMut,
-    position: Lsn,
+/// Fails on a cycle, which computes can form if their cluster files differ in order. If they closed
+/// it at the same time, only the first by name leaves, or all would retry in step.
+fn record_path(shared: &Shared, parent: &Parent, path: Vec<String>) -> Result<()> {
+    let old_path = std::mem::replace(&mut *parent.path.lock(), path.clone());
+    let first_in_cycle = path.iter().skip_while(|name| **name != shared.tree.name).min();
+    if first_in_cycle.is_some_and(|first| *first == shared.tree.name || old_path.is_empty()) {
+        return Err(Error::Unavailable(format!("the relays {path:?} form a cycle")));
+    } else if path != old_path {
+        shared.path_changed.notify_waiters();
+    }
+    Ok(())
 }
 
-impl RelayReader {
-    /// Fails on a cycle, which computes can form if their cluster files differ in order.
-    /// If they closed it at the same time, only the first by name leaves, or all would retry in step.
-    fn record_path(&self, path: Vec<String>) -> Result<()> {
-        let old_path = std::mem::replace(&mut *self.parent.path.lock(), path.clone());
-        let name = &self.shared.tree.name;
-        let first_in_cycle = path.iter().skip_while(|other| *other != name).min();
-        if first_in_cycle.is_some_and(|first| first == name || old_path.is_empty()) {
-            return Err(Error::Unavailable(format!("the relays {path:?} form a cycle")));
-        } else if path != old_path {
-            self.shared.path_changed.notify_waiters();
-        }
-        Ok(())
-    }
-
-    /// Reads one chunk. If that ends a batch, checks its continuity, its checksums and its history.
-    async fn read_progress(&mut self) -> Result<Progress<LogBatch>> {
-        let (end, mut bytes) = self.read_chunk(self.chunks.is_empty()).await?;
-        if self.position < end.lsn || !self.chunks.is_empty() {
-            self.chunks.extend_from_slice(&bytes);
-            if self.position < end.lsn {
-                return Ok((self.position, None));
-            }
-            bytes = std::mem::take(&mut self.chunks).freeze();
-        }
-        let batch = LogBatch { start_lsn: std::mem::replace(&mut self.start_lsn, end.lsn), bytes };
-        if batch.end_lsn() != end.lsn {
-            let (actual, expected) = (batch.end_lsn(), end.lsn);
-            return Err(Error::Corrupt(format!("relayed batch ends at {actual}, not {expected}")));
-        }
-        batch.records().try_for_each(|record| record.map(drop))?;
-        self.shared.verify_position(end, Instant::now() + LINEAGE_TIMEOUT).await?;
-        Ok((end.lsn, Some(batch)))
-    }
-
-    /// Answers the oldest request. `None` means that the parent could not reach the log.
-    fn finish_round(&mut self, answer: Option<Answer>) -> Result<()> {
-        let (round, sent_at) =
-            self.rounds.pop_front().ok_or_else(|| describe_unexpected("no status"))?;
-        let (index, now) = (self.parent.index, Instant::now());
-        self.shared.status_endpoints.lock().record_latency(index, now - sent_at, now);
-        if let Some(answer) = answer {
-            round.send_reply(answer);
-        }
-        Ok(())
-    }
-
-    /// Returns the next part of a batch, and exchanges status messages meanwhile.
-    async fn read_chunk(&mut self, is_first: bool) -> Result<(LogPosition, Bytes)> {
-        let (start_lsn, end, chunk) = loop {
+/// Streams the fields of each [`RelayMessage::Records`], and exchanges the other messages meanwhile.
+fn read_chunks(
+    shared: Arc<Shared>,
+    parent: Arc<Parent>,
+    mut link: Link,
+) -> impl Stream<Item = Result<(Lsn, LogPosition, Bytes)>> {
+    // Each unanswered status request and its send time, oldest first.
+    let (mut rounds, mut pacer) = (VecDeque::<(Round<_, _>, Instant)>::new(), create_pacer());
+    try_stream! {
+        loop {
             let wait_for_round = async {
-                self.parent.statuses.wait_for_caller().await;
-                self.pacer.tick().await;
-                self.parent.statuses.take_round()
+                parent.statuses.wait_for_caller().await;
+                pacer.tick().await;
+                parent.statuses.take_round()
             };
-            tokio::select! {
+            let message = tokio::select! {
                 biased;
-                Some(round) = wait_for_round, if self.rounds.len() < MAX_ROUND_COUNT => {
-                    self.rounds.push_back((round, Instant::now()));
-                    self.link.send_message(&RelayMessage::StatusRequest).await?;
+                Some(round) = wait_for_round, if rounds.len() < MAX_ROUND_COUNT => {
+                    rounds.push_back((round, Instant::now()));
+                    None
                 }
-                message = self.link.read_message() => match message? {
-                    RelayMessage::Records { start_lsn, end, chunk } => break (start_lsn, end, chunk),
-                    RelayMessage::Status(answer) => self.finish_round(answer)?,
-                    RelayMessage::Path(path) => self.record_path(path)?,
-                    _ => return Err(describe_unexpected("records, a status or a path")),
-                },
+                message = link.read_message() => Some(message),
+            };
+            match message.transpose()? {
+                None => link.send_message(&RelayMessage::StatusRequest).await?,
+                Some(RelayMessage::Records { start_lsn, end, chunk }) => {
+                    yield (start_lsn, end, chunk);
+                }
+                Some(RelayMessage::Status(answer)) if !rounds.is_empty() => {
+                    let (round, sent_at) = rounds.pop_front().expect("it is not empty");
+                    let (latency, now) = (sent_at.elapsed(), Instant::now());
+                    shared.status_endpoints.lock().record_latency(parent.index, latency, now);
+                    if let Some(answer) = answer {
+                        round.send_reply(answer);
+                    }
+                }
+                Some(RelayMessage::Path(path)) => record_path(&shared, &parent, path)?,
+                Some(_) => Err(describe_unexpected("records, a requested status or a path"))?,
             }
-        };
-        let gap_length = if is_first { count_skipped_lsns(&chunk) } else { 0 };
-        let remaining_bytes = end.lsn.0.saturating_sub(start_lsn.0).saturating_sub(gap_length);
-        if start_lsn != self.position || remaining_bytes > 2 * MAX_RECORD_BYTES as u64 {
-            return Err(Error::Corrupt(format!(
-                "relayed records cover ({start_lsn}, {}], expected a batch from {}",
-                end.lsn, self.position
-            )));
         }
-        self.position.0 += gap_length + chunk.len() as u64;
-        self.shared.counters.received_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
-        Ok((end, chunk))
+    }
+}
+
+/// Joins the `chunks` after `position` into batches, and checks their continuity, checksums and history.
+fn join_chunks(
+    shared: Arc<Shared>,
+    chunks: impl Stream<Item = Result<(Lsn, LogPosition, Bytes)>>,
+    mut position: Lsn,
+) -> impl Stream<Item = Result<Progress<LogBatch>>> {
+    // The end of the last whole batch, and what has arrived since.
+    let (mut batch_lsn, mut partial) = (position, BytesMut::new());
+    try_stream! {
+        for await chunk in chunks {
+            let (start_lsn, end @ LogPosition { lsn, .. }, mut bytes) = chunk?;
+            let gap_length = if partial.is_empty() { count_skipped_lsns(&bytes) } else { 0 };
+            let remaining_bytes = lsn.0.saturating_sub(start_lsn.0).saturating_sub(gap_length);
+            if start_lsn != position || remaining_bytes > 2 * MAX_RECORD_BYTES as u64 {
+                Err(Error::Corrupt(format!(
+                    "relayed records cover ({start_lsn}, {lsn}], expected a batch from {position}"
+                )))?;
+            }
+            position.0 += gap_length + bytes.len() as u64;
+            shared.counters.received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            if position < lsn || !partial.is_empty() {
+                partial.extend_from_slice(&bytes);
+                if position < lsn {
+                    yield (position, None);
+                    continue;
+                }
+                bytes = std::mem::take(&mut partial).freeze();
+            }
+            let batch = LogBatch { start_lsn: std::mem::replace(&mut batch_lsn, lsn), bytes };
+            let end_lsn = batch.end_lsn();
+            if end_lsn != lsn {
+                Err(Error::Corrupt(format!("relayed batch ends at {end_lsn}, not {lsn}")))?;
+            }
+            batch.records().try_for_each(|record| record.map(drop))?;
+            shared.verify_position(end, Instant::now() + LINEAGE_TIMEOUT).await?;
+            yield (lsn, Some(batch));
+        }
     }
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::stream::{self, BoxStream};
+use async_stream::try_stream;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use porthold_core::{Error, LogBatch, Lsn, Result, compute_checksum};
 use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
@@ -36,11 +37,26 @@ pub(crate) fn subscribe(
         EndpointSet::new(names, compute_checksum(shared.tree.name.as_bytes()).into());
     (0..endpoints.get_count()).for_each(|index| endpoints.set_preference(index, index as u32));
     let sources = Upstream { shared: shared.clone(), group_index: AtomicUsize::new(0) };
-    let batches = follow_sources(sources, Failover::new(endpoints, 1), start_lsn).boxed();
-    stream::try_unfold(Box::new(Feed { shared, batches }), |mut feed| async move {
-        Ok(Some((feed.read_batch().await?, feed)))
+    let mut batches = follow_sources(sources, Failover::new(endpoints, 1), start_lsn).boxed();
+    Box::pin(try_stream! {
+        loop {
+            let batch = tokio::select! {
+                biased;
+                error = shared.divergence.wait_for_error() => Err(error.clone()),
+                Some(batch) = batches.next() => batch,
+            };
+            let (position, LogBatch { start_lsn, bytes }) = shared.divergence.check_result(batch)?;
+            let offset = position.0.checked_sub(start_lsn.0).expect("a source has no gaps");
+            let batch = LogBatch { start_lsn: position, bytes: bytes.slice(offset as usize..) };
+            shared.known_lsn.fetch_max(batch.end_lsn().0, Ordering::SeqCst);
+            if shared.is_relay.load(Ordering::Relaxed) {
+                shared.buffer.append_batch(batch.clone());
+            } else {
+                shared.buffer.reset(Some(batch.end_lsn()));
+            }
+            yield batch;
+        }
     })
-    .boxed()
 }
 
 struct Upstream {
@@ -70,14 +86,10 @@ impl Sources for Upstream {
             let batches = self.shared.log.subscribe(position);
             return Ok((None, batches.map_ok(|batch| (batch.end_lsn(), Some(batch))).boxed()));
         }
-        match open_relay(self.shared.clone(), index, position).await {
-            Ok((parent, stream)) => Ok((Some(parent), stream)),
-            // A relay's error says nothing about the log.
-            Err(error) => {
-                tracing::debug!(%error, "cannot subscribe on a relay");
-                Err(Error::Unavailable(error.to_string()))
-            }
-        }
+        // A relay's error says nothing about the log.
+        let relay = open_relay(self.shared.clone(), index, position).await;
+        let (parent, stream) = relay.map_err(|error| Error::Unavailable(error.to_string()))?;
+        Ok((Some(parent), stream))
     }
 
     async fn wait_for_due_lsn(&self) -> Lsn {
@@ -114,13 +126,6 @@ impl Sources for Upstream {
         indexes
     }
 
-    fn is_final(&self, index: usize, error: &Error) -> bool {
-        let relay = self.shared.tree.parents.get(index);
-        relay
-            .inspect(|relay| tracing::info!(%error, relay, "lost the subscription on a relay"))
-            .is_none()
-    }
-
     fn select_source(&self, source: Option<&Option<Arc<Parent>>>) {
         let parents = &self.shared.tree.parents;
         if let Some(parent) = source.filter(|_| !parents.is_empty()) {
@@ -135,33 +140,7 @@ impl Sources for Upstream {
     }
 }
 
-/// Passes what the subscription returns to the compute and to its children.
-struct Feed {
-    shared: Arc<Shared>,
-    batches: BoxStream<'static, Result<(Lsn, LogBatch)>>,
-}
-
-impl Feed {
-    async fn read_batch(&mut self) -> Result<LogBatch> {
-        let shared = &self.shared;
-        let (position, LogBatch { start_lsn, bytes }) = tokio::select! {
-            biased;
-            error = shared.divergence.wait_for_error() => return Err(error.clone()),
-            Some(batch) = self.batches.next() => shared.divergence.check_result(batch)?,
-        };
-        let repeated_bytes = position.0.checked_sub(start_lsn.0).expect("a source has no gaps");
-        let batch = LogBatch { start_lsn: position, bytes: bytes.slice(repeated_bytes as usize..) };
-        shared.known_lsn.fetch_max(batch.end_lsn().0, Ordering::SeqCst);
-        if shared.is_relay.load(Ordering::Relaxed) {
-            shared.buffer.append_batch(batch.clone());
-        } else {
-            shared.buffer.reset(Some(batch.end_lsn()));
-        }
-        Ok(batch)
-    }
-}
-
-impl Drop for Feed {
+impl Drop for Upstream {
     fn drop(&mut self) {
         self.shared.buffer.reset(None);
         *self.shared.parent.lock() = None;

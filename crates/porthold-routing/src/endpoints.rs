@@ -245,12 +245,6 @@ impl EndpointSet {
         self.endpoints[index].attempt_count
     }
 
-    /// Returns whether endpoint `index` has sent bytes since it last failed or was silent.
-    #[inline]
-    pub fn is_live(&self, index: usize) -> bool {
-        self.endpoints[index].is_live
-    }
-
     /// Returns the moving average of the latency of endpoint `index`, if it has a recent sample.
     pub fn get_latency(&self, index: usize, now: Instant) -> Option<Duration> {
         self.endpoints[index].get_latency_seconds(now).map(Duration::from_secs_f64)

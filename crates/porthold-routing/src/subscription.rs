@@ -54,9 +54,6 @@ pub trait Sources: Send + Sync + 'static {
     /// overdue for `lag`. With no source, `lag` is [`Duration::MAX`], and there must be one.
     fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize>;
 
-    /// Returns whether `error`, from the stream of endpoint `index`, ends the subscription.
-    fn is_final(&self, index: usize, error: &Error) -> bool;
-
     /// Reports each change of the source.
     fn select_source(&self, _source: Option<&Self::Handle>) {}
 }
@@ -114,7 +111,7 @@ struct Subscription<S: Sources> {
 /// It advances only while it is polled.
 ///
 /// An item is the end of the previous batch, and a batch that continues it: skip what that has
-/// below the LSN. An error is one of [`Failover::race_plan`], or one that [`Sources::is_final`] accepts.
+/// below the LSN. An error is one of [`Failover::race_plan`], or a source's that is not retryable.
 pub fn follow_sources<S: Sources>(
     sources: S,
     failover: Failover,
@@ -180,7 +177,7 @@ impl<S: Sources> Subscription<S> {
                         return Ok((std::mem::replace(&mut self.position, lsn), batch));
                     }
                 }
-                Err(error) if self.sources.is_final(index, &error) => return Err(error),
+                Err(error) if !ErrorClass::from(&error).is_retryable() => return Err(error),
                 Err(error) => self.close_source(index, &error),
             }
         }
@@ -221,6 +218,7 @@ impl<S: Sources> Subscription<S> {
         drop(endpoints);
         self.alternative.take_if(|source| source.index == index);
         if self.current.as_ref().is_some_and(|source| source.index == index) {
+            tracing::info!(%error, index, "lost the source of a subscription");
             self.set_source(None);
         }
     }

@@ -57,7 +57,10 @@ pub(super) fn create_request(
 
 /// Makes the error of an established stream transient. A node judges a client when a call starts.
 pub(super) fn describe_lost_stream(error: Error) -> Error {
-    Error::Unavailable(format!("the stream ended: {error}"))
+    match error {
+        Error::Invalid(_) => error,
+        _ => Error::Unavailable(format!("the stream ended: {error}")),
+    }
 }
 
 impl<Reply> Call<Reply> {

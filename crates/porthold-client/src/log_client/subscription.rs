@@ -4,16 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use async_stream::try_stream;
+use futures::stream::{Stream, StreamExt, TryStreamExt};
 use porthold_config::Role;
 use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipped_lsns};
 use porthold_protocol::log_codec::Packet;
-use porthold_protocol::wire::{LogInterval, LogLineage, LogMethod};
-use porthold_routing::{
-    EndpointSet, ErrorClass, Failover, Progress, ProgressStream, Sources, follow_sources,
-};
+use porthold_protocol::wire::{LogInterval, LogMethod};
+use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
 
-use super::call::{Call, create_request, describe_lost_stream};
+use super::call::{create_request, describe_lost_stream};
 use super::nodes::{Nodes, count_bytes};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
@@ -63,7 +62,6 @@ fn stream_intervals(
         .map_err(move |error| nodes.interpret_error(error))
 }
 
-#[derive(Clone)]
 struct LogNodes {
     nodes: Arc<Nodes>,
     shard: Option<Shard>,
@@ -80,19 +78,44 @@ impl Sources for LogNodes {
     async fn open_source(
         &self,
         index: usize,
-        position: Lsn,
+        mut position: Lsn,
     ) -> Result<((), ProgressStream<Self::Batch>)> {
         let mut request = create_request(LogMethod::Subscribe, position, position);
         (request.0.shard, request.0.shard_count) =
             self.shard.map(|it| (it.index, it.count)).unzip();
-        let (call, (heartbeat, _)) = self.nodes.send_request(index, None, request).await?;
-        let LogInterval { leader_id, lineage, .. } = heartbeat;
-        self.nodes.observe_leader(leader_id);
-        self.nodes.counters.subscription_connects.fetch_add(1, Ordering::Relaxed);
-        let reader = NodeReader { sources: self.clone(), call, lineage, position };
-        let stream = stream::try_unfold(Box::new(reader), |mut reader| async move {
-            Ok(Some((reader.read_progress().await?, reader)))
-        });
+        let (nodes, busy_lsn) = (self.nodes.clone(), self.busy_lsn.clone());
+        let (mut call, (first, _)) =
+            nodes.send_request::<LogInterval>(index, None, request).await?;
+        nodes.observe_leader(first.leader_id);
+        nodes.counters.subscription_connects.fetch_add(1, Ordering::Relaxed);
+        let stream = try_stream! {
+            nodes.observe_lineage(first.lineage).await?;
+            loop {
+                let fragment = call.replies.read_fragment().await.map_err(describe_lost_stream)?;
+                let Some((mut interval, bytes)) = fragment else {
+                    yield (Lsn(position.0 + call.replies.count_partial_bytes() as u64), None);
+                    continue;
+                };
+                let LogInterval { after_lsn, through_lsn, leader_id, .. } = interval;
+                if after_lsn > position.0 {
+                    Err(Error::Corrupt(format!("after_lsn={after_lsn} is above lsn={position}")))?;
+                }
+                count_bytes(&nodes.counters.subscription_bytes, &bytes);
+                nodes.observe_leader(leader_id);
+                // A heartbeat does not show that its position is committed.
+                let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
+                busy_lsn.store(end_lsn.0, Ordering::Relaxed);
+                nodes.observe_lineage(interval.lineage.take()).await?;
+                nodes.observation.observe_lsn(end_lsn);
+                let is_new = end_lsn > position;
+                if is_new {
+                    // The lineage must describe these records and the position that they continue.
+                    nodes.fetch_epoch_id(position.max(Lsn(1))).await?;
+                    position = end_lsn;
+                }
+                yield (position, is_new.then_some((interval, bytes)));
+            }
+        };
         Ok(((), stream.boxed()))
     }
 
@@ -101,11 +124,9 @@ impl Sources for LogNodes {
         let (seen_lsn, busy_lsn) =
             (self.nodes.observation.get_seen_lsn(), self.busy_lsn.load(Ordering::Relaxed));
         tokio::time::sleep(CHECK_INTERVAL).await;
+        let is_silent = busy_lsn > 0 && busy_lsn == self.busy_lsn.load(Ordering::Relaxed);
         // The stream of a shard has no early heartbeat.
-        let is_silent = self.shard.is_none()
-            && busy_lsn > 0
-            && busy_lsn == self.busy_lsn.load(Ordering::Relaxed);
-        if is_silent { seen_lsn.max(Lsn(busy_lsn + 1)) } else { seen_lsn }
+        if is_silent && self.shard.is_none() { seen_lsn.max(Lsn(busy_lsn + 1)) } else { seen_lsn }
     }
 
     fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize> {
@@ -114,53 +135,5 @@ impl Sources for LogNodes {
             !self.nodes.is_leader(*index) || lag >= endpoints.get_silence_timeout(*index)
         };
         (0..self.nodes.get_count()).filter(is_candidate).collect()
-    }
-
-    fn is_final(&self, _index: usize, error: &Error) -> bool {
-        ErrorClass::from(error) != ErrorClass::Transient
-    }
-}
-
-struct NodeReader {
-    sources: LogNodes,
-    call: Call<LogInterval>,
-    /// The lineage in the first packet, until it is recorded.
-    lineage: Option<LogLineage>,
-    position: Lsn,
-}
-
-impl NodeReader {
-    async fn read_progress(&mut self) -> Result<Progress<Packet<LogInterval>>> {
-        let (nodes, position) = (&self.sources.nodes, self.position);
-        nodes.observe_lineage(self.lineage.take()).await?;
-        let (mut interval, bytes) = match self.call.replies.read_fragment().await {
-            Ok(Some(packet)) => packet,
-            Ok(None) => {
-                let partial_bytes = self.call.replies.count_partial_bytes() as u64;
-                return Ok((Lsn(position.0 + partial_bytes), None));
-            }
-            Err(error @ Error::Invalid(_)) => return Err(error),
-            Err(error) => return Err(describe_lost_stream(error)),
-        };
-        let LogInterval { after_lsn, through_lsn, .. } = interval;
-        if after_lsn > position.0 {
-            return Err(Error::Corrupt(format!(
-                "after_lsn={after_lsn} does not continue lsn={position}"
-            )));
-        }
-        count_bytes(&nodes.counters.subscription_bytes, &bytes);
-        nodes.observe_leader(interval.leader_id);
-        // A heartbeat does not show that its position is committed.
-        let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
-        self.sources.busy_lsn.store(end_lsn.0, Ordering::Relaxed);
-        nodes.observe_lineage(interval.lineage.take()).await?;
-        nodes.observation.observe_lsn(end_lsn);
-        if end_lsn <= position {
-            return Ok((position, None));
-        }
-        // The lineage must describe these records and the position that they continue.
-        nodes.fetch_epoch_id(position.max(Lsn(1))).await?;
-        self.position = end_lsn;
-        Ok((end_lsn, Some((interval, bytes))))
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{self, Stream};
+use async_stream::try_stream;
+use futures::Stream;
 use porthold_core::{CommitIdBatch, CompactChangedPages, Deadline, Error, IdAge, Lsn, Result};
 use porthold_protocol::log_codec::{Packet, decode_commit_id_entries, decode_page_set};
 use porthold_protocol::wire::{LogInterval, LogMethod, LogRequest};
@@ -63,29 +64,29 @@ impl Nodes {
     pub fn stream_commit_ids(
         self: Arc<Self>,
         method: LogMethod,
-        after_lsn: Lsn,
+        mut after_lsn: Lsn,
         through_lsn: Lsn,
-        create_deadline: impl Fn() -> Deadline + Copy,
+        create_deadline: impl Fn() -> Deadline,
     ) -> impl Stream<Item = Result<CommitIdBatch>> {
-        stream::try_unfold((self, None, after_lsn), move |(nodes, mut call, lsn)| async move {
-            let is_first = call.is_none();
-            if !is_first && lsn == through_lsn {
-                return Ok(None);
+        let mut call = None::<Call<LogInterval>>;
+        try_stream! {
+            while call.is_none() || after_lsn != through_lsn {
+                let must_adjoin = method == LogMethod::ReadCommitIds && call.is_some();
+                let request = create_request(method, after_lsn, through_lsn);
+                let (packet, deadline) = (self.read_transfer(&mut call, request), create_deadline());
+                let (interval, payload) = self.run_until(deadline, through_lsn, packet).await?;
+                if must_adjoin && interval.after_lsn != after_lsn.0 {
+                    Err(Error::TooOld { lsn: after_lsn, horizon: Lsn(interval.after_lsn) })?;
+                }
+                count_bytes(&self.counters.commit_id_bytes, &payload);
+                after_lsn = Lsn(interval.through_lsn);
+                yield CommitIdBatch {
+                    after_lsn: Lsn(interval.after_lsn),
+                    through_lsn: after_lsn,
+                    entries: decode_commit_id_entries(&payload).collect(),
+                    forgotten_age: IdAge(interval.earlier_age),
+                };
             }
-            let packet = nodes.read_transfer(&mut call, create_request(method, lsn, through_lsn));
-            let (interval, payload): Packet<LogInterval> =
-                nodes.run_until(create_deadline(), through_lsn, packet).await?;
-            if method == LogMethod::ReadCommitIds && !is_first && interval.after_lsn != lsn.0 {
-                return Err(Error::TooOld { lsn, horizon: Lsn(interval.after_lsn) });
-            }
-            count_bytes(&nodes.counters.commit_id_bytes, &payload);
-            let batch = CommitIdBatch {
-                after_lsn: Lsn(interval.after_lsn),
-                through_lsn: Lsn(interval.through_lsn),
-                entries: decode_commit_id_entries(&payload).collect(),
-                forgotten_age: IdAge(interval.earlier_age),
-            };
-            Ok(Some((batch, (nodes, call, Lsn(interval.through_lsn)))))
-        })
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! The writer: group commit, pipelining, heartbeats, and resending to a new leader.
+//! The writer: pipelining, heartbeats, and resending to a new leader. Its caller groups commits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,9 +11,8 @@ use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
 use porthold_routing::ErrorClass;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::LogClient;
 use super::call::{Call, create_request};
@@ -24,11 +23,6 @@ use porthold_protocol::wire::{LogAcknowledgement, LogGap, LogMethod, LogRequest,
 
 /// One packet becomes one Raft entry. Only a single record makes a larger one.
 const MAX_PACKET_BYTES: usize = 1 << 20;
-/// With this many packets unacknowledged, appends are grouped until one is acknowledged,
-/// `FULL_GROUP_BYTES` have accumulated, or `MAX_GROUP_DELAY` has passed.
-const EAGER_PACKET_COUNT: usize = 2;
-const FULL_GROUP_BYTES: u64 = 256 << 10;
-const MAX_GROUP_DELAY: Duration = Duration::from_millis(1);
 /// Long enough to find a new leader. A close that the log misses leaves the writer silent.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves time to reach the leader by another route, before it reports the writer as inactive.
@@ -45,11 +39,8 @@ pub(super) struct Writer {
     /// The caller of `append` bounds the bytes in this queue.
     parts: mpsc::UnboundedSender<Part>,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
-    /// Cancelled by `close`, and by `_drop_guard` through its parent.
-    closing: CancellationToken,
-    /// Cancelled when the writer's task ends.
-    closed: CancellationToken,
-    _drop_guard: DropGuard,
+    /// A message or its drop closes the writer. The receiver lasts as long as the writer's task.
+    close_requests: mpsc::Sender<()>,
 }
 
 impl LogClient {
@@ -89,15 +80,13 @@ impl LogClient {
             .delay_stream(UnboundedReceiverStream::new(receiver), usize::MAX)?;
         let (call, first) =
             nodes.run_until(deadline, Lsn(0), present_claim(&nodes, &claim)).await?;
-        let dropped = CancellationToken::new();
+        let (close_requests, mut close_receiver) = mpsc::channel(1);
         let writer = Writer {
             epoch: Epoch(epoch),
             end_lsn: Mutex::new(Lsn(first.epoch_lsn)),
             parts,
             last_acknowledgement: Arc::default(),
-            closing: dropped.child_token(),
-            closed: CancellationToken::new(),
-            _drop_guard: dropped.clone().drop_guard(),
+            close_requests,
         };
         let mut pipeline = Pipeline {
             nodes,
@@ -105,20 +94,17 @@ impl LogClient {
             call,
             unacknowledged: VecDeque::new(),
             sent_count: 0,
-            packet_ends: VecDeque::new(),
             last_acknowledgement: writer.last_acknowledgement.clone(),
         };
         pipeline.acknowledge(first);
-        let (closing, closed_guard) = (writer.closing.clone(), writer.closed.clone().drop_guard());
         tokio::spawn(async move {
-            let _guard = closed_guard;
             tokio::select! {
                 biased;
-                () = closing.cancelled() => {}
+                _ = close_receiver.recv() => {}
                 () = pipeline.send_parts(delayed_parts) => {}
             }
             pipeline.unacknowledged.clear();
-            if timeout(CLOSE_TIMEOUT, pipeline.report_close(&dropped)).await.is_err() {
+            if timeout(CLOSE_TIMEOUT, pipeline.report_close(&close_receiver)).await.is_err() {
                 tracing::warn!(epoch, "the log did not confirm that the writer closed");
             }
         });
@@ -163,8 +149,8 @@ impl LogWriter for Writer {
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {
-        self.closing.cancel();
-        Box::pin(self.closed.cancelled())
+        self.close_requests.try_send(()).ok();
+        Box::pin(self.close_requests.closed())
     }
 
     fn is_overloaded(&self) -> bool {
@@ -224,8 +210,6 @@ struct Pipeline {
     unacknowledged: VecDeque<Part>,
     /// How many of `unacknowledged` were sent on `call`.
     sent_count: usize,
-    /// The end LSN of each unacknowledged packet on `call`.
-    packet_ends: VecDeque<Lsn>,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
 }
 
@@ -239,13 +223,12 @@ impl Pipeline {
     async fn replace_call(&mut self) -> Result<()> {
         let (call, first) = present_claim(&self.nodes, &self.claim).await?;
         (self.call, self.sent_count) = (call, 0);
-        self.packet_ends.clear();
         self.acknowledge(first);
         Ok(())
     }
 
     /// Tells the log that the writer has closed, which the end of a stream does not prove.
-    async fn report_close(&mut self, dropped: &CancellationToken) {
+    async fn report_close(&mut self, close_receiver: &mpsc::Receiver<()>) {
         loop {
             let packet = (LogRequest { is_closing: true, ..LogRequest::default() }, Bytes::new());
             let silence_timeout = self.get_silence_timeout();
@@ -257,7 +240,7 @@ impl Pipeline {
                 }
             }
             // A dropped writer opens no call, and one that the log refuses has no role to give up.
-            if dropped.run_until_cancelled(self.replace_call()).await != Some(Ok(())) {
+            if close_receiver.is_closed() || self.replace_call().await.is_err() {
                 return;
             }
         }
@@ -288,22 +271,9 @@ impl Pipeline {
     /// Runs until the connection fails, or returns `Ok` if the writer was dropped.
     async fn exchange_packets(&mut self, parts: &mut BoxStream<'static, Part>) -> Result<()> {
         let (silence_timeout, requests) = (self.get_silence_timeout(), self.call.requests.clone());
-        let (mut sent_at, mut received_at) = (Instant::now(), Instant::now());
-        let mut timer = std::pin::pin!(sleep_until(sent_at));
+        let (mut heartbeats, mut received_at) = (interval(HEARTBEAT_INTERVAL), Instant::now());
+        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            if self.call.has_shorter_route() {
-                return Err(Error::Unavailable("the log leader is reachable directly".into()));
-            }
-            let unsent_bytes = self.count_unsent_bytes();
-            let send_at = match unsent_bytes {
-                None => sent_at + HEARTBEAT_INTERVAL,
-                Some(FULL_GROUP_BYTES..) => sent_at,
-                Some(_) if self.packet_ends.len() < EAGER_PACKET_COUNT => sent_at,
-                Some(_) => sent_at + MAX_GROUP_DELAY,
-            };
-            let is_due = send_at <= Instant::now();
-            let silent_at = received_at + silence_timeout;
-            timer.as_mut().reset(if is_due { silent_at } else { send_at.min(silent_at) });
             tokio::select! {
                 biased;
                 fragment = self.call.replies.read_fragment() => {
@@ -312,40 +282,27 @@ impl Pipeline {
                         self.acknowledge(acknowledgement);
                     }
                 }
-                part = parts.next(), if unsent_bytes < Some(MAX_PACKET_BYTES as u64) => {
+                // If the stream has closed, the first branch reports why.
+                Ok(permit) = requests.reserve(), if self.sent_count < self.unacknowledged.len() => {
+                    let (LogBatch { start_lsn, bytes }, _) = &self.unacknowledged[self.sent_count];
+                    let header = LogRequest { after_lsn: start_lsn.0, ..LogRequest::default() };
+                    permit.send((header, bytes.clone()));
+                    self.sent_count += 1;
+                }
+                _ = heartbeats.tick() => {
+                    if received_at.elapsed() >= silence_timeout {
+                        return Err(Error::Unavailable("the log leader is silent".into()));
+                    } else if self.call.has_shorter_route() {
+                        return Err(Error::Unavailable("the log leader answers directly".into()));
+                    }
+                    requests.try_send(Packet::default()).ok();
+                }
+                part = parts.next() => {
                     let Some(part) = part else { return Ok(()) };
                     self.unacknowledged.push_back(part);
                 }
-                // If the stream has closed, the first branch reports why.
-                Ok(permit) = requests.reserve(), if is_due => {
-                    permit.send(self.take_packet());
-                    sent_at = Instant::now();
-                }
-                () = &mut timer => if Instant::now() >= silent_at {
-                    return Err(Error::Unavailable("the log leader is silent".into()));
-                },
             }
         }
-    }
-
-    fn count_unsent_bytes(&self) -> Option<u64> {
-        let (first, _) = self.unacknowledged.get(self.sent_count)?;
-        Some(self.unacknowledged.back()?.0.end_lsn().0 - first.start_lsn.0)
-    }
-
-    /// Joins unsent parts into a packet. With none, returns a heartbeat.
-    fn take_packet(&mut self) -> Packet<LogRequest> {
-        let Some((first, _)) = self.unacknowledged.get(self.sent_count) else {
-            return Packet::default();
-        };
-        let limit = first.end_lsn().max(Lsn(first.start_lsn.0 + MAX_PACKET_BYTES as u64));
-        let parts = self.unacknowledged.range(self.sent_count..).map(|(part, _)| part);
-        let parts: Vec<&[u8]> =
-            parts.take_while(|part| part.end_lsn() <= limit).map(|part| &part.bytes[..]).collect();
-        let payload = if parts.len() == 1 { first.bytes.clone() } else { parts.concat().into() };
-        self.sent_count += parts.len();
-        self.packet_ends.push_back(Lsn(first.start_lsn.0 + payload.len() as u64));
-        (LogRequest { after_lsn: first.start_lsn.0, ..LogRequest::default() }, payload)
     }
 
     fn acknowledge(&mut self, acknowledgement: LogAcknowledgement) {
@@ -355,7 +312,6 @@ impl Pipeline {
         let archive_start_lsn = last.archive_start_lsn.max(acknowledgement.archive_start_lsn);
         *last = LogAcknowledgement { archive_start_lsn, ..acknowledgement };
         drop(last);
-        while self.packet_ends.pop_front_if(|end_lsn| *end_lsn <= durable_lsn).is_some() {}
         while let Some(part) = self.unacknowledged.pop_front_if(|it| it.0.end_lsn() <= durable_lsn)
         {
             self.sent_count = self.sent_count.saturating_sub(1);

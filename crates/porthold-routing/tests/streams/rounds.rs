@@ -1,0 +1,45 @@
+//! Which callers share a round trip.
+
+use std::future::pending;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use porthold_routing::Rounds;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::model::SECOND;
+
+/// Invariant 9.
+#[tokio::test]
+async fn caller_never_gets_the_reply_to_an_earlier_request() {
+    let rounds = Rounds::default();
+    let early_replies = [rounds.join_round(1), rounds.join_round(2)];
+    let round = rounds.take_round().unwrap();
+    let mut late_reply = rounds.join_round(3).boxed();
+    assert_eq!(round.requests, [1, 2]);
+    round.send_reply("first");
+    assert!(join_all(early_replies).await.iter().all(|reply| reply.as_deref() == Some(&"first")));
+    assert_eq!((&mut late_reply).now_or_never(), None);
+    drop(rounds.take_round());
+    assert_eq!(late_reply.await, None);
+}
+
+/// Invariant 11.
+#[tokio::test]
+async fn full_round_answers_only_the_requests_that_it_holds() {
+    let rounds = Rounds::default();
+    let replies = Vec::from_iter((0..200).map(|_| rounds.join_round([0_u8; 1024])));
+    let round = rounds.take_round().unwrap();
+    assert_eq!(round.requests.len(), 128);
+    round.send_reply(());
+    assert_eq!(join_all(replies).await.iter().flatten().count(), 128);
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_ends_2_to_4_seconds_after_its_last_caller() {
+    let (rounds, started_at) = (Rounds::<(), ()>::default(), Instant::now());
+    let reply = rounds.join_round(());
+    tokio::spawn(sleep(7 * SECOND).map(|()| drop(reply)));
+    timeout(60 * SECOND, rounds.take_round().unwrap().run_query(pending())).await.unwrap();
+    assert!((9..=11).contains(&started_at.elapsed().as_secs()), "{:?}", started_at.elapsed());
+}

@@ -1,0 +1,214 @@
+//! When a subscription leaves its source, and what its trials cost.
+
+use porthold_core::Error;
+
+use crate::model::{BYTES_PER_MS, MILLISECOND, Node, SECOND, Scenario};
+
+/// The time of a byte on a link that carries half of the log's rate, and its bytes in a scenario.
+const HALF_RATE: u64 = 500;
+const HALF_LOG_BYTES: u64 = 30_000 * BYTES_PER_MS;
+
+fn create_capped(nanoseconds_per_byte: u64) -> Node {
+    Node { nanoseconds_per_byte, ..Node::default() }
+}
+
+fn create_distant(latency_ms: u32) -> Node {
+    Node { latency_ms, ..Node::default() }
+}
+
+fn create_stalled(is_stalled: bool) -> Node {
+    Node { is_stalled, ..Node::default() }
+}
+
+fn create_refusing(is_refusing: bool) -> Node {
+    Node { error: is_refusing.then(|| Error::Unavailable("refused".into())), ..Node::default() }
+}
+
+/// For 300 ms of each second, from just after the first handshake.
+fn is_in_stall(time_ms: u64) -> bool {
+    (10..310).contains(&(time_ms % 1000))
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_one_slow_node_and_stays_away() {
+    for scenario in [
+        Scenario::new(|index, _| create_capped([HALF_RATE, 0, 0][index])),
+        Scenario::new(|index, _| create_distant([100, 0, 0][index])),
+    ] {
+        let outcome = scenario.run_subscriber().await;
+        assert!(outcome.max_age < 5 * MILLISECOND && outcome.open_count < 20, "{outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalls_of_one_node_delay_no_batch_by_100_ms() {
+    let scenario = Scenario::new(|index, ms| create_stalled(index == 0 && is_in_stall(ms)));
+    let outcome = scenario.run_subscriber().await;
+    assert!(outcome.max_age < 100 * MILLISECOND, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_alternative_does_not_delay_the_next() {
+    for scenario in [
+        Scenario::new(|index, _| create_stalled(index < 2)),
+        Scenario::new(|index, ms| create_stalled(index < 2 && ms > 2000)),
+    ] {
+        let outcome = scenario.run_subscriber().await;
+        assert_eq!(outcome.selected_indexes.last(), Some(&2));
+        assert!(outcome.max_age < 150 * MILLISECOND && outcome.open_count < 60, "{outcome:?}");
+    }
+}
+
+/// Invariant 14.
+#[tokio::test(start_paused = true)]
+async fn keeps_its_source_and_opens_few_connections_if_every_node_is_slow() {
+    for scenario in [
+        Scenario::new(|_, _| create_capped(HALF_RATE)),
+        Scenario::new(|_, _| create_distant(100)),
+        Scenario::new(|_, ms| create_stalled(is_in_stall(ms))),
+    ] {
+        let outcome = scenario.run_subscriber().await;
+        assert!(outcome.open_count < 40 && outcome.selected_indexes == [0], "{outcome:?}");
+    }
+}
+
+/// Invariant 14.
+#[tokio::test(start_paused = true)]
+async fn trials_leave_most_of_a_full_link_to_the_source() {
+    let scenario = Scenario::new(|_, _| Node::default());
+    for (seconds, min_percent) in [(4, 85), (60, 90)] {
+        let (duration, ingress_nanoseconds_per_byte) = (seconds * SECOND, HALF_RATE);
+        let outcome =
+            Scenario { duration, ingress_nanoseconds_per_byte, ..scenario }.run_subscriber().await;
+        let capacity_bytes = HALF_LOG_BYTES * u64::from(seconds) / 60;
+        assert!(outcome.lsn.0 * 100 > min_percent * capacity_bytes, "{outcome:?}");
+        assert_eq!(outcome.selected_indexes, [0]);
+    }
+}
+
+/// Invariant 14: each node can send half of what its four subscribers need.
+#[tokio::test(start_paused = true)]
+async fn fleet_keeps_90_percent_of_the_capacity_of_full_nodes() {
+    let outcomes = Scenario::new(|_, _| create_capped(HALF_RATE / 4)).run_fleet(12).await;
+    let total_bytes: u64 = outcomes.iter().map(|outcome| outcome.lsn.0).sum();
+    assert!(total_bytes * 10 > 9 * 12 * HALF_LOG_BYTES, "total_bytes={total_bytes}");
+}
+
+/// The other two nodes have a third more capacity than the fleet needs.
+#[tokio::test(start_paused = true)]
+async fn fleet_keeps_up_on_the_spare_capacity_beside_a_capped_node() {
+    let scenario = Scenario::new(|index, _| create_capped([HALF_RATE, 31, 31][index]));
+    for outcome in (Scenario { duration: 20 * SECOND, ..scenario }).run_fleet(12).await {
+        assert!(outcome.max_age < 500 * MILLISECOND, "{outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_a_backlog_from_a_node_with_over_twice_the_rate() {
+    let scenario = Scenario::new(|index, _| create_capped([HALF_RATE, 125, 125][index]));
+    let outcome = Scenario { backlog_bytes: 1_000_000_000, ..scenario }.run_subscriber().await;
+    assert!(outcome.selected_indexes == [0, 1] && outcome.selected_after < SECOND, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_to_a_node_that_is_overdue_too_but_has_half_of_the_lag() {
+    // The alternatives connect so slowly that the source has sent more than half as much.
+    let scenario = Scenario::new(|index, ms| match index {
+        0 => create_distant(if ms > 1000 { 200 } else { 0 }),
+        _ => Node { handshake_ms: 800, ..create_distant(50) },
+    });
+    let outcome = scenario.run_subscriber().await;
+    assert!(
+        outcome.selected_indexes.len() == 2 && outcome.selected_after < 3 * SECOND,
+        "{outcome:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn growing_lag_gives_an_alternative_time_for_its_first_bytes() {
+    let scenario = Scenario::new(|index, _| match index {
+        0 => create_capped(HALF_RATE),
+        _ => Node { first_byte_ms: 600, ..Node::default() },
+    });
+    let outcome = scenario.run_subscriber().await;
+    assert!(outcome.max_age < 3 * SECOND, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stall_of_every_node_does_not_delay_the_next_failover() {
+    let scenario = Scenario::new(|index, ms| {
+        create_stalled((1000..1200).contains(&ms) || index == 0 && ms > 2000)
+    });
+    let outcome = scenario.run_subscriber().await;
+    assert!(outcome.max_age < 500 * MILLISECOND, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_silent_node_while_the_log_is_idle() {
+    let scenario = Scenario::new(|index, ms| create_stalled(index == 0 && ms > 1000));
+    let outcome = Scenario { record_bytes: 1 << 40, ..scenario }.run_subscriber().await;
+    assert_eq!(outcome.selected_indexes, [0, 1]);
+    assert!(outcome.selected_after < 1500 * MILLISECOND, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_a_lost_connection_to_the_only_node() {
+    let scenario = Scenario::new(|index, ms| Node {
+        loses_connections: (1000..1100).contains(&ms),
+        ..create_refusing(index > 0)
+    });
+    let outcome = scenario.run_subscriber().await;
+    assert!(outcome.selected_indexes == [0, 0] && outcome.max_age < 3 * SECOND, "{outcome:?}");
+}
+
+/// Each record of 48 MB takes 3 s of the subscriber's link.
+#[tokio::test(start_paused = true)]
+async fn receives_a_large_record_once() {
+    let (record_bytes, scenario) = (48_000_000, Scenario::new(|_, _| Node::default()));
+    let scenario = Scenario { record_bytes, ingress_nanoseconds_per_byte: 62, ..scenario };
+    let outcome = scenario.run_subscriber().await;
+    assert_eq!(outcome.lsn.0, 4 * record_bytes);
+    assert!(outcome.received_bytes * 100 < 101 * outcome.lsn.0, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn asks_a_refusing_preferred_node_about_once_a_second_and_returns_to_it() {
+    let scenario =
+        Scenario::new(|index, ms| create_refusing(index == 0 && (1000..41_000).contains(&ms)));
+    let outcome = scenario.run_subscriber().await;
+    assert_eq!(outcome.selected_indexes, [0, 1, 0]);
+    assert!(outcome.open_count < 60 && outcome.selected_after < 43 * SECOND, "{outcome:?}");
+    assert!(outcome.max_age < 10 * MILLISECOND, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn returns_to_a_node_that_has_lost_a_handshake() {
+    let scenario = Scenario::new(|index, ms| Node {
+        loses_connections: index == 0 && ms < 1000,
+        ..Node::default()
+    });
+    assert_eq!(scenario.run_subscriber().await.selected_indexes, [1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn returns_to_a_node_that_needs_a_second_to_catch_up() {
+    let scenario = Scenario::new(|index, _| match index {
+        0 => Node { handshake_ms: 600, ..create_capped(150) },
+        _ => Node::default(),
+    });
+    assert_eq!(scenario.run_subscriber().await.selected_indexes, [1, 0]);
+}
+
+/// Invariant 12.
+#[tokio::test(start_paused = true)]
+async fn ends_if_its_source_or_an_alternative_reports_another_history() {
+    fn create_diverged(is_diverged: bool) -> Node {
+        Node { error: is_diverged.then(|| Error::Diverged("lost".into())), ..create_distant(100) }
+    }
+    for scenario in [
+        Scenario::new(|index, ms| create_diverged(index == 0 && (1000..1100).contains(&ms))),
+        Scenario::new(|index, ms| create_diverged(index == 1 && ms > 1000)),
+    ] {
+        assert_eq!(scenario.run_subscriber().await.error, create_diverged(true).error);
+    }
+}
