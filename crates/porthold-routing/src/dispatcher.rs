@@ -1,5 +1,6 @@
 //! A client's requests to one group of endpoints: queueing, sending, hedging, retrying and expiry.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, Priority, Result};
@@ -9,7 +10,6 @@ use tokio::time::Instant;
 
 use crate::queue::Queue;
 use crate::router::{Attempt, Route, Router};
-use crate::schedule::Schedule;
 use crate::{EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
 
 /// An id is a sequence number followed by this many bits of slab index, so it is never reused.
@@ -47,9 +47,7 @@ struct Entry<R> {
     /// `None` once it has finished or was cancelled. The entry stays until it has no attempts.
     request: Option<R>,
     route: Route,
-    is_queued: bool,
-    /// The tick of the next check. The entry's id in any other tick is obsolete.
-    check_tick: Instant,
+    check_at: Instant,
 }
 
 /// The state machine of the requests to one group of equivalent endpoints.
@@ -64,7 +62,8 @@ pub struct Dispatcher<R: Request> {
     entries: Slab<Entry<R>>,
     /// By priority.
     queues: [Queue; 3],
-    checks: Schedule,
+    /// The `check_at` and id of each unfinished request. It replaces a runtime timer for each.
+    checks: BTreeSet<(Instant, u64)>,
     counters: Counters,
 }
 
@@ -76,7 +75,7 @@ impl<R: Request> Dispatcher<R> {
             router: Router::new(endpoints, now),
             entries: Slab::new(),
             queues: Default::default(),
-            checks: Schedule::new(now),
+            checks: BTreeSet::new(),
             counters: Counters::default(),
         }
     }
@@ -94,7 +93,7 @@ impl<R: Request> Dispatcher<R> {
             last_endpoint: 0,
         };
         let request = Some(request);
-        self.entries.insert(Entry { id, request, route, is_queued: false, check_tick: now });
+        self.entries.insert(Entry { id, request, route, check_at: now });
         if index == MAX_REQUESTS {
             self.finish_entry(index, Err(REFUSAL));
         } else {
@@ -106,9 +105,8 @@ impl<R: Request> Dispatcher<R> {
 
     /// Drops the request `id`, unless it has completed. Its attempts keep their slots.
     pub fn cancel(&mut self, id: u64) {
-        if let Some(index) = self.find_entry(id) {
-            self.entries[index].request = None;
-            self.remove_if_unused(index);
+        if let Some(index) = self.find_unfinished(id) {
+            self.take_request(index);
         }
     }
 
@@ -141,7 +139,7 @@ impl<R: Request> Dispatcher<R> {
             result = Err(error);
         }
         // An overdue check shows that this process was stalled, so the reply may have waited unread.
-        let stall = self.checks.get_next_due().map_or(Duration::ZERO, |due| now - due);
+        let stall = self.get_next_timeout().map_or(Duration::ZERO, |due| now - due);
         let error = result.as_ref().err().map(ErrorClass::from);
         self.router.record_reply(&attempt, error, stall, now);
         match (index, result) {
@@ -196,19 +194,13 @@ impl<R: Request> Dispatcher<R> {
 
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.checks.get_next_due()
+        self.checks.first().map(|&(check_at, _)| check_at)
     }
 
     /// Expires, hedges and resends the requests whose check is due.
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some((tick, ids)) = self.checks.pop_due(now) {
-            for id in ids {
-                if let Some(index) = self.find_unfinished(id)
-                    && self.entries[index].check_tick == tick
-                {
-                    self.check_entry(index, now);
-                }
-            }
+        while let Some(&(_, id)) = self.checks.first().filter(|(check_at, _)| *check_at <= now) {
+            self.check_entry(id as usize % MAX_REQUESTS, now);
         }
         self.send_queued(now);
     }
@@ -240,7 +232,7 @@ impl<R: Request> Dispatcher<R> {
 
     /// Returns the number of requests that wait for a slot.
     pub fn count_queued(&self) -> usize {
-        self.queues.iter().map(Queue::len).sum()
+        self.queues.iter().map(|queue| queue.ids.len()).sum()
     }
 
     /// Returns an upper bound on the requests that [`Self::poll_transmit`] has for `endpoint`.
@@ -323,7 +315,7 @@ impl<R: Request> Dispatcher<R> {
             let error = self.router.describe_timeout(route);
             return self.finish_entry(index, Err(error));
         }
-        let has_queue = self.queues[..=priority as usize].iter().any(|it| it.get_first().is_some());
+        let has_queue = self.queues[..=priority as usize].iter().any(|it| !it.ids.is_empty());
         if let Some(attempt) = self.router.find_useful_attempt(route) {
             let (age, hedge_delay) =
                 (now - attempt.sent_at, self.router.endpoints.get_hedge_delay());
@@ -339,40 +331,21 @@ impl<R: Request> Dispatcher<R> {
             let interval = if age < hedge_delay { hedge_delay - age } else { age };
             self.schedule_check(index, now + interval.min(MAX_CHECK_INTERVAL));
         } else if has_queue || !self.try_send(index, now) {
-            self.enqueue_entry(index);
+            self.queues[priority as usize].ids.insert(self.entries[index].id);
             self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);
-        }
-    }
-
-    fn enqueue_entry(&mut self, index: usize) {
-        let entry = &mut self.entries[index];
-        let queue = &mut self.queues[entry.route.options.priority as usize];
-        if !std::mem::replace(&mut entry.is_queued, true) {
-            queue.push(entry.id);
-        }
-        // Invariant 11: requests expire behind one that has a long timeout.
-        if queue.len() > 2 * self.entries.len() {
-            queue.retain(|&id| {
-                self.entries.get(id as usize % MAX_REQUESTS).is_some_and(|it| it.id == id)
-            });
         }
     }
 
     /// Sends queued requests while there are slots. A priority waits for every higher one.
     fn send_queued(&mut self, now: Instant) {
-        let mut is_blocked = false;
         for priority in 0..self.queues.len() {
-            while let Some(id) = self.queues[priority].get_first() {
-                if let Some(index) = self.find_unfinished(id) {
-                    is_blocked = is_blocked || !self.try_send(index, now);
-                    if is_blocked {
-                        break;
-                    } else if self.find_unfinished(id).is_some() {
-                        self.entries[index].is_queued = false;
-                        self.queues[priority].record_departure(now);
-                    }
+            while let Some(&id) = self.queues[priority].ids.first() {
+                if !self.try_send(id as usize % MAX_REQUESTS, now) {
+                    return;
+                } else if self.find_unfinished(id).is_some() {
+                    self.queues[priority].record_departure(now);
+                    self.queues[priority].remove_id(id);
                 }
-                self.queues[priority].remove_first();
             }
         }
     }
@@ -441,12 +414,22 @@ impl<R: Request> Dispatcher<R> {
 
     fn schedule_check(&mut self, index: usize, check_at: Instant) {
         let entry = &mut self.entries[index];
-        entry.check_tick = self.checks.insert(entry.id, check_at.min(entry.route.options.deadline));
+        self.checks.remove(&(entry.check_at, entry.id));
+        entry.check_at = check_at.min(entry.route.options.deadline);
+        self.checks.insert((entry.check_at, entry.id));
+    }
+
+    fn take_request(&mut self, index: usize) -> R {
+        let entry = &mut self.entries[index];
+        self.checks.remove(&(entry.check_at, entry.id));
+        self.queues[entry.route.options.priority as usize].remove_id(entry.id);
+        let request = entry.request.take().expect("the entry is unfinished");
+        self.remove_if_unused(index);
+        request
     }
 
     fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
-        let request = self.entries[index].request.take().expect("the entry is unfinished");
-        self.remove_if_unused(index);
+        let request = self.take_request(index);
         self.counters.timeouts += u64::from(matches!(result, Err(Error::Timeout { .. })));
         self.counters.overloads += u64::from(matches!(result, Err(Error::Overloaded { .. })));
         self.completions.push((request, result));

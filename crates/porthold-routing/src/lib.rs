@@ -16,7 +16,6 @@ mod queue;
 mod request;
 mod rounds;
 mod router;
-mod schedule;
 mod subscription;
 mod window;
 

@@ -1,6 +1,6 @@
 //! The requests of one priority that wait for a slot, and how fast they leave.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -12,8 +12,8 @@ const MAX_MEASURED_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
-    /// The id of a request that has finished may stay until it is first.
-    ids: VecDeque<u64>,
+    /// An older request has a lower id.
+    pub ids: BTreeSet<u64>,
     /// The departures since the queue was last empty, the time between them, and the latest.
     departure_count: f64,
     measured_time: Duration,
@@ -23,23 +23,6 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    #[inline]
-    pub fn get_first(&self) -> Option<u64> {
-        self.ids.front().copied()
-    }
-
-    pub fn len(&self) -> usize {
-        self.ids.len()
-    }
-
-    pub fn push(&mut self, id: u64) {
-        self.ids.push_back(id);
-    }
-
-    pub fn retain(&mut self, is_kept: impl FnMut(&u64) -> bool) {
-        self.ids.retain(is_kept);
-    }
-
     /// Records that the first request has taken a slot.
     pub fn record_departure(&mut self, now: Instant) {
         let interval = now - self.departed_at.replace(now).unwrap_or(now);
@@ -52,10 +35,9 @@ impl Queue {
         }
     }
 
-    pub fn remove_first(&mut self) {
-        self.ids.pop_front();
-        if self.ids.is_empty() {
-            *self = Self { ids: std::mem::take(&mut self.ids), ..Self::default() };
+    pub fn remove_id(&mut self, id: u64) {
+        if self.ids.remove(&id) && self.ids.is_empty() {
+            *self = Self::default();
         }
     }
 

@@ -239,7 +239,10 @@ impl LoadTable {
         }
         let entry = self.slabs[slab_index].remove(key);
         self.usage.add_entry(&entry, -1);
-        self.buckets[select_bucket(entry.load.plan.page)].retain(|it| it.1 != tag);
+        let bucket = &mut self.buckets[select_bucket(entry.load.plan.page)];
+        bucket.retain(|it| it.1 != tag);
+        // Otherwise every bucket would end up on the heap, which the prefetch does not reach.
+        bucket.shrink_to_fit();
         entry.waiters
     }
 
