@@ -68,7 +68,7 @@ impl DescriptorBudget {
         let page_count = cluster.list_nodes(Role::Page).count();
         let read_connection_count = match role {
             Role::Primary | Role::Replica => {
-                log_count
+                log_count * Workers::count_log_connections(worker_count, cluster.shard_count)
                     + page_count
                         * Workers::count_shard_connections(worker_count, cluster.shard_count)
             }

@@ -86,6 +86,11 @@ impl Workers {
         (2 * worker_count / shard_count as usize).clamp(1, worker_count)
     }
 
+    /// Returns how many they keep to each log node for per-page reads, which are fewer than fetches.
+    pub fn count_log_connections(worker_count: usize, shard_count: u32) -> usize {
+        Self::count_shard_connections(worker_count.min(4), shard_count)
+    }
+
     /// Returns whether the threads have CPUs reserved for them.
     pub fn are_pinned(&self) -> bool {
         self.0.as_ref().is_some_and(|threads| threads.are_pinned)

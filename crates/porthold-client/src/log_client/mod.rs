@@ -31,7 +31,7 @@ use tokio::task::JoinSet;
 use self::nodes::Nodes;
 use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
-use porthold_net::{Delay, Transport};
+use porthold_net::{Delay, Transport, Workers};
 use porthold_protocol::wire::LogMethod;
 use porthold_routing::{ChangeRead, Completion, Driver};
 
@@ -168,8 +168,11 @@ impl LogClient {
             let _runtime = self.runtime.enter();
             let (nodes, check_history) =
                 (cluster.list_nodes(Role::Log), self.create_history_check());
-            // One lane, which avoids the first worker because that runs replay.
-            ReadClient::new(cluster.database, nodes, &self.nodes.transport, check_history, 1, 1)
+            let transport = &self.nodes.transport;
+            let worker_count = transport.workers().list_runtimes().len();
+            let lane_count = Workers::count_log_connections(worker_count, cluster.shard_count);
+            // A single lane avoids the first worker, which runs replay.
+            ReadClient::new(cluster.database, nodes, transport, check_history, lane_count, 1)
         });
         page_reads.as_ref().map(ReadClient::get_driver).map_err(Error::clone)
     }
