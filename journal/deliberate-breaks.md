@@ -104,6 +104,27 @@ The simulation does not run these crates.
 | 10 | Collection drops a page's newest version below the horizon | `serves_every_retained_version_of_the_model`, `keeps_a_pinned_lsn_across_a_restart_and_refuses_an_expired_one` |
 | 10 | A page node serves a read below its horizon | The same two, and `disk_use_levels_off_under_a_moving_horizon` |
 
+## Subscriptions, calls and relays
+
+Each of 60 breaks was made alone, and each fails `cargo test -p porthold-routing --test streams --test endpoints` or, for relays,
+`cargo test -p porthold-relay --test fleet`. The 11 marked ‡ first survived, and got a scenario or a tighter one.
+
+| Rule | Breaks |
+|---|---|
+| Starting a trial | None for an overdue source; none for a preferred one; one inside a large record; none while any batch is partial ‡, or a silent source's ‡; no longer backoff; no timeout of the handshake |
+| Its length | No time to catch up; none for the first bytes; it does not count from them |
+| Its result | No win at once ‡, by rate, or by lag ‡; every trial wins; a preferred source wins without keeping up |
+| Its loser | Retried at once; at twice the lag; always at eight times; the peak lag is ignored |
+| A source | A silent one is kept; a lost one is kept; only whole batches show life; no hedge at the start; repeats pass; a final error is ignored, also an alternative's ‡ |
+| Hedged calls | No backoff; no timeout; a failure waits for the hedge; linear delays; losers are hedged to again; the open connection is not first; failures are never forgotten |
+| Rejections | One suffices; all are needed; `TOOOLD` needs a quorum, or nothing |
+| Transfers | The timeout does not grow; the node is not marked as failed |
+| `EndpointSet` | Latencies never expire; no jitter ‡; a constant backoff; a pause counts as silence; the silence timeout ignores latency ‡ or failures; the rank ignores failure or slowness |
+| Shared rounds | No bound; a request beyond it is answered; a query never ends, or ends under a waiting caller |
+| Relays | No later parents; the log is tried at once, or late with no relay left ‡; no hedge of a status, or a fixed one; no check for cycles; no pacing of statuses ‡ or records ‡; no reserved slots ‡ |
+
+The rules inside the gRPC client were not broken: forwarding, the leader's late trial, the early heartbeat and forwarded reports. No simulation runs that client.
+
 ## What this changed
 
 One break passed every test: keeping a frame above the survivors' LSN as a survivor. It makes

@@ -25,7 +25,7 @@ against the invariants, reviewed the changed tests, and ran the outside checkers
 | Defect | Cost | State |
 |---|---|---|
 | A dispatcher's queue kept the ids of expired requests behind one with a long timeout | Memory for up to an hour, and too long an estimate of the wait | Fixed in `58c81ac` |
-| A relay refuses only a cycle of two, where levels refused all | Three members with three orders of the cluster file fall back to the log, and try the cycle again every 4 s. Ages reached 182 ms in virtual time | Open. Time only |
+| A relay refuses only a cycle of two, where levels refused all | Three members with three orders of the cluster file fall back to the log, and try the cycle again every 4 s. Ages reached 182 ms in virtual time | Fixed in `4065032` |
 
 ## Changed tests
 

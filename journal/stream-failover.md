@@ -60,7 +60,7 @@ With one slow follower, the worst second's snapshot age fell from 379 to 118 ms 
 (`slow-follower-*`, db9227c against 6a7b627, one run each). Neither build failed a request. Two of four later runs, of the chosen version, refused
 130 and 167 commits with `OVERLOADED`, and a third refused requests before its fault. The cause was not isolated.
 
-`cargo test -p porthold-routing --test subscription -- --nocapture`, 60 virtual seconds: under 20 connections beside one slow node, and 22 to 27 with no change of
+`cargo test -p porthold-routing --test streams -- --nocapture`, 60 virtual seconds: under 20 connections beside one slow node, and 22 to 27 with no change of
 source if all three are slow, distant or stalling. The ages after a relay's failure in [relays.md](relays.md) are now 12 ms for a kill, 184 for a cut,
 174 for a stall and at most 179 for a capped link. With a log that is slow for everyone, only the three roots read it.
 
@@ -76,4 +76,5 @@ source if all three are slow, distant or stalling. The ages after a relay's fail
 
 - Id searches and page sets stay on the node that answered last, even the leader. A page set in transfer is not compared with other nodes.
 - A relay forwards whole records, so a large one costs its transfer time at each level.
-- Three cluster files in three different orders can form a cycle of relays. Its members fall back to the log and retry it, which costs only time.
+
+[one-log-call.md](one-log-call.md) has the later changes: no rule for slow handshakes, and no cycle of relays.

@@ -70,3 +70,17 @@ fn silence_excludes_idle_time_and_a_pause_of_this_process() {
     assert_eq!(run_checks(6, 50, true), Liveness::Silent);
     assert_eq!(run_checks(32, 50, true), Liveness::Lost);
 }
+
+/// Invariant 14.
+#[test]
+fn clients_that_fail_together_reconnect_at_different_times() {
+    let draw_delay = |seed| EndpointSet::new(["log-0"], seed).draw_backoff(5).as_millis();
+    assert!(std::collections::BTreeSet::from_iter((0..100).map(draw_delay)).len() > 50);
+}
+
+#[test]
+fn distant_endpoint_may_be_silent_for_three_round_trips() {
+    let (mut set, now) = create_set();
+    set.record_latency(0, 500 * MILLISECOND, now);
+    assert_eq!(set.get_silence_timeout(0), 1500 * MILLISECOND);
+}

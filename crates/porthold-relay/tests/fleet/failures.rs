@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_core::{Deadline, LogFeed};
+use porthold_relay::TreePosition;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fleet, Member};
@@ -250,4 +252,51 @@ async fn slow_tree_does_not_pass_its_status_reads_to_the_log() {
     futures::future::join_all(read_statuses).await;
     // Only the periodic checks of the parent ask the log.
     assert!(child.get_metric("relay_direct_status_reads_total") - initial_count <= 10.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn child_with_no_fallback_leaves_a_stalled_relay_for_the_log_within_300_ms() {
+    let fleet = Fleet::start(4).await;
+    (1..3).for_each(|index| fleet.kill_member(index));
+    fleet.get_member(0).log.gates().stream.hold_all();
+    fleet.write_commits(SECOND).await;
+    let max_age = fleet.verify_members(&[0]).await;
+    assert!(max_age < MAX_AGE, "max_age={max_age:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_children_leave_slots_for_a_relays_own() {
+    let fleet = Fleet::start(1).await;
+    for index in 1..=16 {
+        let parents = ["replica-99", "replica-0"][usize::from(index > 12)..].iter();
+        let (name, parents) = (format!("replica-{index}"), parents.map(|&it| it.into()).collect());
+        fleet.start_member_at(index, TreePosition { name, level: 1, parents, is_relay: false });
+        fleet.write_commits(SECOND / 10).await;
+    }
+    assert!((13..=16).all(|index| fleet.get_member(index).get_metric("relay_parent") == 0.0));
+    assert_eq!(fleet.get_member(0).get_metric("relay_children"), 12.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_carries_one_batch_and_one_status_request_a_millisecond() {
+    let fleet = Fleet::start(4).await;
+    let count_messages = || {
+        ["relay_sent_messages_total", "relay_direct_status_reads_total"]
+            .map(|name| fleet.get_member(0).get_metric(name))
+    };
+    let (initial_counts, mut reads) = (count_messages(), JoinSet::new());
+    for _ in 0..100 {
+        for _ in 0..10 {
+            fleet.log.commit_writes(&[(1, 0, &[7])]);
+            let relay = fleet.get_member(3).relay.clone();
+            reads.spawn(async move { relay.read_status(Deadline::now() + SECOND).await.unwrap() });
+            yield_now().await;
+        }
+        sleep(SECOND / 1000).await;
+    }
+    reads.join_all().await;
+    for (count, initial_count) in count_messages().into_iter().zip(initial_counts) {
+        assert!(count - initial_count <= 110.0, "count={count} initial_count={initial_count}");
+    }
+    fleet.verify_members(&[]).await;
 }

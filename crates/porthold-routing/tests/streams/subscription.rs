@@ -37,6 +37,7 @@ async fn leaves_one_slow_node_and_stays_away() {
     ] {
         let outcome = scenario.run_subscriber().await;
         assert!(outcome.max_age < 5 * MILLISECOND && outcome.open_count < 20, "{outcome:?}");
+        assert!(outcome.selected_after < 100 * MILLISECOND, "{outcome:?}");
     }
 }
 
@@ -115,7 +116,7 @@ async fn moves_to_a_node_that_is_overdue_too_but_has_half_of_the_lag() {
     // The alternatives connect so slowly that the source has sent more than half as much.
     let scenario = Scenario::new(|index, ms| match index {
         0 => create_distant(if ms > 1000 { 200 } else { 0 }),
-        _ => Node { handshake_ms: 800, ..create_distant(50) },
+        _ => Node { handshake_ms: 800, ..create_distant(70) },
     });
     let outcome = scenario.run_subscriber().await;
     assert!(
@@ -172,6 +173,32 @@ async fn receives_a_large_record_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaves_a_node_that_stalls_inside_a_large_record() {
+    let scenario = Scenario::new(|index, ms| Node {
+        is_stalled: index == 0 && ms > 13_000,
+        ..create_capped(62)
+    });
+    let outcome = Scenario { record_bytes: 48_000_000, ..scenario }.run_subscriber().await;
+    assert!(
+        outcome.selected_indexes == [0, 1] && outcome.selected_after < 14 * SECOND,
+        "{outcome:?}"
+    );
+}
+
+/// Each record takes 400 ms, and every check finds the source inside one.
+#[tokio::test(start_paused = true)]
+async fn leaves_a_slow_node_after_the_first_of_many_large_records() {
+    let scenario = Scenario::new(|index, _| create_capped([31, 0, 0][index]));
+    let scenario = Scenario {
+        record_bytes: 12_800_000,
+        backlog_bytes: 128_000_000,
+        duration: SECOND,
+        ..scenario
+    };
+    assert_eq!(scenario.run_subscriber().await.selected_indexes, [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn asks_a_refusing_preferred_node_about_once_a_second_and_returns_to_it() {
     let scenario =
         Scenario::new(|index, ms| create_refusing(index == 0 && (1000..41_000).contains(&ms)));
@@ -207,7 +234,7 @@ async fn ends_if_its_source_or_an_alternative_reports_another_history() {
     }
     for scenario in [
         Scenario::new(|index, ms| create_diverged(index == 0 && (1000..1100).contains(&ms))),
-        Scenario::new(|index, ms| create_diverged(index == 1 && ms > 1000)),
+        Scenario::new(|index, ms| create_diverged(index == 1 && ms > 3000)),
     ] {
         assert_eq!(scenario.run_subscriber().await.error, create_diverged(true).error);
     }

@@ -60,6 +60,8 @@ pub struct Fleet {
     /// Carries appends, subscriptions and per-page reads.
     pub log_link: Link,
     pub page_link: Link,
+    /// Carries the subscriptions and the fetches of the computes that start later, in place of those two.
+    pub replica_link: Option<Link>,
     /// The pages from which commits and queries draw theirs.
     pub commit_pages: Range<u64>,
     pub query_pages: Range<u64>,
@@ -88,6 +90,7 @@ impl Fleet {
             log,
             log_link: Link::start(),
             page_link: Link::start(),
+            replica_link: None,
             commit_pages: 0..PAGE_COUNT,
             query_pages: 0..PAGE_COUNT,
             first_read_page_count: QUERY_PAGE_COUNT,
@@ -124,13 +127,15 @@ impl Fleet {
         let log = self.log.connect();
         let count_bytes = |batch: &LogBatch| batch.bytes.len() as u64;
         self.log_link.attach_gate(log.clone(), |it| &it.gates().append.requests, count_bytes);
-        self.log_link.attach_gate(log.clone(), |it| &it.gates().stream, count_bytes);
+        let [stream_link, fetch_link] =
+            [&self.log_link, &self.page_link].map(|it| self.replica_link.as_ref().unwrap_or(it));
+        stream_link.attach_gate(log.clone(), |it| &it.gates().stream, count_bytes);
         self.log_link.attach_gate(
             log.clone(),
             |it| &it.gates().page_changes.replies,
             |_| LOG_READ_BYTES,
         );
-        let pages = LinkedPages { pages: self.pages.clone(), link: self.page_link.clone() };
+        let pages = LinkedPages { pages: self.pages.clone(), link: fetch_link.clone() };
         let compute = Compute::start(config, Arc::new(log), Arc::new(pages)).unwrap();
         compute.wait_until_ready(Instant::now() + 10 * TIMEOUT).await.unwrap();
         self.computes.push(compute);

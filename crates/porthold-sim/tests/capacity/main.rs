@@ -80,6 +80,22 @@ async fn page_link_that_commits_fill_carries_only_their_fragments() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replay_keeps_up_on_a_link_that_fetches_fill() {
+    for percent in [10, 30, 80] {
+        let (mut fleet, link) = (Fleet::start().await, Link::start());
+        fleet.replica_link = Some(link.clone());
+        fleet.restart_replicas().await;
+        assert_goodput(&fleet.offer_load(3).await, 1.0, 1.0);
+        link.set_rate(compute_record_demand(&fleet) + PAGE_DEMAND * percent / 100);
+        for _ in 0..4 {
+            let report = fleet.offer_load(3).await;
+            assert_goodput(&report, 1.0, 0.8 * percent as f64 / 100.0);
+            assert!(report.replay_lag_count < REQUEST_RATE * 3 / 10, "{report:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn log_link_carries_only_the_commits_that_subscribers_can_receive() {
     for percent in [25, 50, 80] {
         let mut fleet = start_warm_fleet().await;
