@@ -81,3 +81,11 @@ pub struct HotListRequest {
     /// Whether to leave out the pages that were read only once.
     pub is_reused_only: bool,
 }
+
+/// Adds each numeric field of the struct `values` to the metric `{prefix}_{field}`.
+pub fn add_metrics(metrics: &mut BTreeMap<String, f64>, prefix: &str, values: &impl Serialize) {
+    let values = serde_json::to_value(values).unwrap_or_default();
+    for (name, value) in values.as_object().into_iter().flatten() {
+        *metrics.entry(format!("{prefix}_{name}")).or_default() += value.as_f64().unwrap_or(0.0);
+    }
+}

@@ -12,5 +12,6 @@ pub mod wire;
 
 pub use admin::{
     AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
+    add_metrics,
 };
 pub use call_error::{CallError, CallResult};

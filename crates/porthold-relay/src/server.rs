@@ -97,8 +97,8 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
                 let (start_lsn, end) = (unsent.start_lsn, LogPosition { epoch_id, lsn: position });
                 let chunk = unsent.bytes.split_to(unsent.bytes.len().min(MAX_CHUNK_BYTES));
                 unsent.start_lsn.0 += chunk.len() as u64;
-                shared.counters.sent_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
-                shared.counters.sent_messages.fetch_add(1, Ordering::Relaxed);
+                shared.counters.sent_bytes_total.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+                shared.counters.sent_messages_total.fetch_add(1, Ordering::Relaxed);
                 send_to_child(link, RelayMessage::Records { start_lsn, end, chunk }).await?;
             }
             outcome = wait_for_records => {

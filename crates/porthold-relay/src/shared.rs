@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Result};
@@ -48,14 +48,14 @@ pub(crate) struct Parent {
     pub is_history_confirmed: AtomicBool,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize)]
 pub(crate) struct Counters {
-    pub switches: AtomicU64,
-    pub received_bytes: AtomicU64,
-    pub sent_bytes: AtomicU64,
-    pub sent_messages: AtomicU64,
-    pub direct_status_reads: AtomicU64,
-    pub rejected_messages: AtomicU64,
+    pub switches_total: AtomicU64,
+    pub received_bytes_total: AtomicU64,
+    pub sent_bytes_total: AtomicU64,
+    pub sent_messages_total: AtomicU64,
+    pub direct_status_reads_total: AtomicU64,
+    pub rejected_messages_total: AtomicU64,
 }
 
 impl Shared {
@@ -73,17 +73,7 @@ impl Shared {
     }
 
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        let counters = &self.counters;
-        for (name, counter) in [
-            ("relay_switches_total", &counters.switches),
-            ("relay_received_bytes_total", &counters.received_bytes),
-            ("relay_sent_bytes_total", &counters.sent_bytes),
-            ("relay_sent_messages_total", &counters.sent_messages),
-            ("relay_direct_status_reads_total", &counters.direct_status_reads),
-            ("relay_rejected_messages_total", &counters.rejected_messages),
-        ] {
-            metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
-        }
+        porthold_protocol::add_metrics(metrics, "relay", &self.counters);
         let parent_index = self.parent.lock().as_ref().map(|parent| parent.index);
         let parent_number = parent_index
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());

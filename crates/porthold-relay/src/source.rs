@@ -39,7 +39,7 @@ pub(crate) async fn open_relay(
     let chunks = read_chunks(shared.clone(), parent.clone(), link);
     let stream = join_chunks(shared.clone(), chunks, start_lsn).inspect_err(move |error| {
         let is_rejected = matches!(error, Error::Corrupt(_));
-        shared.counters.rejected_messages.fetch_add(is_rejected.into(), Ordering::Relaxed);
+        shared.counters.rejected_messages_total.fetch_add(is_rejected.into(), Ordering::Relaxed);
     });
     Ok((parent, stream.boxed()))
 }
@@ -119,7 +119,7 @@ fn join_chunks(
                 )))?;
             }
             position.0 += gap_length + bytes.len() as u64;
-            shared.counters.received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            shared.counters.received_bytes_total.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             if position < lsn || !partial.is_empty() {
                 partial.extend_from_slice(&bytes);
                 if position < lsn {

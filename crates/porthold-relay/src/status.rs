@@ -69,7 +69,7 @@ impl Shared {
 
     /// Asks the log itself, which checks this compute's history and updates its lineage.
     pub async fn read_direct_status(&self, deadline: Deadline) -> Result<LogStatus> {
-        self.counters.direct_status_reads.fetch_add(1, Ordering::Relaxed);
+        self.counters.direct_status_reads_total.fetch_add(1, Ordering::Relaxed);
         let status = self.divergence.check_result(self.log.read_status(deadline).await)?;
         self.known_lsn.fetch_max(status.end_lsn.0, Ordering::SeqCst);
         Ok(status)

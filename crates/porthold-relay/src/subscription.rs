@@ -133,7 +133,7 @@ impl Sources for Upstream {
                 source = parent.as_ref().map_or("the log", |it| &parents[it.index]),
                 "subscribed"
             );
-            self.shared.counters.switches.fetch_add(1, Ordering::Relaxed);
+            self.shared.counters.switches_total.fetch_add(1, Ordering::Relaxed);
         }
         *self.shared.parent.lock() = source.cloned().flatten();
         self.shared.path_changed.notify_waiters();

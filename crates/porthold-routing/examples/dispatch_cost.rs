@@ -60,7 +60,8 @@ fn measure_fetches(batch_size: usize) {
         });
         driver.update(|dispatcher, now| {
             dispatcher.handle_progress(0, Some(lsn), now);
-            let kept_count = if dispatcher.count_queued() == 0 { IN_FLIGHT_COUNT } else { 0 };
+            let kept_count =
+                if dispatcher.get_counters().queued == 0 { IN_FLIGHT_COUNT } else { 0 };
             for (endpoint, id) in in_flight.drain(..in_flight.len().saturating_sub(kept_count)) {
                 dispatcher.handle_reply(endpoint, id, Ok(image.clone()), now);
             }

@@ -25,21 +25,25 @@ const PROBE_RESERVE_TOKENS: f64 = 8.0;
 const MAX_AGE_RATIO: u32 = 4;
 const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
 
-/// Totals since a dispatcher was created.
-#[derive(Clone, Copy, Debug, Default)]
+/// The measurements of a dispatcher, named as its metrics.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Counters {
     /// Submitted requests.
-    pub requests: u64,
+    pub requests_total: u64,
     /// Attempts that were sent beside another, for an overdue request or to probe a slow endpoint.
-    pub hedges: u64,
+    pub hedges_total: u64,
     /// Attempts that replaced a failed one.
-    pub retries: u64,
+    pub retries_total: u64,
     /// Requests that ended with [`Error::Timeout`].
-    pub timeouts: u64,
+    pub timeouts_total: u64,
     /// Requests that ended with [`Error::Overloaded`].
-    pub overloads: u64,
+    pub overloaded_total: u64,
     /// How often late replies have closed a window.
-    pub drains: u64,
+    pub drains_total: u64,
+    /// The requests that wait for a slot.
+    pub queued: usize,
+    /// The other requests that are unfinished or have an unanswered attempt.
+    pub in_flight: usize,
 }
 
 struct Entry<R> {
@@ -82,9 +86,9 @@ impl<R: Request> Dispatcher<R> {
 
     /// Adds `request`, which completes by its deadline, and returns its id.
     pub fn submit(&mut self, request: R, now: Instant) -> u64 {
-        self.counters.requests += 1;
+        self.counters.requests_total += 1;
         let index = self.entries.vacant_key();
-        let id = self.counters.requests << INDEX_BITS | (index % MAX_REQUESTS) as u64;
+        let id = self.counters.requests_total << INDEX_BITS | (index % MAX_REQUESTS) as u64;
         let route = Route {
             options: request.get_options(),
             submitted_at: now,
@@ -220,19 +224,11 @@ impl<R: Request> Dispatcher<R> {
         self.router.applied_lsn
     }
 
-    /// Returns the totals so far.
+    /// Returns the current measurements.
     pub fn get_counters(&self) -> Counters {
-        Counters { drains: self.router.count_drains(), ..self.counters }
-    }
-
-    /// Returns the number of requests that are unfinished or have an unanswered attempt.
-    pub fn count_requests(&self) -> usize {
-        self.entries.len()
-    }
-
-    /// Returns the number of requests that wait for a slot.
-    pub fn count_queued(&self) -> usize {
-        self.queues.iter().map(|queue| queue.ids.len()).sum()
+        let queued = self.queues.iter().map(|queue| queue.ids.len()).sum();
+        let in_flight = self.entries.len().saturating_sub(queued);
+        Counters { drains_total: self.router.count_drains(), queued, in_flight, ..self.counters }
     }
 
     /// Returns an upper bound on the requests that [`Self::poll_transmit`] has for `endpoint`.
@@ -301,7 +297,7 @@ impl<R: Request> Dispatcher<R> {
         match backoff.filter(|&backoff| now + backoff < route.options.deadline) {
             None => self.finish_entry(index, Err(error)),
             Some(backoff) => {
-                self.counters.retries += 1;
+                self.counters.retries_total += 1;
                 self.schedule_check(index, now + backoff);
             }
         }
@@ -381,7 +377,7 @@ impl<R: Request> Dispatcher<R> {
                     return true;
                 }
             };
-            self.counters.retries += u64::from(!route.attempts.is_empty());
+            self.counters.retries_total += u64::from(!route.attempts.is_empty());
             self.router.record_turn(endpoint);
             self.send_attempt(index, endpoint, now);
             if self.router.endpoints.hedge_budget.tokens > PROBE_RESERVE_TOKENS
@@ -402,7 +398,7 @@ impl<R: Request> Dispatcher<R> {
         if let Some(endpoint) = endpoint
             && self.router.endpoints.try_hedge()
         {
-            self.counters.hedges += 1;
+            self.counters.hedges_total += 1;
             self.send_attempt(index, endpoint, now);
         }
     }
@@ -430,8 +426,9 @@ impl<R: Request> Dispatcher<R> {
 
     fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
         let request = self.take_request(index);
-        self.counters.timeouts += u64::from(matches!(result, Err(Error::Timeout { .. })));
-        self.counters.overloads += u64::from(matches!(result, Err(Error::Overloaded { .. })));
+        self.counters.timeouts_total += u64::from(matches!(result, Err(Error::Timeout { .. })));
+        self.counters.overloaded_total +=
+            u64::from(matches!(result, Err(Error::Overloaded { .. })));
         self.completions.push((request, result));
     }
 }

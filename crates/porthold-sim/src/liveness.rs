@@ -52,8 +52,10 @@ fn check_leaks(world: &World) -> Result<()> {
         let mut metrics = BTreeMap::new();
         endpoint.engine.upgrade().expect("the node is running").collect_metrics(&mut metrics);
         let drivers = endpoint.page_drivers.iter().filter_map(Weak::upgrade);
-        let request_count: usize =
-            drivers.map(|driver| driver.update(|it, _| it.count_requests())).sum();
+        let request_count: usize = drivers
+            .map(|driver| driver.update(|it, _| it.get_counters()))
+            .map(|it| it.queued + it.in_flight)
+            .sum();
         metrics.insert("page_client_in_flight".into(), request_count as f64);
         let is_leaked =
             |(name, value): &(String, f64)| IDLE_GAUGES.contains(&&**name) && *value != 0.0;

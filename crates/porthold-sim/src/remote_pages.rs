@@ -59,7 +59,7 @@ async fn receive_heartbeats(
             dispatcher.get_counters()
         });
         for (event, count) in
-            [("routing.hedge", counters.hedges), ("routing.retry", counters.retries)]
+            [("routing.hedge", counters.hedges_total), ("routing.retry", counters.retries_total)]
         {
             if count > 0 {
                 link.context.count(event);

@@ -70,7 +70,7 @@ impl Nodes {
     }
 
     fn decode_lineage(&self, message: &LogLineage) -> LineagePart {
-        count_bytes(&self.counters.lineage_bytes, &message.epochs);
+        count_bytes(&self.counters.lineage_bytes_total, &message.epochs);
         let forgotten_lsn = Lsn(message.forgotten_lsn);
         LineagePart { epochs: decode_epochs(&message.epochs), forgotten_lsn }
     }

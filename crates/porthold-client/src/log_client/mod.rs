@@ -118,15 +118,7 @@ impl LogClient {
 
     /// Adds the payload bytes received of each kind, and the counters of per-page reads.
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        for (name, counter) in [
-            ("log_subscription_bytes_total", &self.nodes.counters.subscription_bytes),
-            ("log_subscription_connects_total", &self.nodes.counters.subscription_connects),
-            ("log_page_set_bytes_total", &self.nodes.counters.page_set_bytes),
-            ("log_commit_id_bytes_total", &self.nodes.counters.commit_id_bytes),
-            ("log_lineage_bytes_total", &self.nodes.counters.lineage_bytes),
-        ] {
-            metrics.insert(name.into(), counter.load(Ordering::Relaxed) as f64);
-        }
+        porthold_protocol::add_metrics(metrics, "log", &self.nodes.counters);
         metrics.insert("log_page_read_bytes_total".into(), 0.0);
         if let Some(Ok(page_reads)) = self.page_reads.get() {
             page_reads.collect_metrics("log_page_read", metrics);

@@ -49,13 +49,13 @@ pub(super) struct Nodes {
     pub counters: Counters,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize)]
 pub(super) struct Counters {
-    pub subscription_bytes: AtomicU64,
-    pub subscription_connects: AtomicU64,
-    pub page_set_bytes: AtomicU64,
-    pub commit_id_bytes: AtomicU64,
-    pub lineage_bytes: AtomicU64,
+    pub subscription_bytes_total: AtomicU64,
+    pub subscription_connects_total: AtomicU64,
+    pub page_set_bytes_total: AtomicU64,
+    pub commit_id_bytes_total: AtomicU64,
+    pub lineage_bytes_total: AtomicU64,
 }
 
 impl Nodes {

@@ -87,7 +87,7 @@ impl Sources for LogNodes {
         let (mut call, (first, _)) =
             nodes.send_request::<LogInterval>(index, None, request).await?;
         nodes.observe_leader(first.leader_id);
-        nodes.counters.subscription_connects.fetch_add(1, Ordering::Relaxed);
+        nodes.counters.subscription_connects_total.fetch_add(1, Ordering::Relaxed);
         let stream = try_stream! {
             nodes.observe_lineage(first.lineage).await?;
             loop {
@@ -100,7 +100,7 @@ impl Sources for LogNodes {
                 if after_lsn > position.0 {
                     Err(Error::Corrupt(format!("after_lsn={after_lsn} is above lsn={position}")))?;
                 }
-                count_bytes(&nodes.counters.subscription_bytes, &bytes);
+                count_bytes(&nodes.counters.subscription_bytes_total, &bytes);
                 nodes.observe_leader(leader_id);
                 // A heartbeat does not show that its position is committed.
                 let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });

@@ -49,7 +49,7 @@ impl Nodes {
         let idle_call = self.page_set_call.lock().upgrade().and_then(|call| call.lock().take());
         let mut call = Some(self.call_log(idle_call, request.clone()).await?.0);
         let packet = self.read_transfer(&mut call, request).await?;
-        count_bytes(&self.counters.page_set_bytes, &packet.1);
+        count_bytes(&self.counters.page_set_bytes_total, &packet.1);
         let idle_call = Arc::new(call.into());
         *self.page_set_call.lock() = Arc::downgrade(&idle_call);
         tokio::spawn(async move {
@@ -78,7 +78,7 @@ impl Nodes {
                 if must_adjoin && interval.after_lsn != after_lsn.0 {
                     Err(Error::TooOld { lsn: after_lsn, horizon: Lsn(interval.after_lsn) })?;
                 }
-                count_bytes(&self.counters.commit_id_bytes, &payload);
+                count_bytes(&self.counters.commit_id_bytes_total, &payload);
                 after_lsn = Lsn(interval.through_lsn);
                 yield CommitIdBatch {
                     after_lsn: Lsn(interval.after_lsn),

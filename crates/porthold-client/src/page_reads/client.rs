@@ -127,27 +127,14 @@ impl<R: WireRequest> ReadClient<R> {
 
     /// Adds the client's measurements to any already present, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
-        for (index, lane) in self.lanes.iter().enumerate() {
-            let serving_count = if index == 0 { lane.list_durable_lsns().count() } else { 0 };
-            let (counters, request_count, queued_count) = lane
-                .driver
-                .update(|it, _| (it.get_counters(), it.count_requests(), it.count_queued()));
-            let values = [
-                ("requests_total", counters.requests),
-                ("hedges_total", counters.hedges),
-                ("retries_total", counters.retries),
-                ("timeouts_total", counters.timeouts),
-                ("overloaded_total", counters.overloads),
-                ("drains_total", counters.drains),
-                ("bytes_total", lane.received_bytes.load(Relaxed)),
-                ("in_flight", request_count.saturating_sub(queued_count) as u64),
-                ("queued", queued_count as u64),
-                ("serving_nodes", serving_count as u64),
-            ];
-            for (name, value) in values {
-                *metrics.entry(format!("{prefix}_{name}")).or_default() += value as f64;
-            }
+        for lane in &self.lanes {
+            let counters = lane.driver.update(|dispatcher, _| dispatcher.get_counters());
+            porthold_protocol::add_metrics(metrics, prefix, &counters);
+            let byte_count = lane.received_bytes.load(Relaxed);
+            *metrics.entry(format!("{prefix}_bytes_total")).or_default() += byte_count as f64;
         }
+        let serving_count = self.lanes[0].list_durable_lsns().count();
+        *metrics.entry(format!("{prefix}_serving_nodes")).or_default() += serving_count as f64;
     }
 }
 

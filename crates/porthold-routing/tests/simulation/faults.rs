@@ -39,7 +39,7 @@ fn list_loads() -> [Load; 4] {
 fn spreads_requests_evenly_and_hedges_almost_none() {
     let history = simulate_fault(Load::new(Demand, 10_000.0), HEALTHY);
     assert_within!(history.measure_share(0, 0.0..6.0), 0.49..0.51);
-    assert_within!(history.counters[0].hedges, ..60);
+    assert_within!(history.counters[0].hedges_total, ..60);
 }
 
 #[test]
@@ -66,7 +66,10 @@ fn hedges_around_a_paused_server() {
     for load in list_loads() {
         let history = simulate_fault(load, PAUSED);
         assert_within!(history.measure_latency(1.0, |_| true), ..0.012);
-        assert_within!(history.counters[0].hedges, ..history.counters[0].requests / 200);
+        assert_within!(
+            history.counters[0].hedges_total,
+            ..history.counters[0].requests_total / 200
+        );
     }
 }
 
@@ -143,7 +146,7 @@ fn hedges_under_five_percent_when_every_server_is_erratic() {
         ..HEALTHY
     });
     assert_eq!(history.count_failures(0.0), 0);
-    assert_within!(history.counters[0].hedges, 500..1000);
+    assert_within!(history.counters[0].hedges_total, 500..1000);
 }
 
 #[test]
@@ -158,7 +161,7 @@ fn queue_forgets_the_requests_that_expire_behind_a_long_timeout() {
         now += Duration::from_millis(1);
         dispatcher.handle_timeout(now);
     }
-    assert_within!(dispatcher.count_queued(), 10..25);
+    assert_within!(dispatcher.get_counters().queued, 10..25);
 }
 
 #[test]
@@ -179,7 +182,7 @@ fn requests_that_wait_for_an_lsn_delay_no_other_and_move_to_the_server_that_catc
         Conditions { lag_seconds: (time - 0.5) * f64::from(is_stopped), ..HEALTHY }
     });
     // More requests wait than the servers may hold, so some are refused.
-    assert_eq!(history.counters[0].timeouts, 0);
+    assert_eq!(history.counters[0].timeouts_total, 0);
     assert_within!(history.measure_goodput(Demand, 0.8..1.0) / 20_000.0, 0.98..);
 }
 

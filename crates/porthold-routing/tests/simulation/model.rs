@@ -316,7 +316,7 @@ pub fn simulate(
     assert_eq!(history.outcomes.len(), expected_count);
     history.counters = clients.iter().map(Dispatcher::get_counters).collect();
     for counters in &history.counters {
-        assert!(counters.hedges <= 16 + counters.requests / 20, "{counters:?}");
+        assert!(counters.hedges_total <= 16 + counters.requests_total / 20, "{counters:?}");
     }
     history
 }

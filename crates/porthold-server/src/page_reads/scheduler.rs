@@ -143,7 +143,7 @@ fn read_storage(shared: &Shared, first: Job) {
         if job.request.deadline <= Instant::now() {
             job.report_timeout(shared);
         } else {
-            shared.counters.blocking.fetch_add(1, Relaxed);
+            shared.counters.blocking_total.fetch_add(1, Relaxed);
             let outcome = catch_unwind(AssertUnwindSafe(|| shared.handler.read(&job.request)));
             job.finish(outcome.unwrap_or_else(|_| Err(shared.report_unavailable())));
         }

@@ -36,23 +36,24 @@ pub(super) struct Shared {
     pub counters: Counters,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize)]
 pub(super) struct Counters {
+    #[serde(skip)]
     pub sessions: AtomicU64,
-    pub served: AtomicU64,
-    pub frames: AtomicU64,
-    pub blocking: AtomicU64,
-    overloaded: AtomicU64,
-    expired: AtomicU64,
-    failed: AtomicU64,
+    pub served_total: AtomicU64,
+    pub frames_total: AtomicU64,
+    pub blocking_total: AtomicU64,
+    overloaded_total: AtomicU64,
+    expired_total: AtomicU64,
+    failed_total: AtomicU64,
 }
 
 impl Counters {
     pub fn count_error(&self, error: &Error) {
         let counter = match error {
-            Error::Overloaded { .. } => &self.overloaded,
-            Error::Timeout { .. } => &self.expired,
-            _ => &self.failed,
+            Error::Overloaded { .. } => &self.overloaded_total,
+            Error::Timeout { .. } => &self.expired_total,
+            _ => &self.failed_total,
         };
         counter.fetch_add(1, Relaxed);
     }
@@ -106,17 +107,9 @@ impl ReadServer {
     /// Adds the server's measurements, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
         let Shared { counters, waiter_permits, delay, .. } = &*self.0;
-        for (name, value) in [
-            ("served_total", counters.served.load(Relaxed)),
-            ("frames_total", counters.frames.load(Relaxed)),
-            ("blocking_total", counters.blocking.load(Relaxed)),
-            ("overloaded_total", counters.overloaded.load(Relaxed)),
-            ("expired_total", counters.expired.load(Relaxed)),
-            ("failed_total", counters.failed.load(Relaxed)),
-            ("lsn_waiters", (MAX_WAITERS - waiter_permits.available_permits()) as u64),
-        ] {
-            metrics.insert(format!("{prefix}_{name}"), value as f64);
-        }
+        porthold_protocol::add_metrics(metrics, prefix, counters);
+        let waiter_count = MAX_WAITERS - waiter_permits.available_permits();
+        metrics.insert(format!("{prefix}_lsn_waiters"), waiter_count as f64);
         delay.collect_metrics(&format!("{prefix}_delay"), metrics);
     }
 }

@@ -275,8 +275,8 @@ impl Session {
             reply.encode(output);
         }
         end_frame(output, offset);
-        self.shared.counters.served.fetch_add(served_count, Relaxed);
-        self.shared.counters.frames.fetch_add(1, Relaxed);
+        self.shared.counters.served_total.fetch_add(served_count, Relaxed);
+        self.shared.counters.frames_total.fetch_add(1, Relaxed);
         (self.sent_at, self.sent_progress) = (now, progress);
         (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
     }
