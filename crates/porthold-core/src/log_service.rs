@@ -298,6 +298,13 @@ pub trait LogService: LogIndex {
         self.get_lineage().contains(position)
     }
 
+    /// Returns whether a recent status showed that appends queue in the log. It never blocks.
+    ///
+    /// A replica whose relay lags then stays on it, instead of adding to the log's load.
+    fn is_congested(&self) -> bool {
+        false
+    }
+
     /// Returns the LSN of a commit that is at least `retention` old, or 0. It never blocks.
     ///
     /// Without it, a primary raises the horizon only once it has itself run for `retention`.

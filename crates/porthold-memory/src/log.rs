@@ -79,6 +79,7 @@ pub(crate) struct LogState {
     pub is_writer_active: bool,
     pub is_overloaded: bool,
     pub is_subscriber_behind: bool,
+    pub is_congested: bool,
     pub is_id_budget_full: bool,
     pub unix_seconds: Option<u64>,
     pub lineage: Lineage,
@@ -350,6 +351,11 @@ impl MemoryLog {
     /// Sets what [`LogWriter::is_subscriber_behind`](porthold_core::LogWriter::is_subscriber_behind) returns.
     pub fn set_subscriber_behind(&self, is_behind: bool) {
         self.state.modify(|state| state.is_subscriber_behind = is_behind);
+    }
+
+    /// Sets what [`LogService::is_congested`](porthold_core::LogService::is_congested) returns.
+    pub fn set_congested(&self, is_congested: bool) {
+        self.state.modify(|state| state.is_congested = is_congested);
     }
 
     /// Sets what [`LogWriter::is_id_budget_full`](porthold_core::LogWriter::is_id_budget_full) returns.

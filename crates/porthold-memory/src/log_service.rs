@@ -144,6 +144,10 @@ impl LogService for MemoryLog {
         self.enforce_deadline(deadline, Lsn(0), call).boxed()
     }
 
+    fn is_congested(&self) -> bool {
+        self.state.lock().is_congested
+    }
+
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
         stream::try_unfold((self.clone(), start_lsn), |(log, start_lsn)| async move {
             let batch = log.enforce_history(log.read_next_batch(start_lsn)).await?;

@@ -120,7 +120,11 @@ impl Sources for Upstream {
         );
         let usable_count =
             indexes.iter().filter(|index| endpoints.count_failures(**index) == 0).count();
-        if usable_count <= 1 || lag >= LOG_DELAY_PER_LEVEL * self.shared.tree.level.into() {
+        let log_delay = match self.shared.log.is_congested() {
+            true => Duration::MAX,
+            false => LOG_DELAY_PER_LEVEL * self.shared.tree.level.into(),
+        };
+        if usable_count <= 1 || lag >= log_delay {
             indexes.push(log_index);
         }
         indexes

@@ -285,6 +285,10 @@ impl LogService for LogClient {
         self.nodes.observation.adopt_position(position)
     }
 
+    fn is_congested(&self) -> bool {
+        self.nodes.is_congested()
+    }
+
     fn find_expired_lsn(&self, retention: Duration) -> Lsn {
         let status = self.nodes.last_status.lock();
         let is_old_enough = Duration::from_millis(status.retention_ms) >= retention;

@@ -11,9 +11,9 @@ use porthold_net::{Channel, TrafficClass, Transport};
 use porthold_protocol::log_codec::{encode_database, is_database_mismatch};
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogPageSet, LogStatusReply};
-use porthold_routing::{EndpointSet, Failover, Rounds};
+use porthold_routing::{ATTEMPT_TIMEOUT, EndpointSet, Failover, Rounds};
 use tokio::sync::Notify;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::call::Call;
 use super::observation::Observation;
@@ -39,6 +39,8 @@ pub(super) struct Nodes {
     pub divergence_found: Notify,
     pub statuses: Rounds<(), Result<LogStatus>>,
     pub last_status: Mutex<LogStatusReply>,
+    /// When a status last showed that appends queue.
+    pub congested_at: Mutex<Option<Instant>>,
     /// A request is an id, and the LSN through which to search.
     pub id_searches: Rounds<(CommitId, Lsn), Result<Matches>>,
     /// The call that returned the last page set, while it is idle.
@@ -85,6 +87,7 @@ impl Nodes {
             divergence_found: Notify::new(),
             statuses: Rounds::default(),
             last_status: Mutex::default(),
+            congested_at: Mutex::default(),
             id_searches: Rounds::default(),
             page_set_call: Mutex::default(),
             subscribed_lsn: Mutex::default(),
@@ -95,6 +98,11 @@ impl Nodes {
 
     pub fn get_count(&self) -> usize {
         self.addresses.len()
+    }
+
+    /// The signal lasts until the next status, however long that takes on a congested link.
+    pub fn is_congested(&self) -> bool {
+        self.congested_at.lock().is_some_and(|time| time.elapsed() < ATTEMPT_TIMEOUT)
     }
 
     pub fn observe_leader(&self, leader_id: u64) {

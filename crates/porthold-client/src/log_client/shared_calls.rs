@@ -10,6 +10,7 @@ use porthold_core::{
 };
 use porthold_protocol::log_codec::decode_commit_id_entries;
 use porthold_protocol::wire::{LogInterval, LogMethod, LogStatusReply};
+use tokio::time::Instant;
 
 use super::call::{Call, create_request};
 use super::nodes::Nodes;
@@ -51,6 +52,9 @@ pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
             nodes.observation.observe_lsn(Lsn(reply.end_lsn));
             nodes.observe_leader(reply.leader_id);
             *nodes.last_status.lock() = reply.clone();
+            if reply.is_congested {
+                *nodes.congested_at.lock() = Some(Instant::now());
+            }
             decode_status_reply(reply)
         };
         round.run_query(query).await;

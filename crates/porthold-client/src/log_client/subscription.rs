@@ -17,6 +17,8 @@ use super::nodes::{Nodes, count_bytes};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// A subscriber with no source gives the followers this long before it competes with replication.
+const CONGESTED_LEADER_DELAY: Duration = Duration::from_secs(1);
 
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
@@ -80,6 +82,9 @@ impl Sources for LogNodes {
         index: usize,
         mut position: Lsn,
     ) -> Result<((), ProgressStream<Self::Batch>)> {
+        if self.nodes.is_leader(index) && self.nodes.is_congested() {
+            tokio::time::sleep(CONGESTED_LEADER_DELAY).await;
+        }
         let mut request = create_request(LogMethod::Subscribe, position, position);
         (request.0.shard, request.0.shard_count) =
             self.shard.map(|it| (it.index, it.count)).unzip();
@@ -132,7 +137,9 @@ impl Sources for LogNodes {
     fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize> {
         self.nodes.set_preferences(endpoints);
         let is_candidate = |index: &usize| {
-            !self.nodes.is_leader(*index) || lag >= endpoints.get_silence_timeout(*index)
+            !self.nodes.is_leader(*index)
+                || lag == Duration::MAX
+                || (lag >= endpoints.get_silence_timeout(*index) && !self.nodes.is_congested())
         };
         (0..self.nodes.get_count()).filter(is_candidate).collect()
     }

@@ -1,6 +1,7 @@
 //! The gRPC services of a log node.
 
 mod commit_ids;
+mod congestion;
 mod forward;
 mod history;
 mod id_export;
@@ -12,7 +13,6 @@ mod replies;
 mod shard_cache;
 mod shard_liveness;
 mod subscribe;
-mod subscriber_lag;
 mod write;
 
 use std::sync::Arc;
@@ -55,7 +55,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 struct LogService {
     shared: Arc<Shared>,
-    subscriber_lag: Arc<subscriber_lag::SubscriberLag>,
+    congestion: Arc<congestion::Congestion>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
     report_forwarder: Arc<forward::ReportForwarder>,
@@ -64,7 +64,7 @@ struct LogService {
 pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
     let service = LogService {
         shared: shared.clone(),
-        subscriber_lag: Arc::default(),
+        congestion: Arc::default(),
         presence: Arc::default(),
         shards: Arc::default(),
         report_forwarder: Default::default(),
@@ -159,11 +159,12 @@ impl LogService {
                 down_shards: self.shards.list_down_shards(shared.cluster.shard_count),
                 expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                 leader_id: shared.id,
+                is_congested: self.congestion.is_append_late(),
                 retention_ms: shared.cluster.settings.retention.as_millis() as u64,
             };
             replies.send(reply, Bytes::new()).await?;
             let (request, _) = read_request(&mut requests).await?;
-            self.subscriber_lag.record_position(request.after_lsn, due_lsn, due_at);
+            self.congestion.record_position(request.after_lsn, due_lsn, due_at);
             view = shared.read_verified_view().await?;
             if !(1..due_lsn).contains(&request.after_lsn) {
                 (due_lsn, due_at) = (view.committed.end_lsn, Instant::now());

@@ -12,10 +12,10 @@ use tokio::time::timeout;
 
 use super::LogService;
 use super::commit_ids::get_archive_start_lsn;
+use super::congestion::Congestion;
 use super::history::SentEpochs;
 use super::presence::{StreamGuard, WriterState};
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
-use super::subscriber_lag::SubscriberLag;
 use crate::consensus::{Event, View, describe_not_leader};
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
@@ -32,7 +32,7 @@ struct Session {
 }
 
 pub(super) async fn serve_writer(
-    LogService { shared, presence, subscriber_lag: lag, .. }: LogService,
+    LogService { shared, presence, congestion, .. }: LogService,
     observation: ClientObservation,
     claim: Option<LogWriterClaim>,
     is_forwarded: bool,
@@ -58,8 +58,8 @@ pub(super) async fn serve_writer(
     };
     let guard = presence.add_stream((session.term, session.epoch), is_forwarded, &report_loss);
     tokio::select! {
-        outcome = receive_appends(&shared, session, packets, &guard) => outcome,
-        outcome = send_acknowledgements(&shared, session, lineage, views, &guard, &lag, &replies) => outcome,
+        outcome = receive_appends(&shared, session, packets, &guard, &congestion) => outcome,
+        outcome = send_acknowledgements(&shared, session, lineage, views, &guard, &congestion, &replies) => outcome,
     }
 }
 
@@ -93,6 +93,7 @@ async fn receive_appends(
     Session { term, epoch, epoch_lsn }: Session,
     mut packets: PacketReader<LogRequest>,
     guard: &StreamGuard<'_>,
+    congestion: &Congestion,
 ) -> Result<()> {
     let mut end_lsn = epoch_lsn;
     loop {
@@ -118,6 +119,7 @@ async fn receive_appends(
         }
         let batch = LogBatch { start_lsn: Lsn(header.after_lsn), bytes };
         end_lsn = end_lsn.max(batch.end_lsn().0);
+        congestion.record_append(end_lsn);
         let retention_record = if batch.bytes.len() <= MAX_INLINE_BYTES {
             validate_batch(&batch)?
         } else {
@@ -154,7 +156,7 @@ async fn send_acknowledgements(
     mut lineage: Option<LogLineage>,
     mut views: watch::Receiver<View>,
     guard: &StreamGuard<'_>,
-    lag: &SubscriberLag,
+    congestion: &Congestion,
     replies: &Replies,
 ) -> Result<()> {
     loop {
@@ -172,6 +174,7 @@ async fn send_acknowledgements(
             let event = Event::SetWriterOpen { term, epoch, is_open: true };
             shared.get_consensus()?.send_event(event).await?;
         }
+        congestion.record_commit(view.committed.end_lsn);
         let acknowledgement = LogAcknowledgement {
             epoch_lsn: session.epoch_lsn,
             durable_lsn,
@@ -180,7 +183,7 @@ async fn send_acknowledgements(
             unix_seconds: shared.options.wall_clock.get_unix_ms() / 1000,
             archive_start_lsn: get_archive_start_lsn(shared.get_storage()?),
             is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
-            is_subscriber_behind: lag.is_any_behind(),
+            is_subscriber_behind: congestion.is_subscriber_behind(),
             lineage: lineage.take(),
         };
         replies.send(acknowledgement, Bytes::new()).await?;

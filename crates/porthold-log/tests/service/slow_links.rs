@@ -151,3 +151,24 @@ async fn stalls_of_every_link_fail_no_call() {
         fixture.history.check_stream(&mut fixture.batches, position).await;
     }
 }
+
+/// Invariant 14: a subscription on the leader would take a third of its link from replication.
+#[tokio::test]
+async fn subscriber_uses_a_congested_leader_only_after_waiting_for_the_followers() {
+    let Fixture { cluster, mut history, log, .. } = Fixture::start().await;
+    let ([leader, followers @ ..], deadline) = (cluster.list_roles().await, create_deadline());
+    let mut asked_at = Instant::now();
+    while !log.is_congested() {
+        assert!(Instant::now() < deadline, "no status reported the late appends");
+        followers.iter().for_each(|follower| cluster.cut_link(leader, *follower));
+        tokio::join!(history.write_commits(1), async {
+            sleep(Duration::from_millis(200)).await;
+            cluster.heal_links();
+        });
+        asked_at = Instant::now();
+        log.read_status(deadline).await.unwrap();
+    }
+    followers.iter().for_each(|follower| cluster.cut_link(CLIENT, *follower));
+    history.check_log(&log, Lsn(0)).await;
+    assert!(asked_at.elapsed() >= Duration::from_secs(1), "elapsed={:?}", asked_at.elapsed());
+}

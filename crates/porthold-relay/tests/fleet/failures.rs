@@ -117,6 +117,19 @@ async fn only_the_next_level_reads_the_log_when_no_root_receives_it() {
     assert_eq!(fleet.count_log_subscribers(), 3 + 12);
 }
 
+/// Invariant 14: a new connection gets its own share of a full link, so it would win its trial.
+#[tokio::test(start_paused = true)]
+async fn children_try_the_log_only_once_it_is_no_longer_congested() {
+    let fleet = Fleet::start(15).await;
+    (0..3).for_each(|index| fleet.get_member(index).log.gates().stream.hold_all());
+    for (is_congested, expected_count) in [(true, 3), (false, 15)] {
+        fleet.log.set_congested(is_congested);
+        fleet.write_commits(3 * SECOND).await;
+        assert_eq!(fleet.count_log_subscribers(), expected_count);
+    }
+    fleet.verify_members(&[0, 1, 2]).await;
+}
+
 /// Invariant 14: more subscribers would keep a congested log congested.
 #[tokio::test(start_paused = true)]
 async fn fleet_stays_off_a_log_that_is_slow_for_everyone() {
