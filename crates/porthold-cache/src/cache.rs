@@ -19,7 +19,7 @@ use crate::history::History;
 use crate::metrics::Metrics;
 use crate::miss::{FragmentPolicy, LoadTable, Prefetcher, ReplySink, ScanDetector};
 use crate::sampling::{ReadSample, spawn_tuner};
-use crate::source::{ImageSource, RecordSource, create_sources};
+use crate::source::Sources;
 use crate::sync::{AtomicU64, Mutex};
 use crate::{CacheConfig, CacheWriter, Snapshot};
 
@@ -51,8 +51,7 @@ pub(crate) struct Shared {
     pub(crate) visible_lsn: CachePadded<AtomicU64>,
     pub(crate) publication: CachePadded<Notify>,
     pub(crate) state: CachePadded<Mutex<State>>,
-    pub(crate) images: Box<ImageSource>,
-    pub(crate) records: Box<RecordSource>,
+    pub(crate) sources: Sources,
     pub(crate) prefetcher: Prefetcher,
     pub(crate) scans: CachePadded<Mutex<ScanDetector>>,
     pub(crate) config: CacheConfig,
@@ -110,8 +109,6 @@ impl Cache {
         let shared = Arc::new_cyclic(|weak_shared| {
             let mut history = History::new(config.last_written, config.log_memory_bytes as usize);
             history.use_shared_memory(&pool);
-            let (images, records) =
-                create_sources(&config, &services, ReplySink(weak_shared.clone()));
             Shared {
                 frames: pool.table().clone(),
                 horizon: AtomicU64::default(),
@@ -128,8 +125,7 @@ impl Cache {
                     replayed_lsn: Lsn(0),
                     skip_count: 0,
                 })),
-                images,
-                records,
+                sources: Sources::new(&config, &services, ReplySink(weak_shared.clone())),
                 prefetcher: Prefetcher::new(weak_shared.clone()),
                 scans: CachePadded::new(Mutex::new(ScanDetector::new())),
                 has_page_reads: AtomicBool::new(services.log.is_some()),

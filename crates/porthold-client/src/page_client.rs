@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Priority, Result,
+    Error, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
+    Result,
 };
 use porthold_net::{Transport, Workers};
-use porthold_routing::{Completion, Fetch};
+use porthold_routing::Driver;
 
 use crate::page_reads::{HistoryCheck, ReadClient};
 
@@ -20,7 +20,7 @@ use crate::page_reads::{HistoryCheck, ReadClient};
 /// Its tasks run on the runtime that created it. Fetches may be polled on any runtime.
 pub struct PageClient {
     cluster: Arc<ClusterConfig>,
-    shards: Vec<ReadClient<Fetch>>,
+    shards: Vec<ReadClient<ImageRequest>>,
 }
 
 impl PageClient {
@@ -73,13 +73,13 @@ impl PageClient {
         (0..self.cluster.shard_count).filter(is_unreachable).collect()
     }
 
-    fn find_shard(&self, page: PageId) -> &ReadClient<Fetch> {
-        &self.shards[self.cluster.locate_shard(page) as usize]
+    fn find_driver(&self, page: PageId) -> &Driver<ImageRequest> {
+        self.shards[self.cluster.locate_shard(page) as usize].get_driver()
     }
 }
 
-/// Returns the bytes to fetch: `range`, or the whole page if that is empty.
-fn check_request(request: PageRequest, range: Range<usize>) -> Result<Range<usize>> {
+/// Returns a request for `range`, or for the whole page if that is empty.
+fn check_request(request: PageRequest, range: Range<usize>) -> Result<ImageRequest> {
     let PageRequest { request_lsn, not_modified_since, .. } = request;
     if not_modified_since > request_lsn {
         return Err(Error::Invalid(format!(
@@ -88,7 +88,7 @@ fn check_request(request: PageRequest, range: Range<usize>) -> Result<Range<usiz
     } else if range.end > PAGE_SIZE {
         return Err(Error::Invalid(format!("range={range:?} ends past page_size={PAGE_SIZE}")));
     }
-    Ok(if range.is_empty() { 0..PAGE_SIZE } else { range })
+    Ok(ImageRequest { request, range: if range.is_empty() { 0..PAGE_SIZE } else { range } })
 }
 
 impl PageService for PageClient {
@@ -101,28 +101,13 @@ impl PageService for PageClient {
         request: PageRequest,
         range: Range<usize>,
     ) -> BoxFuture<'_, Result<PageImage>> {
-        let shard = self.find_shard(request.page);
-        Box::pin(async move { shard.fetch_image(request, check_request(request, range)?).await })
+        Box::pin(async move {
+            self.find_driver(request.page).call(check_request(request, range)?).await
+        })
     }
 
-    fn start_fetch(
-        &self,
-        request: PageRequest,
-        range: Option<Range<usize>>,
-        sink: &Arc<dyn FetchSink>,
-        tag: u64,
-    ) -> bool {
-        let driver = self.find_shard(request.page).get_driver();
-        let completion = Completion::Sink(sink.clone(), tag);
-        match check_request(request, range.unwrap_or_default()) {
-            Ok(range) => _ = driver.submit(Fetch { request, range, completion }),
-            Err(error) => sink.complete_fetches(&mut [(tag, Err(error))].into_iter()),
-        }
-        true
-    }
-
-    fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
-        self.find_shard(page).get_driver().estimate_wait(priority)
+    fn find_source(&self, page: PageId) -> Option<&ImageSource> {
+        Some(self.find_driver(page))
     }
 
     fn supports_fragments(&self) -> bool {
@@ -138,7 +123,7 @@ impl PageService for PageClient {
     }
 
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
-        self.find_shard(page).get_driver().get_applied_lsn()
+        self.find_driver(page).get_applied_lsn()
     }
 
     fn get_durable_lsn(&self) -> Option<Lsn> {

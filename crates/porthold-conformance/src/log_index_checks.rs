@@ -1,7 +1,5 @@
 //! The contracts of `LogIndex`, whose capabilities are optional.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
 use porthold_core::{
     Error, LogService, Lsn, PageChanges, PageChangesRequest, PageId, PatchRedo, Priority, Redo,
@@ -9,7 +7,7 @@ use porthold_core::{
 
 use crate::history::History;
 use crate::report::{create_deadline, ensure};
-use crate::sink::{ResultSink, receive_result};
+use crate::sink::receive_result;
 use crate::{Outcome, Report};
 
 pub(crate) async fn run_checks(report: &mut Report, log: &dyn LogService, history: &History) {
@@ -54,10 +52,7 @@ async fn check_interval(
     let reply = log.read_page_changes(request).await.map_err(classify_error)?;
     check_reply(history, request, reply)?;
     // The cache prefers this form.
-    let start_read = |sink: Arc<ResultSink<PageChanges>>, tag| {
-        log.start_page_changes(request, &(sink as _), tag)
-    };
-    match receive_result(deadline, start_read).await? {
+    match receive_result(log.get_source(), request, deadline).await? {
         Some(result) => check_reply(history, request, result?),
         None => Ok(()),
     }

@@ -1,16 +1,17 @@
 //! The contracts of `PageService`.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use porthold_core::{Deadline, Lsn, PageId, PageImage, PageRequest, PageService, Priority};
+use porthold_core::{
+    Deadline, ImageRequest, Lsn, PageId, PageImage, PageRequest, PageService, Priority,
+};
 
 use crate::report::{create_deadline, ensure};
-use crate::sink::{ResultSink, receive_result};
+use crate::sink::receive_result;
 use crate::{Outcome, Report};
 
 /// The expected contents of a page from `page_lsn` until its next version.
@@ -61,7 +62,7 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    /// Checks each form of `request` that the service has. The cache prefers `start_fetch`.
+    /// Checks each form of `request` that the service has. The cache prefers `find_source`.
     async fn check_image(&self, request: PageRequest) -> Result<(), Outcome> {
         let image = self.pages.get_page(request).await?;
         let page_size = image.bytes.len();
@@ -72,10 +73,9 @@ impl Checker<'_> {
             self.check_reply(request, fragment.clone(), image)?;
         }
         for range in [None].into_iter().chain(fragment.map(Some)) {
-            let start_fetch = |sink: Arc<ResultSink<PageImage>>, tag| {
-                self.pages.start_fetch(request, range.clone(), &(sink as _), tag)
-            };
-            if let Some(result) = receive_result(request.deadline, start_fetch).await? {
+            let fetch = ImageRequest { request, range: range.clone().unwrap_or(0..page_size) };
+            let source = self.pages.find_source(request.page);
+            if let Some(result) = receive_result(source, fetch, request.deadline).await? {
                 self.check_reply(request, range, result?)?;
             }
         }
@@ -155,12 +155,17 @@ impl Checker<'_> {
         let Ok(result) = tokio::time::timeout(Duration::from_secs(10), request).await else {
             return Err(Outcome::Failed("a request outlived its deadline by 10 s".into()));
         };
+        let range = 0..self
+            .pages
+            .get_page(PageRequest { deadline: create_deadline(), ..servable })
+            .await?
+            .bytes
+            .len();
         let request =
             PageRequest { deadline: Deadline::now() + Duration::from_millis(200), ..unservable };
-        let start_fetch = |sink: Arc<ResultSink<PageImage>>, tag| {
-            self.pages.start_fetch(request, None, &(sink as _), tag)
-        };
-        let sink_result = receive_result(request.deadline, start_fetch).await?;
+        let (source, fetch) =
+            (self.pages.find_source(request.page), ImageRequest { request, range });
+        let sink_result = receive_result(source, fetch, request.deadline).await?;
         ensure!(
             [Some(result), early, sink_result].iter().flatten().all(Result::is_err),
             "not_modified_since={future_lsn} was served, past the log's end {}",

@@ -1,6 +1,5 @@
 //! The suite passes the reference services and catches broken ones.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -59,9 +58,19 @@ struct BrokenServices {
     defect: Defect,
 }
 
+impl Source<PageChangesRequest, PageChanges> for BrokenServices {
+    fn start_request(&self, _: PageChangesRequest, _: Arc<dyn Sink<PageChanges>>, _: u64) {}
+}
+
+impl Source<ImageRequest, PageImage> for BrokenServices {
+    fn start_request(&self, fetch: ImageRequest, sink: Arc<dyn Sink<PageImage>>, tag: u64) {
+        self.pages.start_request(ImageRequest { range: 0..PAGE_SIZE, ..fetch }, sink, tag);
+    }
+}
+
 impl LogIndex for BrokenServices {
-    fn start_page_changes(&self, _: PageChangesRequest, _: &Arc<dyn ChangeSink>, _: u64) -> bool {
-        self.defect == Defect::SinkGetsNoChanges
+    fn get_source(&self) -> Option<&RecordSource> {
+        (self.defect == Defect::SinkGetsNoChanges).then_some(self)
     }
 
     fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
@@ -160,14 +169,8 @@ impl PageService for BrokenServices {
         true
     }
 
-    fn start_fetch(
-        &self,
-        request: PageRequest,
-        _range: Option<Range<usize>>,
-        sink: &Arc<dyn FetchSink>,
-        tag: u64,
-    ) -> bool {
-        self.defect == Defect::SinkIgnoresRange && self.pages.start_fetch(request, None, sink, tag)
+    fn find_source(&self, _page: PageId) -> Option<&ImageSource> {
+        (self.defect == Defect::SinkIgnoresRange).then_some(self)
     }
 
     fn get_applied_lsn(&self, _page: PageId) -> Option<Lsn> {

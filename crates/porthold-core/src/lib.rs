@@ -20,6 +20,7 @@ mod record;
 mod redo;
 mod running_time;
 mod shard;
+mod source;
 mod wall_clock;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
@@ -33,13 +34,13 @@ pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
 pub use lock::lock_spinning;
 pub use log_service::{
-    ChangeSink, ChangedPages, CompactChangedPages, LogFeed, LogIndex, LogService, LogStatus,
-    LogWriter, PageChanges, PageChangesRequest, PageRecord, WriterIdentity,
+    ChangedPages, CompactChangedPages, LogFeed, LogIndex, LogService, LogStatus, LogWriter,
+    PageChanges, PageChangesRequest, PageRecord, RecordSource, WriterIdentity,
 };
 pub use outcome::{
     CommitIdBatch, CommitIdEntry, CommitIdSearch, IdAge, Outcome, REMEMBERED_COMMIT_IDS,
 };
-pub use page_service::{FetchSink, PageImage, PageRequest, PageService, Priority};
+pub use page_service::{ImageRequest, ImageSource, PageImage, PageRequest, PageService, Priority};
 pub use page_set::{PageSet, PageSetBuilder};
 pub use patch::{Patch, PatchRedo, PatchView};
 pub use record::{
@@ -50,6 +51,7 @@ pub use record::{
 pub use redo::{Change, PageMut, Redo};
 pub use running_time::{LsnAge, RetentionClock, RunningClock};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
+pub use source::{Sink, Source};
 pub use wall_clock::WallClock;
 
 /// Page size of the bundled log service, page service and compute, in bytes.

@@ -10,6 +10,7 @@ use futures::stream::{BoxStream, StreamExt};
 use crate::{
     CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch,
     LogPosition, Lsn, PageId, PageRange, PageSet, Priority, Result, Retention, Shard, ShardBatch,
+    Source,
 };
 
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
@@ -74,12 +75,8 @@ pub struct PageChanges {
     pub records: Vec<PageRecord>,
 }
 
-/// Receives the results of the reads that were started with [`LogIndex::start_page_changes`].
-pub trait ChangeSink: Send + Sync + 'static {
-    /// Takes results that arrived together, each with its tag. It may run on any thread, must not
-    /// block, and may start more reads and fetches.
-    fn complete_reads(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>);
-}
+/// Supplies the changes to one page in an interval.
+pub type RecordSource = dyn Source<PageChangesRequest, PageChanges>;
 
 /// A superset of the pages changed in `(after_lsn, through_lsn]` (invariant 6).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -133,23 +130,10 @@ pub trait LogIndex: Send + Sync + 'static {
         Box::pin(future::ready(Err(Error::Unsupported("per-page log reads"))))
     }
 
-    /// As [`Self::read_page_changes`], with no future: passes the result and `tag` to `sink` exactly
-    /// once, by the deadline, unless the log is dropped first. The sink may run before this returns.
-    ///
-    /// Returns false, and does nothing, if the log has only the method that returns a future.
-    fn start_page_changes(
-        &self,
-        _request: PageChangesRequest,
-        _sink: &Arc<dyn ChangeSink>,
-        _tag: u64,
-    ) -> bool {
-        false
-    }
-
-    /// As [`PageService::estimate_fetch_wait`](crate::PageService::estimate_fetch_wait), for a read
-    /// of the changes to `page`.
-    fn estimate_read_wait(&self, _page: PageId, _priority: Priority) -> Duration {
-        Duration::ZERO
+    /// Returns the queue of per-page reads, which the cache prefers to [`Self::read_page_changes`]. It
+    /// never blocks.
+    fn get_source(&self) -> Option<&RecordSource> {
+        None
     }
 
     /// Returns the page set of the newest part of `(after_lsn, through_lsn]`, which is not empty.

@@ -1,13 +1,11 @@
 //! The interface of a remote page service.
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, TryFutureExt};
 
-use crate::{Deadline, Error, Lsn, PageId, Result};
+use crate::{Deadline, Error, Lsn, PageId, Result, Source};
 
 /// The order in which queued requests are served, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,17 +71,22 @@ pub struct PageImage {
     pub bytes: Bytes,
 }
 
-/// Receives the results of the fetches that were started with [`PageService::start_fetch`].
-pub trait FetchSink: Send + Sync + 'static {
-    /// Takes results that arrived together, each with its tag. It may run on any thread, must not
-    /// block, and may start more fetches.
-    fn complete_fetches(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>);
+/// A request to an [`ImageSource`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ImageRequest {
+    /// The page and its LSNs.
+    pub request: PageRequest,
+    /// The requested bytes: a fragment, or the whole page.
+    pub range: Range<usize>,
 }
+
+/// Supplies copies of pages.
+pub type ImageSource = dyn Source<ImageRequest, PageImage>;
 
 /// A store of versioned pages that follows the log, possibly far behind.
 ///
 /// An implementation verifies the checksum, database and request id of each reply. Dropping a
-/// future cancels its request and affects no other.
+/// future affects no other request.
 pub trait PageService: Send + Sync + 'static {
     /// Waits until `not_modified_since` is applied, then returns the page as of the lower of the
     /// applied LSN and `request_lsn`. Resolves no later than the deadline.
@@ -106,26 +109,10 @@ pub trait PageService: Send + Sync + 'static {
         }))
     }
 
-    /// As [`Self::get_page`], or with a `range` as [`Self::get_fragment`], with no future: passes the
-    /// result and `tag` to `sink` exactly once, by the deadline, unless the service is dropped first.
-    /// The sink may run before this returns.
-    ///
-    /// Returns false, and does nothing, if the service has only the methods that return futures.
-    fn start_fetch(
-        &self,
-        _request: PageRequest,
-        _range: Option<Range<usize>>,
-        _sink: &Arc<dyn FetchSink>,
-        _tag: u64,
-    ) -> bool {
-        false
-    }
-
-    /// Returns how long a fetch of `page` that starts now is expected to queue before it is sent:
-    /// zero while nothing queues. The cache refuses a read that would queue for over half of its
-    /// remaining time. It never blocks. A wrong value costs time, not correctness.
-    fn estimate_fetch_wait(&self, _page: PageId, _priority: Priority) -> Duration {
-        Duration::ZERO
+    /// Returns the queue of the fetches of `page`, which the cache prefers to the methods that return
+    /// futures. It never blocks.
+    fn find_source(&self, _page: PageId) -> Option<&ImageSource> {
+        None
     }
 
     /// Returns the number of parts of the service that can stall independently. The cache keeps a

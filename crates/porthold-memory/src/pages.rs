@@ -1,12 +1,11 @@
 //! The in-memory page service.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use porthold_core::{
-    Error, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, PatchView,
-    Result, fill_initial_page,
+    Error, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
+    PatchView, Result, Sink, Source, fill_initial_page,
 };
 
 use crate::monitor::Monitor;
@@ -121,6 +120,12 @@ impl MemoryPages {
     }
 }
 
+impl Source<ImageRequest, PageImage> for MemoryPages {
+    fn start_request(&self, request: ImageRequest, sink: Arc<dyn Sink<PageImage>>, tag: u64) {
+        self.batcher.start_fetch(self.clone(), request, sink, tag);
+    }
+}
+
 impl PageService for MemoryPages {
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
         Box::pin(async move {
@@ -135,15 +140,8 @@ impl PageService for MemoryPages {
         })
     }
 
-    fn start_fetch(
-        &self,
-        request: PageRequest,
-        range: Option<Range<usize>>,
-        sink: &Arc<dyn FetchSink>,
-        tag: u64,
-    ) -> bool {
-        self.batcher.start_fetch(self.clone(), request, range, sink, tag);
-        true
+    fn find_source(&self, _page: PageId) -> Option<&ImageSource> {
+        Some(self)
     }
 
     fn supports_fragments(&self) -> bool {

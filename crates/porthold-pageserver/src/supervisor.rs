@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use porthold_client::ReadClient;
 use porthold_core::{
-    Error, LogPosition, LogStatus, Lsn, PageId, PageRequest, Priority, Result, compute_checksum,
+    Error, ImageRequest, LogPosition, LogStatus, Lsn, PageId, PageRequest, Priority, Result,
+    compute_checksum,
 };
 use porthold_protocol::NodeState;
-use porthold_routing::{EndpointSet, Failover, Fetch};
+use porthold_routing::{EndpointSet, Failover};
 use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;
@@ -175,7 +176,11 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
 }
 
 /// Returns whether a serving copy has the store's applied LSN in the same epoch (invariant 12).
-async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient<Fetch>) -> bool {
+async fn has_history_of_peer(
+    shared: &Shared,
+    store: &Store,
+    peers: &ReadClient<ImageRequest>,
+) -> bool {
     let mut pages = (0..shared.cluster.page_count).map(PageId);
     // A shard with no page serves nothing of any history.
     let Some(page) = pages.find(|page| shared.cluster.locate_shard(*page) == shared.shard) else {
@@ -185,7 +190,7 @@ async fn has_history_of_peer(shared: &Shared, store: &Store, peers: &ReadClient<
     let priority = Priority::Demand;
     let request =
         PageRequest { page, request_lsn: lsn, not_modified_since: lsn, priority, deadline };
-    peers.fetch_image(request, 0..1).await.is_ok()
+    peers.get_driver().call(ImageRequest { request, range: 0..1 }).await.is_ok()
 }
 
 /// Retries until another copy has supplied runs that reach `log_start_lsn`.

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use porthold_core::{FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, Priority, Result};
-use porthold_routing::{Completion, Driver, EndpointSet, Fetch};
+use porthold_core::{
+    ImageRequest, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, Priority, Result, Sink, Source,
+};
+use porthold_routing::{Driver, EndpointSet};
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 use tokio::time::Instant;
 
@@ -19,14 +21,14 @@ const IN_FLIGHT_COUNT: usize = 128;
 
 struct CountingSink(AtomicUsize);
 
-impl FetchSink for CountingSink {
-    fn complete_fetches(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
+impl Sink<PageImage> for CountingSink {
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
         self.0.fetch_add(results.filter(|(_, result)| result.is_ok()).count(), Ordering::Relaxed);
     }
 }
 
 fn measure_fetches(batch_size: usize) {
-    let driver = Driver::<Fetch>::new(EndpointSet::new(["page-0", "page-1"], 1));
+    let driver = Driver::<ImageRequest>::new(EndpointSet::new(["page-0", "page-1"], 1));
     let (sink, lsn) = (Arc::new(CountingSink(0.into())), Lsn(0));
     let (start, earlier_stats) = (Instant::now(), ALLOCATOR.stats());
     let (priority, deadline) = (Priority::Demand, start + Duration::from_secs(600));
@@ -45,11 +47,7 @@ fn measure_fetches(batch_size: usize) {
     });
     while sink.0.load(Ordering::Relaxed) < FETCH_COUNT {
         for tag in 0..batch_size as u64 {
-            driver.submit(Fetch {
-                request,
-                range: 0..PAGE_SIZE,
-                completion: Completion::Sink(sink.clone(), tag),
-            });
+            driver.start_request(ImageRequest { request, range: 0..PAGE_SIZE }, sink.clone(), tag);
         }
         driver.update(|dispatcher, now| {
             for endpoint in 0..2 {

@@ -48,7 +48,7 @@ pub struct Counters {
 
 struct Entry<R> {
     id: u64,
-    /// `None` once it has finished or was cancelled. The entry stays until it has no attempts.
+    /// `None` once it has finished. The entry stays until it has no attempts.
     request: Option<R>,
     route: Route,
     check_at: Instant,
@@ -84,8 +84,8 @@ impl<R: Request> Dispatcher<R> {
         }
     }
 
-    /// Adds `request`, which completes by its deadline, and returns its id.
-    pub fn submit(&mut self, request: R, now: Instant) -> u64 {
+    /// Adds `request`, which completes by its deadline.
+    pub fn submit(&mut self, request: R, now: Instant) {
         self.counters.requests_total += 1;
         let index = self.entries.vacant_key();
         let id = self.counters.requests_total << INDEX_BITS | (index % MAX_REQUESTS) as u64;
@@ -103,14 +103,6 @@ impl<R: Request> Dispatcher<R> {
         } else {
             self.router.endpoints.record_request();
             self.check_entry(index, now);
-        }
-        id
-    }
-
-    /// Drops the request `id`, unless it has completed. Its attempts keep their slots.
-    pub fn cancel(&mut self, id: u64) {
-        if let Some(index) = self.find_unfinished(id) {
-            self.take_request(index);
         }
     }
 
@@ -415,17 +407,12 @@ impl<R: Request> Dispatcher<R> {
         self.checks.insert((entry.check_at, entry.id));
     }
 
-    fn take_request(&mut self, index: usize) -> R {
+    fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
         let entry = &mut self.entries[index];
         self.checks.remove(&(entry.check_at, entry.id));
         self.queues[entry.route.options.priority as usize].remove_id(entry.id);
         let request = entry.request.take().expect("the entry is unfinished");
         self.remove_if_unused(index);
-        request
-    }
-
-    fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
-        let request = self.take_request(index);
         self.counters.timeouts_total += u64::from(matches!(result, Err(Error::Timeout { .. })));
         self.counters.overloaded_total +=
             u64::from(matches!(result, Err(Error::Overloaded { .. })));

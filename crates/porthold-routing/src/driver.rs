@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
@@ -12,23 +13,37 @@ use crossbeam_utils::CachePadded;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use porthold_core::{Lsn, Priority, Result, lock_spinning};
+use porthold_core::{Lsn, Priority, Result, Sink, Source, lock_spinning};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Dispatcher, EndpointSet, Request};
+use crate::{Dispatcher, EndpointSet, Request, RequestOptions};
 
 const UNKNOWN_LSN: u64 = u64::MAX;
 
-/// A request that knows where its result goes.
-pub trait Deliver: Request + Sized {
-    /// Takes requests that completed together. No lock is held, so it may submit more.
-    fn deliver_results(results: Vec<(Self, Result<Self::Reply>)>);
+/// A request, and where its result goes.
+pub struct Call<R: Request> {
+    /// What to send.
+    pub request: R,
+    sink: Arc<dyn Sink<R::Reply>>,
+    tag: u64,
+}
+
+impl<R: Request> Request for Call<R> {
+    type Reply = R::Reply;
+
+    fn get_options(&self) -> RequestOptions {
+        self.request.get_options()
+    }
+
+    fn validate_reply(&self, reply: &R::Reply) -> Result<()> {
+        self.request.validate_reply(reply)
+    }
 }
 
 struct State<R: Request> {
-    dispatcher: Dispatcher<R>,
+    dispatcher: Dispatcher<Call<R>>,
     /// For each endpoint, the task that sends to it and the number of unsent requests that wakes it.
     senders: Vec<Option<(Waker, usize)>>,
     /// The task of [`Driver::run_timers`], and the time for which it is armed.
@@ -43,7 +58,7 @@ pub struct Driver<R: Request> {
     applied_lsn: AtomicU64,
 }
 
-impl<R: Deliver> Driver<R> {
+impl<R: Request> Driver<R> {
     /// As [`Dispatcher::new`].
     pub fn new(endpoints: EndpointSet) -> Self {
         let senders = vec![None; endpoints.get_count()];
@@ -55,29 +70,11 @@ impl<R: Deliver> Driver<R> {
         }
     }
 
-    /// As [`Dispatcher::submit`]. The result may be delivered before this returns.
-    pub fn submit(&self, request: R) -> u64 {
-        self.update(|dispatcher, now| dispatcher.submit(request, now))
-    }
-
-    /// Submits the request that `create_request` builds around the channel of its result. Dropping
-    /// the future cancels the request and affects no other.
-    ///
-    /// # Errors
-    ///
-    /// The request's error.
-    pub async fn call(
-        &self,
-        create_request: impl FnOnce(oneshot::Sender<Result<R::Reply>>) -> R,
-    ) -> Result<R::Reply> {
+    /// Runs `request`, which continues if the future is dropped.
+    pub async fn call(&self, request: R) -> Result<R::Reply> {
         let (sender, receiver) = oneshot::channel();
-        let _registration = Registration(self, self.submit(create_request(sender)));
-        receiver.await.expect("a request completes unless it is cancelled")
-    }
-
-    /// As [`Dispatcher::estimate_wait`]. It never blocks.
-    pub fn estimate_wait(&self, priority: Priority) -> Duration {
-        Duration::from_micros(self.wait_micros[priority as usize].load(Relaxed))
+        self.start_request(request, Arc::new(ChannelSink(Some(sender).into())), 0);
+        receiver.await.expect("every request completes")
     }
 
     /// As [`Dispatcher::get_applied_lsn`]. It never blocks.
@@ -86,7 +83,7 @@ impl<R: Deliver> Driver<R> {
     }
 
     /// Runs `change` under the lock, then wakes the tasks and delivers the results that it made ready.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher<R>, Instant) -> T) -> T {
+    pub fn update<T>(&self, change: impl FnOnce(&mut Dispatcher<Call<R>>, Instant) -> T) -> T {
         self.update_state(|state, now| change(&mut state.dispatcher, now))
     }
 
@@ -142,8 +139,8 @@ impl<R: Deliver> Driver<R> {
                     for (id, result) in replies.drain(..) {
                         dispatcher.handle_reply(endpoint, id, result, now);
                     }
-                    while let Some((id, request)) = dispatcher.poll_transmit(endpoint, now) {
-                        attempts.push(execute(request).map(move |result| (id, result)));
+                    while let Some((id, call)) = dispatcher.poll_transmit(endpoint, now) {
+                        attempts.push(execute(&call.request).map(move |result| (id, result)));
                     }
                 });
             }
@@ -173,17 +170,37 @@ impl<R: Deliver> Driver<R> {
         let completions = Vec::from_iter(dispatcher.completions.drain(..));
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
-        R::deliver_results(completions);
+        deliver_results(completions);
         output
     }
 }
 
-/// The id of a request that dropping cancels.
-struct Registration<'a, R: Request>(&'a Driver<R>, u64);
+impl<R: Request> Source<R, R::Reply> for Driver<R> {
+    fn start_request(&self, request: R, sink: Arc<dyn Sink<R::Reply>>, tag: u64) {
+        self.update(|dispatcher, now| dispatcher.submit(Call { request, sink, tag }, now));
+    }
 
-impl<R: Request> Drop for Registration<'_, R> {
-    fn drop(&mut self) {
-        lock_spinning(&self.0.state).dispatcher.cancel(self.1);
+    fn estimate_wait(&self, priority: Priority) -> Duration {
+        Duration::from_micros(self.wait_micros[priority as usize].load(Relaxed))
+    }
+}
+
+/// Passes each run of `completions` for one sink to it in one call.
+fn deliver_results<R: Request>(completions: Vec<(Call<R>, Result<R::Reply>)>) {
+    let mut results =
+        completions.into_iter().map(|(call, result)| (call.sink, (call.tag, result))).peekable();
+    while let Some((sink, first)) = results.next() {
+        let rest =
+            std::iter::from_fn(|| Some(results.next_if(|next| Arc::ptr_eq(&next.0, &sink))?.1));
+        sink.complete_requests(&mut std::iter::once(first).chain(rest));
+    }
+}
+
+struct ChannelSink<Reply>(Mutex<Option<oneshot::Sender<Result<Reply>>>>);
+
+impl<Reply: Send> Sink<Reply> for ChannelSink<Reply> {
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<Reply>)>) {
+        results.zip(self.0.lock().take()).for_each(|((_, result), sender)| _ = sender.send(result));
     }
 }
 

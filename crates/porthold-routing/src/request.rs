@@ -1,11 +1,14 @@
 //! What a dispatcher needs to know of a request.
 
-use porthold_core::{Deadline, Lsn, Priority, Result};
+use porthold_core::{
+    Deadline, ImageRequest, Lsn, PageChanges, PageChangesRequest, PageImage, PageRequest, Priority,
+    Result,
+};
 
 /// A request that any number of endpoints may execute, any number of times.
-pub trait Request {
+pub trait Request: Send + 'static {
     /// The value of a successful reply.
-    type Reply;
+    type Reply: Send;
 
     /// Returns how the request is queued and routed. It is called once.
     fn get_options(&self) -> RequestOptions;
@@ -29,4 +32,33 @@ pub struct RequestOptions {
     pub need_lsn: Lsn,
     /// Every client sends the requests with one value to the same endpoint, while it is healthy.
     pub affinity: Option<u64>,
+}
+
+impl Request for ImageRequest {
+    type Reply = PageImage;
+
+    #[inline]
+    fn get_options(&self) -> RequestOptions {
+        let PageRequest { priority, deadline, not_modified_since, .. } = self.request;
+        RequestOptions { priority, deadline, need_lsn: not_modified_since, affinity: None }
+    }
+
+    #[inline]
+    fn validate_reply(&self, image: &PageImage) -> Result<()> {
+        self.request.validate_image(image, self.range.len())
+    }
+}
+
+impl Request for PageChangesRequest {
+    type Reply = PageChanges;
+
+    /// A log node caches its results by page.
+    fn get_options(&self) -> RequestOptions {
+        let PageChangesRequest { page, priority, deadline, through_lsn, .. } = *self;
+        RequestOptions { priority, deadline, need_lsn: through_lsn, affinity: Some(page.0) }
+    }
+
+    fn validate_reply(&self, changes: &PageChanges) -> Result<()> {
+        self.validate_changes(changes)
+    }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use porthold_cache::{Cache, CacheWriter, Snapshot};
 use porthold_compute::{Compute, Position};
-use porthold_core::{Deadline, LogBatch, LogService, Lsn, Record, Result};
-use porthold_routing::{Driver, Fetch};
+use porthold_core::{Deadline, ImageRequest, LogBatch, LogService, Lsn, Record, Result};
+use porthold_routing::Driver;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, sleep_until};
@@ -53,7 +53,7 @@ pub(crate) struct Endpoint {
     pub node_index: usize,
     pub runtime: Handle,
     pub engine: Weak<Engine>,
-    pub page_drivers: Vec<Weak<Driver<Fetch>>>,
+    pub page_drivers: Vec<Weak<Driver<ImageRequest>>>,
     /// Set just before a crash. Tokio drops a runtime's tasks in an order that depends on
     /// process-wide task ids, so the clients must already be woken by then.
     pub crashed: Arc<SetOnce<()>>,

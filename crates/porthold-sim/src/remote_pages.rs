@@ -2,15 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use porthold_core::{
-    FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Priority, Result,
+    ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService, Result,
 };
 use porthold_memory::MemoryPages;
 use porthold_protocol::page_reads::HEARTBEAT_INTERVAL;
-use porthold_routing::{Completion, Driver, EndpointSet, Fetch};
+use porthold_routing::{Driver, EndpointSet};
 
 use crate::context::trace;
 use crate::network::Link;
@@ -23,17 +22,17 @@ pub(crate) struct RemotePages {
     /// [`COPY_COUNT`] adjacent copies for each shard. Each lags independently.
     copies: Vec<MemoryPages>,
     /// By shard.
-    pub drivers: Vec<Arc<Driver<Fetch>>>,
+    pub drivers: Vec<Arc<Driver<ImageRequest>>>,
 }
 
 /// Starts the tasks that connect a new driver to `copies`. They end with the process.
-fn start_driver(link: &Arc<Link>, copies: &[MemoryPages]) -> Arc<Driver<Fetch>> {
+fn start_driver(link: &Arc<Link>, copies: &[MemoryPages]) -> Arc<Driver<ImageRequest>> {
     let names = (0..COPY_COUNT).map(|index| format!("copy-{index}"));
     let driver = Arc::new(Driver::new(EndpointSet::new(names, link.context.draw(0..=u64::MAX))));
     for (index, copy) in copies.iter().cloned().enumerate() {
         let (driver, link) = (driver.clone(), link.clone());
         tokio::spawn(receive_heartbeats(driver.clone(), link.clone(), index, copy.clone()));
-        let execute = move |fetch: &Fetch| {
+        let execute = move |fetch: &ImageRequest| {
             execute_fetch(link.clone(), copy.clone(), fetch.request, fetch.range.clone())
         };
         tokio::spawn(async move { driver.serve_endpoint(index, execute).await });
@@ -44,7 +43,7 @@ fn start_driver(link: &Arc<Link>, copies: &[MemoryPages]) -> Arc<Driver<Fetch>> 
 }
 
 async fn receive_heartbeats(
-    driver: Arc<Driver<Fetch>>,
+    driver: Arc<Driver<ImageRequest>>,
     link: Arc<Link>,
     index: usize,
     copy: MemoryPages,
@@ -105,7 +104,7 @@ impl RemotePages {
         Self { link, copies, drivers }
     }
 
-    fn find_driver(&self, page: PageId) -> &Driver<Fetch> {
+    fn find_driver(&self, page: PageId) -> &Driver<ImageRequest> {
         &self.drivers[self.locate_shard(page) as usize]
     }
 
@@ -125,29 +124,11 @@ impl RemotePages {
 
 impl PageService for RemotePages {
     fn get_page(&self, request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
-        let create_fetch = move |sender| Fetch {
-            request,
-            range: 0..PAGE_SIZE,
-            completion: Completion::Channel(sender),
-        };
-        Box::pin(self.find_driver(request.page).call(create_fetch))
+        Box::pin(self.find_driver(request.page).call(ImageRequest { request, range: 0..PAGE_SIZE }))
     }
 
-    fn start_fetch(
-        &self,
-        request: PageRequest,
-        range: Option<Range<usize>>,
-        sink: &Arc<dyn FetchSink>,
-        tag: u64,
-    ) -> bool {
-        let (range, completion) =
-            (range.unwrap_or(0..PAGE_SIZE), Completion::Sink(sink.clone(), tag));
-        self.find_driver(request.page).submit(Fetch { request, range, completion });
-        true
-    }
-
-    fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
-        self.find_driver(page).estimate_wait(priority)
+    fn find_source(&self, page: PageId) -> Option<&ImageSource> {
+        Some(self.find_driver(page))
     }
 
     fn supports_fragments(&self) -> bool {

@@ -14,8 +14,8 @@ use futures::future::BoxFuture;
 use mimalloc::MiMalloc;
 use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, SharedMemoryConfig, Slice};
 use porthold_core::{
-    DatabaseId, Deadline, FetchSink, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
-    PatchRedo, Priority, Result,
+    DatabaseId, Deadline, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage,
+    PageRequest, PageService, PatchRedo, Priority, Result, Sink, Source,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -54,7 +54,7 @@ struct Options {
 }
 
 /// A request, the length of its reply, and where that goes.
-type Fetch = (PageRequest, usize, Arc<dyn FetchSink>, u64);
+type Fetch = (PageRequest, usize, Arc<dyn Sink<PageImage>>, u64);
 
 thread_local! {
     static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
@@ -83,25 +83,24 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 struct QueuedPages;
 
+impl Source<ImageRequest, PageImage> for QueuedPages {
+    fn start_request(&self, fetch: ImageRequest, sink: Arc<dyn Sink<PageImage>>, tag: u64) {
+        let fetch = (fetch.request, fetch.range.len(), sink, tag);
+        FETCHES.with_borrow_mut(|fetches| fetches.push_back(fetch));
+    }
+}
+
 impl PageService for QueuedPages {
     fn get_page(&self, _request: PageRequest) -> BoxFuture<'_, Result<PageImage>> {
-        unreachable!("the cache uses start_fetch")
+        unreachable!("the cache uses find_source")
     }
 
     fn supports_fragments(&self) -> bool {
         true
     }
 
-    fn start_fetch(
-        &self,
-        request: PageRequest,
-        range: Option<Range<usize>>,
-        sink: &Arc<dyn FetchSink>,
-        tag: u64,
-    ) -> bool {
-        let length = range.map_or(PAGE_SIZE, |range| range.len());
-        FETCHES.with_borrow_mut(|fetches| fetches.push_back((request, length, sink.clone(), tag)));
-        true
+    fn find_source(&self, _page: PageId) -> Option<&ImageSource> {
+        Some(self)
     }
 
     fn get_applied_lsn(&self, _page: PageId) -> Option<Lsn> {
@@ -129,7 +128,7 @@ async fn answer_fetches(frame_replies: usize) {
             frame_sink = Some(sink);
         }
         if let Some(sink) = frame_sink {
-            sink.complete_fetches(&mut results.drain(..));
+            sink.complete_requests(&mut results.drain(..));
         }
         if FETCHES.with_borrow(VecDeque::is_empty) {
             tokio::task::yield_now().await;

@@ -69,8 +69,8 @@ pub(super) fn admit_read(
             if state.loads.usage.is_shard_full(shared, page, miss_limit) {
                 return true;
             }
-            let is_image_late = is_late(shared.images.estimate_wait(page, priority));
-            let are_records_late = is_late(shared.records.estimate_wait(page, priority));
+            let is_image_late = is_late(shared.sources.find_images(page).estimate_wait(priority));
+            let are_records_late = is_late(shared.sources.get_records().estimate_wait(priority));
             if !(is_image_late || are_records_late)
                 || state.loads.find_load(page).is_some()
                 || state.pool.find_current_frame(page).is_some()

@@ -6,7 +6,7 @@
 
 use std::sync::Weak;
 
-use porthold_core::{ChangeSink, FetchSink, Lsn, PageChanges, PageImage, Result};
+use porthold_core::{Lsn, PageChanges, PageImage, Result, Sink};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep_until};
 
@@ -26,15 +26,15 @@ type Batch<T> = SmallVec<[T; BATCH_LENGTH]>;
 /// Passes the sources' replies to the cache, unless it has been dropped.
 pub(crate) struct ReplySink(pub(crate) Weak<Shared>);
 
-impl FetchSink for ReplySink {
-    fn complete_fetches(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
+impl Sink<PageImage> for ReplySink {
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
         let Some(cache) = self.0.upgrade().map(Cache) else { return results.for_each(drop) };
         handle_replies(&cache, results.map(|(tag, result)| (tag, Reply::Image(result))));
     }
 }
 
-impl ChangeSink for ReplySink {
-    fn complete_reads(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>) {
+impl Sink<PageChanges> for ReplySink {
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>) {
         let Some(cache) = self.0.upgrade().map(Cache) else { return results.for_each(drop) };
         let create_reply = |result| Reply::Records(cache.0.divergence.check_result(result));
         handle_replies(&cache, results.map(|(tag, result)| (tag, create_reply(result))));
@@ -48,11 +48,11 @@ pub(super) fn send_requests(cache: &Cache, requests: &mut RequestList) {
         match request {
             Request::Image(request) => {
                 shared.metrics.add(Counter::Fetches, 1);
-                shared.images.start_request(request, tag);
+                shared.sources.request_image(request, tag);
             }
             Request::Records(request) => {
                 shared.metrics.add(Counter::LogReads, 1);
-                shared.records.start_request(request, tag);
+                shared.sources.request_records(request, tag);
             }
             Request::DelayedImage(request, send_at) => {
                 let cache = cache.clone();

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{
-    Error, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord, PageRequest,
-    Priority, Redo, Result,
+    Error, ImageRequest, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord,
+    PageRequest, Priority, Redo, Result,
 };
 use tokio::time::Instant;
 
@@ -20,7 +20,6 @@ use crate::cache::{Shared, State};
 use crate::eviction::Placement;
 use crate::history::History;
 use crate::metrics::Counter;
-use crate::source::ImageRequest;
 use crate::{CacheServices, ReadOptions, ReadSource};
 
 const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
@@ -140,8 +139,9 @@ impl Load {
         let probe = &mut state.fragments.probe;
         probe.take_if(|(page, _)| state.loads.find_load(*page).is_none());
         let is_late = state.loads.congestion.are_fetches_late(now - probe.map_or(now, |it| it.1));
-        let is_congested =
-            || is_late || !shared.images.estimate_wait(page, Priority::Demand).is_zero();
+        let is_congested = || {
+            is_late || !shared.sources.find_images(page).estimate_wait(Priority::Demand).is_zero()
+        };
         let is_fragment = self.plan.options.priority == Priority::Commit
             && !self.has_base()
             && (1..=shared.frames.page_size() / 4).contains(&range.len())

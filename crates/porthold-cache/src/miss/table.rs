@@ -170,7 +170,7 @@ impl LoadTable {
         if !load.plan.is_service_ready() {
             self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
         }
-        let is_queued = !shared.images.estimate_wait(page, options.priority).is_zero();
+        let is_queued = !shared.sources.find_images(page).estimate_wait(options.priority).is_zero();
         if is_queued && options.priority != Priority::Prefetch {
             self.congestion.overloaded_at = Some(now);
         }

@@ -1,124 +1,107 @@
 //! Where loads get images and records.
 //!
-//! A source takes a tagged request, and passes one result to the cache's sink by the deadline. It
-//! owns its window, queue and retries. What it returns states its validity interval, and the load
-//! checks that, so a wrong or old reply costs time only.
+//! What a source returns states its validity interval, and the load checks that, so a wrong or old
+//! reply costs time only. A service that has only futures gets an adapter for each shard: the window,
+//! queue and retries of the bundled clients, with one endpoint.
 
-mod adapter;
-
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
+use futures::FutureExt;
 use porthold_core::{
-    ChangeSink, FetchSink, LogIndex, PageChangesRequest, PageId, PageRequest, PageService, Priority,
+    Error, ImageRequest, ImageSource, LogIndex, Lsn, PageChangesRequest, PageId, PageService,
+    RecordSource, Result,
 };
-use porthold_routing::{ChangeRead, Completion, Fetch};
+use porthold_routing::{Driver, EndpointSet, Request};
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
-use self::adapter::Adapter;
 use crate::miss::ReplySink;
 use crate::{CacheConfig, CacheServices};
 
-pub(crate) trait Source<Request>: Send + Sync {
-    /// Starts `request`. Its result may reach the sink before this returns.
-    fn start_request(&self, request: Request, tag: u64);
-
-    /// Returns how long a request for `page` would queue before it is sent. It never blocks.
-    fn estimate_wait(&self, page: PageId, priority: Priority) -> Duration;
-}
-
-/// Supplies copies of pages.
-pub(crate) type ImageSource = dyn Source<ImageRequest>;
-/// Supplies the changes to one page in an interval.
-pub(crate) type RecordSource = dyn Source<PageChangesRequest>;
-
-/// A request for the bytes in `range` of a page.
-pub(crate) struct ImageRequest {
-    pub(crate) request: PageRequest,
-    pub(crate) range: Range<usize>,
-}
-
-/// Returns the sources that `services` provide. Must be called inside the cache's runtime.
-pub(crate) fn create_sources(
-    config: &CacheConfig,
-    services: &CacheServices,
-    sink: ReplySink,
-) -> (Box<ImageSource>, Box<RecordSource>) {
-    let (sink, log) = (Arc::new(sink), services.log.clone().unwrap_or_else(|| Arc::new(NoIndex)));
-    let (pages, page_size, index) = (services.pages.clone(), config.page_size, log.clone());
-    let fetch_image = move |fetch: &Fetch| {
-        let (pages, request, range) = (pages.clone(), fetch.request, fetch.range.clone());
-        async move {
-            match range.len() < page_size {
-                true => pages.get_fragment(request, range).await,
-                false => pages.get_page(request).await,
-            }
-        }
-    };
-    let read_changes = move |&ChangeRead { request, .. }: &ChangeRead| {
-        let index = index.clone();
-        async move { index.read_page_changes(request).await }
-    };
-    let create_adapter = |_| Adapter::new("page-service", config.seed, fetch_image.clone());
-    let adapters = (0..services.pages.count_shards().max(1)).map(create_adapter).collect();
-    let images =
-        ServiceImages { pages: services.pages.clone(), page_size, sink: sink.clone(), adapters };
-    let records = LogRecords { log, sink, adapter: Adapter::new("log", config.seed, read_changes) };
-    (Box::new(images), Box::new(records))
-}
-
-struct ServiceImages {
+pub(crate) struct Sources {
     pages: Arc<dyn PageService>,
-    page_size: usize,
-    sink: Arc<dyn FetchSink>,
-    /// By shard.
-    adapters: Vec<Adapter<Fetch>>,
-}
-
-impl ServiceImages {
-    fn find_adapter(&self, page: PageId) -> &Adapter<Fetch> {
-        &self.adapters[(self.pages.locate_shard(page) as usize).min(self.adapters.len() - 1)]
-    }
-}
-
-impl Source<ImageRequest> for ServiceImages {
-    fn start_request(&self, ImageRequest { request, range }: ImageRequest, tag: u64) {
-        let Self { pages, sink, .. } = self;
-        let fragment = (range.len() < self.page_size).then(|| range.clone());
-        if !pages.start_fetch(request, fragment, sink, tag) {
-            let fetch = Fetch { request, range, completion: Completion::Sink(sink.clone(), tag) };
-            let applied_lsn = pages.get_applied_lsn(request.page);
-            self.find_adapter(request.page).submit_request(applied_lsn, fetch);
-        }
-    }
-
-    fn estimate_wait(&self, page: PageId, priority: Priority) -> Duration {
-        let adapter_wait = self.find_adapter(page).driver.estimate_wait(priority);
-        self.pages.estimate_fetch_wait(page, priority).saturating_add(adapter_wait)
-    }
+    log: Arc<dyn LogIndex>,
+    sink: Arc<ReplySink>,
+    shard_adapters: Vec<Arc<Driver<ImageRequest>>>,
+    log_adapter: Arc<Driver<PageChangesRequest>>,
+    _tasks: JoinSet<()>,
 }
 
 struct NoIndex;
 
 impl LogIndex for NoIndex {}
 
-struct LogRecords {
-    log: Arc<dyn LogIndex>,
-    sink: Arc<dyn ChangeSink>,
-    adapter: Adapter<ChangeRead>,
+impl Sources {
+    /// Must be called inside the cache's runtime.
+    pub(crate) fn new(config: &CacheConfig, services: &CacheServices, sink: ReplySink) -> Self {
+        let (mut tasks, page_size) = (JoinSet::new(), config.page_size);
+        let fetch_image = move |pages: Arc<dyn PageService>, ImageRequest { request, range }| async move {
+            match range.len() < page_size {
+                true => pages.get_fragment(request, range).await,
+                false => pages.get_page(request).await,
+            }
+        };
+        let read_changes =
+            async |log: Arc<dyn LogIndex>, request| log.read_page_changes(request).await;
+        let (pages, log) =
+            (services.pages.clone(), services.log.clone().unwrap_or(Arc::new(NoIndex)));
+        let shard_adapters = (0..pages.count_shards().max(1))
+            .map(|_| start_adapter(&mut tasks, "page-service", config.seed, &pages, fetch_image))
+            .collect();
+        let log_adapter = start_adapter(&mut tasks, "log", config.seed, &log, read_changes);
+        Self { pages, log, sink: Arc::new(sink), shard_adapters, log_adapter, _tasks: tasks }
+    }
+
+    fn find_adapter(&self, page: PageId) -> &Driver<ImageRequest> {
+        &self.shard_adapters[self.pages.locate_shard(page) as usize % self.shard_adapters.len()]
+    }
+
+    pub(crate) fn find_images(&self, page: PageId) -> &ImageSource {
+        self.pages.find_source(page).unwrap_or_else(|| self.find_adapter(page))
+    }
+
+    pub(crate) fn get_records(&self) -> &RecordSource {
+        self.log.get_source().unwrap_or(&*self.log_adapter)
+    }
+
+    pub(crate) fn request_image(&self, fetch: ImageRequest, tag: u64) {
+        let page = fetch.request.page;
+        if self.pages.find_source(page).is_none() {
+            // A request that needs more than this takes no slot of the window.
+            let applied_lsn = self.pages.get_applied_lsn(page).or(Some(Lsn(u64::MAX)));
+            self.find_adapter(page).update(|it, now| it.handle_progress(0, applied_lsn, now));
+        }
+        self.find_images(page).start_request(fetch, self.sink.clone(), tag);
+    }
+
+    pub(crate) fn request_records(&self, request: PageChangesRequest, tag: u64) {
+        self.get_records().start_request(request, self.sink.clone(), tag);
+    }
 }
 
-impl Source<PageChangesRequest> for LogRecords {
-    fn start_request(&self, request: PageChangesRequest, tag: u64) {
-        let Self { log, sink, adapter } = self;
-        if !log.start_page_changes(request, sink, tag) {
-            let read = ChangeRead { request, completion: Completion::Sink(sink.clone(), tag) };
-            adapter.submit_request(None, read);
-        }
-    }
-
-    fn estimate_wait(&self, page: PageId, priority: Priority) -> Duration {
-        let adapter_wait = self.adapter.driver.estimate_wait(priority);
-        self.log.estimate_read_wait(page, priority).saturating_add(adapter_wait)
-    }
+/// Runs each future of `call_service` as a task, so that a slow or panicking one stops no other.
+fn start_adapter<Service: Clone + Send + 'static, R: Request + Clone, Call>(
+    tasks: &mut JoinSet<()>,
+    name: &'static str,
+    seed: u64,
+    service: &Service,
+    call_service: impl Fn(Service, R) -> Call + Send + 'static,
+) -> Arc<Driver<R>>
+where
+    Call: Future<Output = Result<R::Reply>> + Send + 'static,
+{
+    let adapter = Arc::new(Driver::new(EndpointSet::new([name], seed)));
+    adapter.update(|dispatcher, now| dispatcher.handle_progress(0, Some(Lsn(u64::MAX)), now));
+    let (driver, service) = (adapter.clone(), service.clone());
+    let execute_request = move |request: &R| {
+        let task =
+            AbortOnDropHandle::new(tokio::spawn(call_service(service.clone(), request.clone())));
+        task.map(move |result| {
+            result.map_err(|error| Error::Invalid(format!("{name} failed: {error}")))?
+        })
+    };
+    tasks.spawn(async move {
+        futures::join!(driver.serve_endpoint(0, execute_request), driver.run_timers());
+    });
+    adapter
 }

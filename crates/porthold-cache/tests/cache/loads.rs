@@ -15,8 +15,8 @@ use futures::{FutureExt, poll};
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, Slice};
 use porthold_core::{
-    Error, FetchSink, Lsn, PageId, PageImage, PageMut, PageRequest, PageService, PatchRedo,
-    Priority, Redo, Result,
+    Error, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageMut, PageRequest,
+    PageService, PatchRedo, Priority, Redo, Result, Sink, Source,
 };
 use porthold_memory::{MemoryLog, MemoryPages};
 
@@ -25,23 +25,40 @@ use crate::fixture::{Fixture, create_config, create_options};
 struct StartedFetch {
     request: PageRequest,
     range: Option<Range<usize>>,
-    sink: Arc<dyn FetchSink>,
+    sink: Arc<dyn Sink<PageImage>>,
     tag: u64,
 }
 
 impl StartedFetch {
     fn deliver_result(&self, result: Result<PageImage>) {
-        self.sink.complete_fetches(&mut [(self.tag, result)].into_iter());
+        self.sink.complete_requests(&mut [(self.tag, result)].into_iter());
     }
 }
 
-/// Keeps each `start_fetch` for the test. Only its futures reach `pages`, and so count as fetches.
+struct ManualSource {
+    started: Arc<Mutex<Vec<StartedFetch>>>,
+    /// How long the fetches of reads would queue.
+    expected_wait: Mutex<Duration>,
+}
+
+impl Source<ImageRequest, PageImage> for ManualSource {
+    fn start_request(&self, fetch: ImageRequest, sink: Arc<dyn Sink<PageImage>>, tag: u64) {
+        let range = Some(fetch.range).filter(|range| range.len() < PAGE_SIZE);
+        self.started.lock().push(StartedFetch { request: fetch.request, range, sink, tag });
+    }
+
+    fn estimate_wait(&self, priority: Priority) -> Duration {
+        *self.expected_wait.lock() * u32::from(priority != Priority::Commit)
+    }
+}
+
+/// Keeps each request to its sources for the test. Only its futures reach `pages`, and so count as fetches.
 struct ManualPages {
     pages: MemoryPages,
-    has_start_fetch: bool,
-    started: Mutex<Vec<StartedFetch>>,
-    /// How long the fetches of reads would queue for shard 0.
-    expected_wait: Mutex<Duration>,
+    has_sources: bool,
+    /// By shard.
+    sources: [ManualSource; 4],
+    started: Arc<Mutex<Vec<StartedFetch>>>,
 }
 
 impl ManualPages {
@@ -59,7 +76,7 @@ impl ManualPages {
 
     fn deliver_replies(&self, fetches: &[StartedFetch]) {
         let mut results = fetches.iter().map(|fetch| (fetch.tag, Ok(self.compute_reply(fetch))));
-        fetches[0].sink.complete_fetches(&mut results);
+        fetches[0].sink.complete_requests(&mut results);
     }
 }
 
@@ -72,21 +89,8 @@ impl PageService for ManualPages {
         true
     }
 
-    fn start_fetch(
-        &self,
-        request: PageRequest,
-        range: Option<Range<usize>>,
-        sink: &Arc<dyn FetchSink>,
-        tag: u64,
-    ) -> bool {
-        let fetch = StartedFetch { request, range, sink: sink.clone(), tag };
-        self.started.lock().extend(self.has_start_fetch.then_some(fetch));
-        self.has_start_fetch
-    }
-
-    fn estimate_fetch_wait(&self, page: PageId, priority: Priority) -> Duration {
-        *self.expected_wait.lock()
-            * u32::from(self.locate_shard(page) == 0 && priority != Priority::Commit)
+    fn find_source(&self, page: PageId) -> Option<&ImageSource> {
+        self.has_sources.then_some(&self.sources[self.locate_shard(page) as usize])
     }
 
     fn count_shards(&self) -> u32 {
@@ -107,22 +111,25 @@ impl PageService for ManualPages {
 }
 
 /// Returns a cache whose commits fetch fragments. Pages 0 to 19 begin with their number and 100 more.
-fn create_fixture(has_start_fetch: bool) -> (Fixture, Arc<ManualPages>) {
+fn create_fixture(has_sources: bool) -> (Fixture, Arc<ManualPages>) {
     let config = CacheConfig { whole_fetches_per_second: 0, readahead: false, ..create_config(64) };
-    create_fixture_with(config, has_start_fetch)
+    create_fixture_with(config, has_sources)
 }
 
-fn create_fixture_with(config: CacheConfig, has_start_fetch: bool) -> (Fixture, Arc<ManualPages>) {
+fn create_fixture_with(config: CacheConfig, has_sources: bool) -> (Fixture, Arc<ManualPages>) {
     let log = MemoryLog::default();
     for page in 0..20 {
         log.commit_writes(&[(page.into(), 0, &[page, 100 + page])]);
     }
     let pages = MemoryPages::new(&log, None);
+    let started = Arc::default();
+    let create_source =
+        |_| ManualSource { started: Arc::clone(&started), expected_wait: Mutex::default() };
     let service = Arc::new(ManualPages {
         pages: pages.clone(),
-        has_start_fetch,
-        started: Mutex::default(),
-        expected_wait: Mutex::default(),
+        has_sources,
+        sources: std::array::from_fn(create_source),
+        started,
     });
     let services = CacheServices { pages: service.clone(), log: None, redo: Arc::new(PatchRedo) };
     let (cache, writer) = Cache::new(config, log.end_lsn(), services).unwrap();
@@ -285,7 +292,7 @@ async fn waiters_of_a_replaced_load_still_get_its_result() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn service_without_start_fetch_is_read_through_its_futures() {
+async fn service_without_a_source_is_read_through_its_futures() {
     let (fixture, _) = create_fixture(false);
     assert_eq!(read_bytes(&fixture, [1, 5, 1], 0, Priority::Demand).await, Ok(vec![1, 5, 1]));
     assert_eq!(read_bytes(&fixture, [9], 1, Priority::Commit).await, Ok(vec![109]));
@@ -342,11 +349,11 @@ async fn read_is_refused_whole_only_for_a_queue_that_it_would_join() {
     let (fixture, service) = &create_fixture(true);
     let start_read =
         |pages: &[u64], priority| read_bytes(fixture, pages.to_vec(), 0, priority).now_or_never();
-    *service.expected_wait.lock() = Duration::from_millis(500);
+    *service.sources[0].expected_wait.lock() = Duration::from_millis(500);
     assert_eq!(start_read(&[8], Priority::Demand), None);
     service.take_started::<1>();
 
-    *service.expected_wait.lock() = Duration::from_millis(501);
+    *service.sources[0].expected_wait.lock() = Duration::from_millis(501);
     let result = start_read(&[1, 2, 4], Priority::Demand);
     assert!(matches!(result, Some(Err(Error::Overloaded { .. }))));
     service.take_started::<0>();
@@ -366,7 +373,7 @@ async fn commit_fetches_only_hot_pages_whole_while_fetches_queue() {
         fetch.range.is_none()
     };
     assert!(is_fetched_whole(4));
-    *service.expected_wait.lock() = Duration::from_millis(1);
+    *service.sources[0].expected_wait.lock() = Duration::from_millis(1);
     assert_eq!((1..100).find(|_| is_fetched_whole(8)), Some(32));
     // That fetch failed, and the next one costs as many fragments again.
     assert_eq!((1..100).find(|_| is_fetched_whole(8)), Some(32));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use porthold_cache::{Cache, CacheConfig, CacheServices, LastWrittenKind, ReadSource};
 use porthold_core::{
-    ChangeSink, Error, LogIndex, Lsn, PageChanges, PageChangesRequest, PageId, PageRecord,
-    PatchRedo,
+    Error, LogIndex, Lsn, PageChanges, PageChangesRequest, PageId, PageRecord, PatchRedo,
+    RecordSource, Sink, Source,
 };
 use porthold_memory::LogOptions;
 
@@ -147,16 +147,21 @@ async fn hot_page_past_the_step_limit_is_exact() {
 struct InvalidLog;
 
 impl LogIndex for InvalidLog {
-    fn start_page_changes(
+    fn get_source(&self) -> Option<&RecordSource> {
+        Some(self)
+    }
+}
+
+impl Source<PageChangesRequest, PageChanges> for InvalidLog {
+    fn start_request(
         &self,
         PageChangesRequest { page, after_lsn, through_lsn, .. }: PageChangesRequest,
-        sink: &Arc<dyn ChangeSink>,
+        sink: Arc<dyn Sink<PageChanges>>,
         tag: u64,
-    ) -> bool {
+    ) {
         let records = vec![PageRecord { lsn: Lsn(through_lsn.0 + 1), record: None }];
         let changes = PageChanges { page, after_lsn, through_lsn, records };
-        sink.complete_reads(&mut [(tag, Ok(changes))].into_iter());
-        true
+        sink.complete_requests(&mut [(tag, Ok(changes))].into_iter());
     }
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, Slice};
 use porthold_core::{
-    Error, LogIndex, Lsn, PageId, PageImage, PageRequest, PageService, PatchRedo, Priority, Result,
+    Error, LogIndex, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRequest,
+    PageService, PatchRedo, Priority, RecordSource, Result, Sink, Source,
 };
 use porthold_memory::MemoryPages;
 use tokio::time::timeout;
@@ -56,9 +57,21 @@ async fn misses_queue_for_the_log_and_commits_overtake_them() {
 /// A log whose queue is longer than half of a read's timeout.
 struct CongestedLog;
 
-impl LogIndex for CongestedLog {
-    fn estimate_read_wait(&self, _page: PageId, _priority: Priority) -> Duration {
+impl Source<PageChangesRequest, PageChanges> for CongestedLog {
+    fn start_request(&self, _: PageChangesRequest, sink: Arc<dyn Sink<PageChanges>>, tag: u64) {
+        sink.complete_requests(
+            &mut [(tag, Err(Error::Unsupported("per-page log reads")))].into_iter(),
+        );
+    }
+
+    fn estimate_wait(&self, _priority: Priority) -> Duration {
         Duration::from_millis(501)
+    }
+}
+
+impl LogIndex for CongestedLog {
+    fn get_source(&self) -> Option<&RecordSource> {
+        Some(self)
     }
 }
 

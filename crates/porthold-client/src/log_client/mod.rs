@@ -20,10 +20,9 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    ChangeSink, ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages,
-    Deadline, Epoch, EpochId, Error, Lineage, LogBatch, LogIndex, LogPosition, LogService,
-    LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest, PageId, Priority, Result, Shard,
-    ShardBatch, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
+    EpochId, Error, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter,
+    Lsn, PageChanges, PageChangesRequest, RecordSource, Result, Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -33,7 +32,7 @@ use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
 use porthold_net::{Delay, Transport, Workers};
 use porthold_protocol::wire::LogMethod;
-use porthold_routing::{ChangeRead, Completion, Driver};
+use porthold_routing::Driver;
 
 /// The most batches that the injected stream delay holds.
 const MAX_DELAYED_BATCHES: usize = 256;
@@ -43,7 +42,7 @@ pub struct LogClient {
     nodes: Arc<Nodes>,
     runtime: Handle,
     /// Created on first use, because page nodes never need it.
-    page_reads: OnceLock<Result<ReadClient<ChangeRead>>>,
+    page_reads: OnceLock<Result<ReadClient<PageChangesRequest>>>,
     tasks: JoinSet<()>,
 }
 
@@ -151,7 +150,7 @@ impl LogClient {
             .unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
     }
 
-    fn get_page_reads(&self) -> Result<&Driver<ChangeRead>> {
+    fn get_page_reads(&self) -> Result<&Driver<PageChangesRequest>> {
         let cluster = &self.nodes.cluster;
         if !cluster.settings.log_page_reads {
             return Err(Error::Unsupported("per-page log reads"));
@@ -172,32 +171,11 @@ impl LogClient {
 
 impl LogIndex for LogClient {
     fn read_page_changes(&self, request: PageChangesRequest) -> BoxFuture<'_, Result<PageChanges>> {
-        let create_read =
-            move |sender| ChangeRead { request, completion: Completion::Channel(sender) };
-        Box::pin(async move { self.get_page_reads()?.call(create_read).await })
+        Box::pin(async move { self.get_page_reads()?.call(request).await })
     }
 
-    fn start_page_changes(
-        &self,
-        request: PageChangesRequest,
-        sink: &Arc<dyn ChangeSink>,
-        tag: u64,
-    ) -> bool {
-        match self.get_page_reads() {
-            Ok(driver) => {
-                driver.submit(ChangeRead {
-                    request,
-                    completion: Completion::Sink(sink.clone(), tag),
-                });
-            }
-            Err(error) => sink.complete_reads(&mut [(tag, Err(error))].into_iter()),
-        }
-        true
-    }
-
-    fn estimate_read_wait(&self, _page: PageId, priority: Priority) -> Duration {
-        let Some(Ok(page_reads)) = self.page_reads.get() else { return Duration::ZERO };
-        page_reads.get_driver().estimate_wait(priority)
+    fn get_source(&self) -> Option<&RecordSource> {
+        Some(self.get_page_reads().ok()?)
     }
 
     fn read_changed_pages(

@@ -1,16 +1,15 @@
 //! The caller's side of a group's reads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_config::NodeConfig;
-use porthold_core::{DatabaseId, Error, LogPosition, Lsn, PageImage, PageRequest, Result};
+use porthold_core::{DatabaseId, Error, LogPosition, Lsn, Result};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
-use porthold_routing::{Completion, Driver, EndpointSet, Fetch};
+use porthold_routing::{Driver, EndpointSet};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -42,19 +41,6 @@ pub(super) struct Lane<R: WireRequest> {
     pub received_bytes: AtomicU64,
     /// Of each node, while it is serving.
     durable_lsns: Vec<AtomicU64>,
-}
-
-impl ReadClient<Fetch> {
-    /// Fetches the bytes in `range` of a page. Dropping the future cancels the request.
-    pub async fn fetch_image(
-        &self,
-        request: PageRequest,
-        range: Range<usize>,
-    ) -> Result<PageImage> {
-        let create_fetch =
-            |sender| Fetch { request, range, completion: Completion::Channel(sender) };
-        self.get_driver().call(create_fetch).await
-    }
 }
 
 impl<R: WireRequest> ReadClient<R> {
@@ -111,7 +97,7 @@ impl<R: WireRequest> ReadClient<R> {
     }
 
     /// Returns the driver of the calling worker's requests.
-    pub(crate) fn get_driver(&self) -> &Driver<R> {
+    pub fn get_driver(&self) -> &Driver<R> {
         &self.get_lane().driver
     }
 

@@ -141,8 +141,8 @@ impl<'a, R: WireRequest> Connection<'a, R> {
             let output = self.frames.write_buffer_mut();
             header.encode(output);
             for _ in 0..MAX_FRAME_REQUESTS {
-                let Some((id, request)) = dispatcher.poll_transmit(index, now) else { break };
-                request.create_message().encode(id, now, output);
+                let Some((id, call)) = dispatcher.poll_transmit(index, now) else { break };
+                call.request.create_message().encode(id, now, output);
             }
             (self.sent_at, self.unsent_ticks) = (now, 0);
         });

@@ -1,13 +1,14 @@
 //! The wire form of each kind of per-page read.
 
 use porthold_core::{
-    Lsn, PAGE_SIZE, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord, PageRequest,
+    ImageRequest, Lsn, PAGE_SIZE, PageChanges, PageChangesRequest, PageId, PageImage, PageRecord,
+    PageRequest,
 };
 use porthold_protocol::page_reads::{ReadReply, ReadRequest};
-use porthold_routing::{ChangeRead, Deliver, Fetch};
+use porthold_routing::Request;
 
 /// A request that travels as a [`ReadRequest`].
-pub trait WireRequest: Deliver<Reply: Send> + Send + 'static {
+pub trait WireRequest: Request {
     /// Returns the message to send.
     fn create_message(&self) -> ReadRequest;
 
@@ -15,7 +16,7 @@ pub trait WireRequest: Deliver<Reply: Send> + Send + 'static {
     fn convert_reply(page: PageId, reply: ReadReply) -> Self::Reply;
 }
 
-impl WireRequest for Fetch {
+impl WireRequest for ImageRequest {
     fn create_message(&self) -> ReadRequest {
         let PageRequest { page, request_lsn, not_modified_since, priority, deadline } =
             self.request;
@@ -29,9 +30,9 @@ impl WireRequest for Fetch {
     }
 }
 
-impl WireRequest for ChangeRead {
+impl WireRequest for PageChangesRequest {
     fn create_message(&self) -> ReadRequest {
-        let PageChangesRequest { page, after_lsn, through_lsn, priority, deadline } = self.request;
+        let PageChangesRequest { page, after_lsn, through_lsn, priority, deadline } = *self;
         let (need_lsn, low_lsn, high_lsn) = (through_lsn, after_lsn, through_lsn);
         ReadRequest { page, need_lsn, low_lsn, high_lsn, offset: 0, length: 0, priority, deadline }
     }

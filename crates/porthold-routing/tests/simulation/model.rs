@@ -60,8 +60,8 @@ pub struct Load {
     pub has_affinity: bool,
     pub is_distant: bool,
     pub prefers_first_server: bool,
-    /// Whether it cancels each request once it is sent.
-    pub cancels_requests: bool,
+    /// At most `TIMEOUT`.
+    pub timeout: Duration,
     /// How long ago the log reached the LSN that a request needs. Requests alternate between the two.
     pub need_age_seconds: [f64; 2],
 }
@@ -76,7 +76,7 @@ impl Load {
             has_affinity: false,
             is_distant: false,
             prefers_first_server: false,
-            cancels_requests: false,
+            timeout: TIMEOUT,
             need_age_seconds: [100.0; 2],
         }
     }
@@ -275,7 +275,7 @@ pub fn simulate(
                 for _ in 0..(mean_count + random.random::<f64>()) as usize {
                     let affinity = load.has_affinity.then(|| random.random_range(0..1000));
                     let (deadline, need_lsn) =
-                        (now + TIMEOUT, find_lsn(load.need_age_seconds[expected_count % 2]));
+                        (now + load.timeout, find_lsn(load.need_age_seconds[expected_count % 2]));
                     let read = Read {
                         options: RequestOptions { priority, deadline, need_lsn, affinity },
                         start_seconds: time,
@@ -300,10 +300,6 @@ pub fn simulate(
                         options: read.options,
                         reply: Ok(true),
                     });
-                    if load.cancels_requests {
-                        dispatcher.cancel(id);
-                        expected_count -= 1;
-                    }
                 }
             }
             for (read, result) in dispatcher.completions.drain(..) {

@@ -108,9 +108,10 @@ fn goodput_holds_for_a_caller_without_admission() {
 }
 
 #[test]
-fn cancelled_requests_keep_their_slots() {
-    let cancelling = Load { cancels_requests: true, ..Load::new(Demand, 18_000.0) };
-    let history = simulate_limit(&[Load::new(Commit, 2000.0), cancelling], limit_links(6000.0));
+fn expired_requests_keep_their_slots() {
+    let timeout = std::time::Duration::from_millis(20);
+    let expiring = Load { timeout, ..Load::new(Demand, 18_000.0) };
+    let history = simulate_limit(&[Load::new(Commit, 2000.0), expiring], limit_links(6000.0));
     assert_within!(history.measure_goodput(Commit, 2.0..6.0) / 2000.0, 0.97..);
 }
 

@@ -1,0 +1,27 @@
+//! Requests to a service that need no future.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Priority, Result};
+
+/// A queue of requests. It owns their window and their retries.
+pub trait Source<Request, Reply>: Send + Sync {
+    /// Passes the result of `request` and `tag` to `sink` exactly once, by the deadline, unless the
+    /// source is dropped first. The sink may run before this returns.
+    fn start_request(&self, request: Request, sink: Arc<dyn Sink<Reply>>, tag: u64);
+
+    /// Returns how long a request that starts now is expected to queue before it is sent: zero while
+    /// nothing queues. The cache refuses a read that would queue for too long. It never blocks. A
+    /// wrong value costs time, not correctness.
+    fn estimate_wait(&self, _priority: Priority) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// Receives the results of a [`Source`].
+pub trait Sink<Reply>: Send + Sync {
+    /// Takes results that arrived together, each with its tag. It may run on any thread, must not
+    /// block, and may start more requests.
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<Reply>)>);
+}
