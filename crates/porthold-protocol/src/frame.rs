@@ -18,8 +18,16 @@ pub struct FrameCodec {
     pub max_body_bytes: usize,
 }
 
+/// Reuses the start of an unshared `buffer`, which is still in the processor's cache.
+fn rewind_if_empty(buffer: &mut BytesMut) {
+    if buffer.is_empty() {
+        _ = buffer.try_reclaim(buffer.capacity() + 1);
+    }
+}
+
 /// Starts a frame whose body the caller appends to `output`. Returns its offset.
 pub fn begin_frame(output: &mut BytesMut) -> usize {
+    rewind_if_empty(output);
     output.put_bytes(0, HEADER_BYTES);
     output.len() - HEADER_BYTES
 }
@@ -51,6 +59,7 @@ impl Decoder for FrameCodec {
                 return Ok(Some(body));
             }
         }
+        rewind_if_empty(input);
         let read_bytes = READ_BYTES.min(self.max_body_bytes);
         if input.capacity() - input.len() < read_bytes / 4 {
             input.reserve(read_bytes);

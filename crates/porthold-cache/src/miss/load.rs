@@ -272,6 +272,10 @@ impl Load {
                 let (request, length) = (self.plan.create_page_request(lsn), self.plan.range.len());
                 let validate_image = |image| request.validate_image(&image, length).map(|()| image);
                 self.base = match result.and_then(validate_image) {
+                    // While it waits for records, it must not keep its whole reply frame in memory.
+                    Ok(image) if image.through_lsn < self.plan.required_lsn => {
+                        Part::Ready(PageImage { bytes: image.bytes.to_vec().into(), ..image })
+                    }
                     Ok(image) => Part::Ready(image),
                     Err(error @ Error::Corrupt(_)) => {
                         tracing::warn!(%error, "retrying the fetch");
