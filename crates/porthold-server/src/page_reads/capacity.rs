@@ -1,12 +1,10 @@
-//! How many reads a node's storage takes: a number at a time and, if injected, a number a second.
+//! An injected limit on the reads that a node serves in a second.
 
 use std::time::Duration;
 
 use porthold_core::Priority;
 use tokio::time::Instant;
 
-/// Reads that wait for the disk at once. Each takes a thread.
-const MAX_BLOCKING_READS: usize = 64;
 /// Unused capacity is kept for this long. It covers late wakeups of the workers.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Prefetches are served only while all requests together use less than this share of the rate.
@@ -14,11 +12,6 @@ const BURST_DURATION: Duration = Duration::from_millis(20);
 const PREFETCH_UTILIZATION: f64 = 0.8;
 
 pub(super) struct Capacity {
-    pub blocking_count: usize,
-    bucket: Option<Bucket>,
-}
-
-struct Bucket {
     rate: f64,
     max_tokens: f64,
     tokens: f64,
@@ -28,33 +21,16 @@ struct Bucket {
 }
 
 impl Capacity {
-    pub fn new(reads_per_second: Option<f64>) -> Self {
-        let bucket = reads_per_second.map(|rate| {
-            let max_tokens = (rate * BURST_DURATION.as_secs_f64()).max(4.0);
-            Bucket {
-                rate,
-                max_tokens,
-                tokens: max_tokens,
-                prefetch_tokens: max_tokens / 2.0,
-                refilled_at: Instant::now(),
-            }
-        });
-        Self { blocking_count: 0, bucket }
+    pub fn new(rate: f64) -> Self {
+        let max_tokens = (rate * BURST_DURATION.as_secs_f64()).max(4.0);
+        let (tokens, prefetch_tokens) = (max_tokens, max_tokens / 2.0);
+        Self { rate, max_tokens, tokens, prefetch_tokens, refilled_at: Instant::now() }
     }
 
     /// Takes the capacity for one read, if there is any. Prefetch leaves half of each burst, so that
-    /// it never makes a demand read queue. The caller decrements `blocking_count` after the read.
+    /// it never makes a demand read queue.
     pub fn try_take(&mut self, priority: Priority, now: Instant) -> bool {
         let is_prefetch = priority == Priority::Prefetch;
-        let is_available = self.blocking_count < MAX_BLOCKING_READS >> u32::from(is_prefetch)
-            && self.bucket.as_mut().is_none_or(|bucket| bucket.try_take(is_prefetch, now));
-        self.blocking_count += usize::from(is_available);
-        is_available
-    }
-}
-
-impl Bucket {
-    fn try_take(&mut self, is_prefetch: bool, now: Instant) -> bool {
         let refill = (now - self.refilled_at).as_secs_f64() * self.rate;
         self.refilled_at = self.refilled_at.max(now);
         self.tokens = (self.tokens + refill).min(self.max_tokens);
@@ -78,14 +54,13 @@ mod tests {
 
     #[test]
     fn gives_prefetch_the_spare_capacity_below_its_utilization_limit() {
-        let (mut capacity, start) = (Capacity::new(Some(10_000.0)), Instant::now());
+        let (mut capacity, start) = (Capacity::new(10_000.0), Instant::now());
         let mut counts = [0; 2];
         for step in 0..1000 {
             for (index, priority, count) in [(0, Priority::Prefetch, 30), (1, Priority::Demand, 4)]
             {
                 let now = start + Duration::from_millis(step);
                 counts[index] += (0..count).filter(|_| capacity.try_take(priority, now)).count();
-                capacity.blocking_count = 0;
             }
         }
         assert!((3900..4400).contains(&counts[0]) && counts[1] == 4000, "{counts:?}");
@@ -94,25 +69,15 @@ mod tests {
     #[test]
     fn limits_commits_and_demand_reads_to_the_rate_and_one_burst() {
         for priority in [Priority::Commit, Priority::Demand] {
-            let (mut capacity, start) = (Capacity::new(Some(10_000.0)), Instant::now());
+            let (mut capacity, start) = (Capacity::new(10_000.0), Instant::now());
             let mut count_taken = |step| {
-                let take = |_: &i32| {
-                    capacity.blocking_count = 0;
-                    capacity.try_take(priority, start + Duration::from_millis(step))
-                };
+                let take =
+                    |_: &i32| capacity.try_take(priority, start + Duration::from_millis(step));
                 (0..450).filter(take).count()
             };
             assert_eq!(count_taken(0), 200);
             let taken_count: usize = (1..=1000).map(count_taken).sum();
             assert!((9999..=10_000).contains(&taken_count), "taken_count={taken_count}");
         }
-    }
-
-    #[test]
-    fn leaves_half_of_the_disk_to_demand_reads() {
-        let (mut capacity, now) = (Capacity::new(None), Instant::now());
-        let mut count_taken =
-            |priority| (0..100).filter(|_| capacity.try_take(priority, now)).count();
-        assert_eq!([Priority::Prefetch, Priority::Demand].map(&mut count_taken), [32, 32]);
     }
 }

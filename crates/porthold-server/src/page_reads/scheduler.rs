@@ -1,8 +1,7 @@
 //! Decides which read a node serves next.
 //!
 //! A read passes two [`FairQueue`]s: its worker's, for the processor, and the node's, for storage if
-//! the data is not in memory. An injected rate only lowers the capacity of storage, and sends every
-//! read there.
+//! the data is not in memory. With an injected rate, the workers share their queue.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::Result;
+use porthold_core::{Priority, Result};
 use porthold_protocol::page_reads::{ReadReply, ReadRequest, ReplyMessage};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
@@ -21,7 +20,9 @@ use super::server::Shared;
 
 /// Reads between two yields, so that a burst delays no reply that is due by more than about 0.5 ms.
 const READS_PER_TURN: usize = 48;
-const STORAGE_RETRY_INTERVAL: Duration = Duration::from_micros(500);
+/// Reads that wait for the disk at once. Each takes a thread, and prefetches leave half of them.
+const MAX_BLOCKING_READS: usize = 64;
+const CAPACITY_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 
 /// A read whose `need_lsn` the node had applied.
 pub(super) struct Job {
@@ -46,107 +47,113 @@ impl Job {
     }
 }
 
-/// The reads that wait for storage.
-pub(super) struct StorageQueue {
-    jobs: FairQueue<Job>,
-    capacity: Capacity,
+/// The reads that wait for a processor, and the injected limit on their rate.
+pub(super) type ProcessorQueue = Mutex<(FairQueue<Job>, Option<Capacity>)>;
+
+pub(super) struct Worker {
+    pub queue: Arc<ProcessorQueue>,
+    pub has_jobs: Notify,
 }
 
-impl StorageQueue {
-    pub fn new(reads_per_second: Option<f64>) -> Self {
-        Self { jobs: FairQueue::default(), capacity: Capacity::new(reads_per_second) }
-    }
-
-    /// Returns the next read that there is capacity for, after releasing that of a finished one.
-    fn take_job(&mut self, has_finished_read: bool) -> Option<Job> {
-        self.capacity.blocking_count -= usize::from(has_finished_read);
-        self.jobs.pop(|priority| self.capacity.try_take(priority, Instant::now()))
-    }
-}
-
-/// The reads that wait for one worker.
-#[derive(Default)]
-pub(super) struct WorkerQueue {
-    jobs: Mutex<FairQueue<Job>>,
-    has_jobs: Notify,
-}
-
-impl WorkerQueue {
+impl Worker {
     pub fn push_job(&self, job: Job) {
-        job.join_queue(&mut self.jobs.lock());
+        job.join_queue(&mut self.queue.lock().0);
         self.has_jobs.notify_one();
     }
 
-    /// Serves the worker's reads, and helps to serve those that wait for storage.
-    pub async fn run(self: Arc<Self>, shared: Arc<Shared>) {
-        let mut is_storage_busy = false;
+    pub async fn serve_jobs(self: Arc<Self>, shared: Arc<Shared>) {
         loop {
             let now = Instant::now();
-            self.jobs.lock().remove_expired(now, |job| job.report_timeout(&shared));
-            let pop_job = || self.jobs.lock().pop(|_| true);
-            for job in std::iter::from_fn(pop_job).take(READS_PER_TURN) {
-                let outcome =
-                    if shared.is_rate_limited { None } else { try_read(&shared, &job, now) };
-                match outcome {
+            self.queue.lock().0.remove_expired(now, |job| job.report_timeout(&shared));
+            let jobs = std::iter::from_fn(|| {
+                let (jobs, capacity) = &mut *self.queue.lock();
+                jobs.pop(|priority| capacity.as_mut().is_none_or(|it| it.try_take(priority, now)))
+            });
+            let mut read_count = 0;
+            for job in jobs.take(READS_PER_TURN) {
+                read_count += 1;
+                match shared.handler.try_read(&job.request) {
                     Some(outcome) => job.finish(outcome),
-                    None => {
-                        job.join_queue(&mut shared.storage.lock().jobs);
-                        is_storage_busy = true;
-                    }
+                    None => read_storage(shared.clone(), job),
                 }
             }
-            let mut has_more = !self.jobs.lock().is_empty();
-            if is_storage_busy {
-                has_more |= start_storage_reads(&shared, now);
-                is_storage_busy = !shared.storage.lock().jobs.is_empty();
-            }
-            if has_more {
-                tokio::task::yield_now().await;
-            } else if is_storage_busy {
-                tokio::time::timeout(STORAGE_RETRY_INTERVAL, self.has_jobs.notified()).await.ok();
-            } else {
+            if self.queue.lock().0.is_empty() {
                 self.has_jobs.notified().await;
+            } else if read_count == READS_PER_TURN {
+                tokio::task::yield_now().await;
+            } else {
+                tokio::time::timeout(CAPACITY_RETRY_INTERVAL, self.has_jobs.notified()).await.ok();
             }
         }
     }
 }
 
-/// Answers `job` unless that needs the disk.
-fn try_read(shared: &Shared, job: &Job, now: Instant) -> Option<Result<ReadReply>> {
-    if job.request.deadline <= now {
-        return Some(Err(shared.report_timeout(&job.request)));
-    }
-    shared.handler.try_read(&job.request)
+/// The reads that wait for the disk.
+#[derive(Default)]
+pub(super) struct StorageQueue {
+    jobs: FairQueue<Job>,
+    thread_count: usize,
 }
 
-/// Starts the reads that storage has capacity for. Returns whether it stopped at the turn's end.
-fn start_storage_reads(shared: &Arc<Shared>, now: Instant) -> bool {
-    shared.storage.lock().jobs.remove_expired(now, |job| job.report_timeout(shared));
-    for _ in 0..READS_PER_TURN {
-        let Some(job) = shared.storage.lock().take_job(false) else { return false };
-        if let Some(outcome) = shared.is_rate_limited.then(|| try_read(shared, &job, now)).flatten()
+impl StorageQueue {
+    /// Returns the next read that may take a thread, after releasing that of a finished one.
+    fn take_job(&mut self, has_finished_read: bool) -> Option<Job> {
+        self.thread_count -= usize::from(has_finished_read);
+        let get_limit = |priority| MAX_BLOCKING_READS >> u32::from(priority == Priority::Prefetch);
+        let job = self.jobs.pop(|priority| self.thread_count < get_limit(priority))?;
+        self.thread_count += 1;
+        Some(job)
+    }
+}
+
+/// Queues `job` for the disk, and starts a thread for that queue unless it has enough.
+fn read_storage(shared: Arc<Shared>, job: Job) {
+    job.join_queue(&mut shared.storage.lock().jobs);
+    shared.storage.lock().jobs.remove_expired(Instant::now(), |job| job.report_timeout(&shared));
+    let Some(first) = shared.storage.lock().take_job(false) else { return };
+    tokio::task::spawn_blocking(move || {
+        for job in
+            [first].into_iter().chain(std::iter::from_fn(|| shared.storage.lock().take_job(true)))
         {
-            shared.storage.lock().capacity.blocking_count -= 1;
-            job.finish(outcome);
-        } else {
-            let shared = shared.clone();
-            tokio::task::spawn_blocking(move || read_storage(&shared, job));
+            if job.request.deadline <= Instant::now() {
+                job.report_timeout(&shared);
+            } else {
+                shared.counters.blocking_total.fetch_add(1, Relaxed);
+                let outcome = catch_unwind(AssertUnwindSafe(|| shared.handler.read(&job.request)));
+                job.finish(outcome.unwrap_or_else(|_| Err(shared.report_unavailable())));
+            }
         }
-    }
-    true
+    });
 }
 
-/// Serves `first`, and then other waiting reads while there is capacity. Blocks.
-fn read_storage(shared: &Shared, first: Job) {
-    let mut next = Some(first);
-    while let Some(job) = next {
-        if job.request.deadline <= Instant::now() {
-            job.report_timeout(shared);
-        } else {
-            shared.counters.blocking_total.fetch_add(1, Relaxed);
-            let outcome = catch_unwind(AssertUnwindSafe(|| shared.handler.read(&job.request)));
-            job.finish(outcome.unwrap_or_else(|_| Err(shared.report_unavailable())));
-        }
-        next = shared.storage.lock().take_job(true);
+#[cfg(test)]
+mod tests {
+    use porthold_core::{Lsn, PageId};
+
+    use super::*;
+
+    #[test]
+    fn leaves_half_of_the_disk_to_demand_reads() {
+        let (mut queue, deadline) = (StorageQueue::default(), Instant::now());
+        let count_taken = |priority| {
+            let (page, [need_lsn, low_lsn, high_lsn], [offset, length]) =
+                (PageId(0), [Lsn(0); 3], [0; 2]);
+            let request = ReadRequest {
+                page,
+                need_lsn,
+                low_lsn,
+                high_lsn,
+                offset,
+                length,
+                priority,
+                deadline,
+            };
+            for id in 0..100 {
+                let replies = mpsc::unbounded_channel().0;
+                Job { id, request, client: 0, replies }.join_queue(&mut queue.jobs);
+            }
+            std::iter::from_fn(|| queue.take_job(false)).count()
+        };
+        assert_eq!([Priority::Prefetch, Priority::Demand].map(count_taken), [32, 32]);
     }
 }

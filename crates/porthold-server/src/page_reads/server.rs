@@ -10,11 +10,12 @@ use porthold_config::DelayRange;
 use porthold_core::{DatabaseId, Error, Lsn};
 use porthold_net::{Delay, FramedService, Workers};
 use porthold_protocol::page_reads::{Progress, ReadRequest};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ReadHandler;
-use super::scheduler::{StorageQueue, WorkerQueue};
+use super::capacity::Capacity;
+use super::scheduler::{ProcessorQueue, StorageQueue, Worker};
 use super::session::Session;
 
 /// The requests of all clients that may wait for an LSN.
@@ -31,7 +32,7 @@ pub(super) struct Shared {
     pub progress: watch::Sender<Option<Progress>>,
     pub delay: Delay,
     pub storage: Mutex<StorageQueue>,
-    pub is_rate_limited: bool,
+    limited_queue: Option<Arc<ProcessorQueue>>,
     pub waiter_permits: Arc<Semaphore>,
     pub counters: Counters,
 }
@@ -75,8 +76,9 @@ impl ReadServer {
             handler,
             progress: watch::Sender::new(None),
             delay: Delay::new(delay),
-            storage: Mutex::new(StorageQueue::new(reads_per_second)),
-            is_rate_limited: reads_per_second.is_some(),
+            storage: Mutex::default(),
+            limited_queue: reads_per_second
+                .map(|rate| Arc::new((Default::default(), Some(Capacity::new(rate))).into())),
             waiter_permits: Arc::new(Semaphore::new(MAX_WAITERS)),
             counters: Counters::default(),
         }))
@@ -93,13 +95,15 @@ impl ReadServer {
         let (shared, workers) = (self.0.clone(), Mutex::new(BTreeMap::new()));
         let handler = move |connection| {
             let start_worker = || {
-                let queue = Arc::new(WorkerQueue::default());
-                (queue.clone(), AbortOnDropHandle::new(tokio::spawn(queue.run(shared.clone()))))
+                let queue = shared.limited_queue.clone().unwrap_or_default();
+                let worker = Arc::new(Worker { queue, has_jobs: Notify::new() });
+                let task = tokio::spawn(worker.clone().serve_jobs(shared.clone()));
+                (worker, AbortOnDropHandle::new(task))
             };
             let mut workers = workers.lock();
-            let (queue, _) =
+            let (worker, _) =
                 workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
-            Box::pin(Session::new(shared.clone(), queue.clone(), connection).run()) as _
+            Box::pin(Session::new(shared.clone(), worker.clone(), connection).run()) as _
         };
         FramedService { database: self.0.database, handler: Arc::new(handler) }
     }

@@ -24,7 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tokio_stream::wrappers::WatchStream;
 
-use super::scheduler::{Job, WorkerQueue};
+use super::scheduler::{Job, Worker};
 use super::server::Shared;
 
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
@@ -36,13 +36,12 @@ const MAX_CLIENT_WAITERS: usize = 4096;
 const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
 /// With this many, refusals included, the session stops reading.
 const MAX_BACKLOG: usize = 65_536;
-const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 /// A client that has sent a request within this many heartbeat intervals hears of all progress.
 const ACTIVE_INTERVALS: u32 = 100;
 
 pub(super) struct Session {
     shared: Arc<Shared>,
-    worker: Arc<WorkerQueue>,
+    worker: Arc<Worker>,
     connection: FramedConnection,
     client: u64,
     reply_sender: mpsc::UnboundedSender<ReplyMessage>,
@@ -75,11 +74,7 @@ fn measure_reply(reply: &ReplyMessage) -> usize {
 }
 
 impl Session {
-    pub fn new(
-        shared: Arc<Shared>,
-        worker: Arc<WorkerQueue>,
-        mut connection: FramedConnection,
-    ) -> Self {
+    pub fn new(shared: Arc<Shared>, worker: Arc<Worker>, mut connection: FramedConnection) -> Self {
         connection.codec_mut().max_body_bytes = MAX_REQUEST_FRAME_BYTES;
         // Without it, congestion is only noticed later.
         connection.get_ref().limit_unsent_bytes(2 * FULL_FRAME_BYTES as u32).ok();
@@ -130,7 +125,13 @@ impl Session {
         while self.ticks.poll_tick(context).is_ready() {
             self.handle_tick()?;
         }
-        self.take_finished(context);
+        while let Poll::Ready(Some(reply)) = self.finished.poll_recv(context) {
+            // Refusals skip the injected delay, which stands for the time to read a page.
+            match reply.outcome.is_err() || self.shared.delay.is_zero() {
+                true => self.push_ready(reply),
+                false => self.delayed.push(reply),
+            }
+        }
         loop {
             ready!(self.connection.poll_flush_unpin(context)).map_err(describe_connection_error)?;
             if is_backlogged && self.unanswered_count < MAX_BACKLOG {
@@ -150,34 +151,31 @@ impl Session {
         while !frame.is_empty() {
             let (id, request) = ReadRequest::decode(&mut frame, now)?;
             (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
-            if self.unanswered_count > MAX_UNANSWERED {
-                self.refuse(id, &request, OVERLOADED);
-            } else {
-                self.start_read(id, request, progress);
-            }
+            self.start_read(id, request, progress);
         }
         Ok(())
     }
 
     /// `progress` is any recent value of the node's.
     fn start_read(&mut self, id: u64, request: ReadRequest, progress: Option<Progress>) {
-        let Some(progress) = progress else {
-            return self.refuse(id, &request, self.shared.report_unavailable());
+        let error = match progress {
+            _ if self.unanswered_count > MAX_UNANSWERED => Error::Overloaded { retry_after_ms: 20 },
+            None => self.shared.report_unavailable(),
+            Some(progress) if request.need_lsn <= progress.applied_lsn => {
+                let (client, replies) = (self.client, self.reply_sender.clone());
+                return self.worker.push_job(Job { id, request, client, replies });
+            }
+            Some(_) => {
+                if self.waiters.len() < MAX_CLIENT_WAITERS
+                    && let Entry::Vacant(entry) = self.waiters.entry((request.need_lsn, id))
+                    && let Ok(permit) = self.shared.waiter_permits.clone().try_acquire_owned()
+                {
+                    entry.insert((request, permit));
+                    return;
+                }
+                Error::Overloaded { retry_after_ms: 100 }
+            }
         };
-        if request.need_lsn <= progress.applied_lsn {
-            let (client, replies) = (self.client, self.reply_sender.clone());
-            self.worker.push_job(Job { id, request, client, replies });
-        } else if self.waiters.len() < MAX_CLIENT_WAITERS
-            && let Entry::Vacant(entry) = self.waiters.entry((request.need_lsn, id))
-            && let Ok(permit) = self.shared.waiter_permits.clone().try_acquire_owned()
-        {
-            entry.insert((request, permit));
-        } else {
-            self.refuse(id, &request, Error::Overloaded { retry_after_ms: 100 });
-        }
-    }
-
-    fn refuse(&mut self, id: u64, request: &ReadRequest, error: Error) {
         self.push_ready(ReplyMessage { id, page: request.page, outcome: Err(error) });
     }
 
@@ -211,7 +209,8 @@ impl Session {
         let expired: Vec<_> =
             self.waiters.extract_if(.., |_, (request, _)| request.deadline <= now).collect();
         for ((_, id), (request, _)) in expired {
-            self.refuse(id, &request, self.shared.report_timeout(&request));
+            let outcome = Err(self.shared.report_timeout(&request));
+            self.push_ready(ReplyMessage { id, page: request.page, outcome });
         }
         let (progress, sent_progress) = (*self.shared.progress.borrow(), self.sent_progress);
         let has_news = progress != sent_progress && self.idle_ticks <= ACTIVE_INTERVALS;
@@ -219,17 +218,6 @@ impl Session {
             || self.unsent_ticks
                 >= if has_news || self.unanswered_count > 0 { 2 } else { IDLE_HEARTBEAT_INTERVALS };
         Ok(())
-    }
-
-    /// Refusals skip the injected delay, which stands for the time to read a page.
-    fn take_finished(&mut self, context: &mut Context<'_>) {
-        while let Poll::Ready(Some(reply)) = self.finished.poll_recv(context) {
-            if reply.outcome.is_err() || self.shared.delay.is_zero() {
-                self.push_ready(reply);
-            } else {
-                self.delayed.push(reply);
-            }
-        }
     }
 
     /// Resolves once there is something to send and either the frame is full or the batch interval
