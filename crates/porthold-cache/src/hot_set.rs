@@ -28,7 +28,7 @@ pub struct CacheStatus {
     pub is_restored: bool,
     /// The moving average of the latency of successful fetches that did not queue.
     pub fetch_latency: Duration,
-    /// Whether the fetch of a read or a commit was recently queued or refused.
+    /// Whether recent fetches have queued on the network or at the page service.
     pub is_overloaded: bool,
 }
 
@@ -54,7 +54,7 @@ impl Cache {
             resident_pages: pool.resident_count() as usize,
             is_restored: pool.is_restored(),
             fetch_latency: loads.congestion.get_fetch_latency(),
-            is_overloaded: loads.congestion.is_overloaded(),
+            is_overloaded: loads.congestion.are_fetches_late(Duration::ZERO),
         }
     }
 }

@@ -123,7 +123,7 @@ impl PageService for PageClient {
     }
 
     fn get_applied_lsn(&self, page: PageId) -> Option<Lsn> {
-        self.find_driver(page).get_applied_lsn()
+        Some(self.shards[self.locate_shard(page) as usize].get_progress()?.applied_lsn)
     }
 
     fn get_durable_lsn(&self) -> Option<Lsn> {

@@ -211,11 +211,6 @@ impl<R: Request> Dispatcher<R> {
         self.queues[..=priority as usize].iter().map(Queue::estimate_wait).sum()
     }
 
-    /// Returns the highest LSN that a serving endpoint has reported.
-    pub fn get_applied_lsn(&self) -> Option<Lsn> {
-        self.router.applied_lsn
-    }
-
     /// Returns the current measurements.
     pub fn get_counters(&self) -> Counters {
         let queued = self.queues.iter().map(|queue| queue.ids.len()).sum();
@@ -353,10 +348,6 @@ impl<R: Request> Dispatcher<R> {
                     Err(REFUSAL)
                 }
                 Some(endpoint) => Ok(endpoint),
-                // In a queue, it would delay the requests that wait for no LSN.
-                None if router.applied_lsn.is_some_and(|lsn| lsn < options.need_lsn) => {
-                    Err(REFUSAL)
-                }
                 None => match router.find_rejection() {
                     Some(error) => Err(error.clone()),
                     None => return false,

@@ -13,14 +13,12 @@ use crossbeam_utils::CachePadded;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use porthold_core::{Lsn, Priority, Result, Sink, Source, lock_spinning};
+use porthold_core::{Priority, Result, Sink, Source, lock_spinning};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Dispatcher, EndpointSet, Request, RequestOptions};
-
-const UNKNOWN_LSN: u64 = u64::MAX;
 
 /// A request, and where its result goes.
 pub struct Call<R: Request> {
@@ -53,9 +51,8 @@ struct State<R: Request> {
 /// A [`Dispatcher`] that any thread may use. One task must run [`Self::run_timers`].
 pub struct Driver<R: Request> {
     state: CachePadded<Mutex<State<R>>>,
-    /// Copies of the dispatcher's values, for readers that must not take the lock.
+    /// The dispatcher's estimates, for readers that must not take the lock.
     wait_micros: [AtomicU64; 3],
-    applied_lsn: AtomicU64,
 }
 
 impl<R: Request> Driver<R> {
@@ -66,7 +63,6 @@ impl<R: Request> Driver<R> {
         Self {
             state: Mutex::new(State { dispatcher, senders, timer: None }).into(),
             wait_micros: Default::default(),
-            applied_lsn: AtomicU64::new(UNKNOWN_LSN),
         }
     }
 
@@ -75,11 +71,6 @@ impl<R: Request> Driver<R> {
         let (sender, receiver) = oneshot::channel();
         self.start_request(request, Arc::new(ChannelSink(Some(sender).into())), 0);
         receiver.await.expect("every request completes")
-    }
-
-    /// As [`Dispatcher::get_applied_lsn`]. It never blocks.
-    pub fn get_applied_lsn(&self) -> Option<Lsn> {
-        Some(Lsn(self.applied_lsn.load(Relaxed))).filter(|lsn| lsn.0 != UNKNOWN_LSN)
     }
 
     /// Runs `change` under the lock, then wakes the tasks and delivers the results that it made ready.
@@ -162,11 +153,12 @@ impl<R: Request> Driver<R> {
             wakers.extend(late.map(|(waker, _)| waker));
         }
         for priority in [Priority::Commit, Priority::Demand, Priority::Prefetch] {
-            let wait = dispatcher.estimate_wait(priority);
-            store_if_changed(&self.wait_micros[priority as usize], wait.as_micros() as u64);
+            let micros = dispatcher.estimate_wait(priority).as_micros() as u64;
+            // A store would take the cache line from every reader.
+            if self.wait_micros[priority as usize].load(Relaxed) != micros {
+                self.wait_micros[priority as usize].store(micros, Relaxed);
+            }
         }
-        let applied_lsn = dispatcher.get_applied_lsn();
-        store_if_changed(&self.applied_lsn, applied_lsn.map_or(UNKNOWN_LSN, |lsn| lsn.0));
         let completions = Vec::from_iter(dispatcher.completions.drain(..));
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
@@ -201,12 +193,5 @@ struct ChannelSink<Reply>(Mutex<Option<oneshot::Sender<Result<Reply>>>>);
 impl<Reply: Send> Sink<Reply> for ChannelSink<Reply> {
     fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<Reply>)>) {
         results.zip(self.0.lock().take()).for_each(|((_, result), sender)| _ = sender.send(result));
-    }
-}
-
-/// A store would take the cache line from every reader.
-fn store_if_changed(cell: &AtomicU64, value: u64) {
-    if cell.load(Relaxed) != value {
-        cell.store(value, Relaxed);
     }
 }

@@ -12,8 +12,6 @@ use crate::{EndpointSet, ErrorClass, RequestOptions};
 
 /// Every serving endpoint reports its applied LSN within this time.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// The attempts that may wait at one endpoint for an LSN. They take no slot of a window.
-const MAX_PARKED: usize = 4096;
 /// Attempts join an endpoint's unsent batch up to this size, since a write costs more than a fetch.
 const MAX_SHARED_BATCH: usize = 16;
 /// A distant endpoint gets this many requests in a row, so that they and their replies share packets.
@@ -44,7 +42,7 @@ impl Route {
 pub(crate) struct Attempt {
     pub endpoint: usize,
     pub sent_at: Instant,
-    /// The window of which it holds a slot, or `None` if it is parked.
+    /// The window of which it holds a slot, or `None` if it waits for an LSN, which endpoints limit.
     window: Option<Priority>,
     /// Whether the endpoint was known to have applied `need_lsn`, so that the latency is its own.
     is_timed: bool,
@@ -59,7 +57,6 @@ pub(crate) struct Destination {
     pub is_distant: bool,
     /// By priority.
     windows: [Window; 3],
-    parked_count: usize,
 }
 
 #[derive(Debug)]
@@ -85,7 +82,6 @@ impl Router {
             is_distant: false,
             windows: [Priority::Commit, Priority::Demand, Priority::Prefetch]
                 .map(|priority| Window::new(priority, now)),
-            parked_count: 0,
         };
         Self {
             destinations: (0..endpoints.get_count()).map(create_destination).collect(),
@@ -127,6 +123,7 @@ impl Router {
     pub fn choose_endpoint(&self, route: &Route, now: Instant) -> Option<usize> {
         let Route { options, failed, submitted_at, .. } = route;
         let (turn_endpoint, turn_length) = self.turn;
+        let window = self.select_window(options);
         let (mut best_health, mut choice) = ((true, true), None);
         for endpoint in (turn_endpoint + 1..self.destinations.len()).chain(0..turn_endpoint + 1) {
             if route.find_attempt(endpoint).is_some()
@@ -147,7 +144,8 @@ impl Router {
             let may_wait = destination.applied_lsn < Some(options.need_lsn);
             let rank = (health, may_wait, self.endpoints.get_preference(endpoint), order);
             best_health = best_health.min(health);
-            if self.has_slot(endpoint, options) && choice.is_none_or(|(best, _)| rank < best) {
+            let has_slot = window.is_none_or(|it| destination.windows[it as usize].has_slot());
+            if has_slot && choice.is_none_or(|(best, _)| rank < best) {
                 choice = Some((rank, endpoint));
             }
         }
@@ -166,7 +164,7 @@ impl Router {
         self.probe_at = now + PROBE_INTERVAL;
         (0..self.destinations.len()).find(|&endpoint| {
             let destination = &self.destinations[endpoint];
-            self.endpoints.count_attempts(endpoint) == destination.parked_count
+            destination.windows.iter().all(|window| window.in_flight == 0)
                 && destination.applied_lsn >= Some(options.need_lsn)
                 && (self.endpoints.is_slow(endpoint, now)
                     || self.endpoints.get_preference(endpoint) > 0
@@ -178,14 +176,6 @@ impl Router {
         (self.applied_lsn >= Some(options.need_lsn)).then_some(options.priority)
     }
 
-    fn has_slot(&self, endpoint: usize, options: &RequestOptions) -> bool {
-        let destination = &self.destinations[endpoint];
-        match self.select_window(options) {
-            Some(priority) => destination.windows[priority as usize].has_slot(),
-            None => destination.parked_count < MAX_PARKED,
-        }
-    }
-
     pub fn record_turn(&mut self, endpoint: usize) {
         let (turn_endpoint, turn_length) = self.turn;
         self.turn =
@@ -195,7 +185,9 @@ impl Router {
     pub fn start_attempt(&mut self, endpoint: usize, id: u64, route: &mut Route, now: Instant) {
         let window = self.select_window(&route.options);
         let destination = &mut self.destinations[endpoint];
-        *destination.get_slot_count(window) += 1;
+        if let Some(priority) = window {
+            destination.windows[priority as usize].in_flight += 1;
+        }
         destination.outbox.push_back(id);
         self.endpoints.start_attempt(endpoint);
         let is_timed = destination.applied_lsn >= Some(route.options.need_lsn);
@@ -204,7 +196,9 @@ impl Router {
     }
 
     pub fn finish_attempt(&mut self, attempt: &Attempt) {
-        *self.destinations[attempt.endpoint].get_slot_count(attempt.window) -= 1;
+        if let Some(priority) = attempt.window {
+            self.destinations[attempt.endpoint].windows[priority as usize].in_flight -= 1;
+        }
         self.endpoints.finish_attempt(attempt.endpoint);
     }
 
@@ -269,15 +263,6 @@ impl Router {
                 need_lsn,
                 self.endpoints.get_failure(endpoint).map(Error::to_string),
             ),
-        }
-    }
-}
-
-impl Destination {
-    fn get_slot_count(&mut self, window: Option<Priority>) -> &mut usize {
-        match window {
-            Some(priority) => &mut self.windows[priority as usize].in_flight,
-            None => &mut self.parked_count,
         }
     }
 }

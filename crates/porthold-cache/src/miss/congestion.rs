@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// How long a refused or queued fetch counts as overload.
-const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 /// Fetches are late if their average latency exceeds twice the lowest by this.
 const LATE_SECONDS: f64 = 0.02;
 /// The lowest latency rises by this share of the elapsed time, in case the service has become slower.
@@ -16,7 +14,6 @@ pub(crate) struct Congestion {
     latency_seconds: f64,
     min_latency_seconds: f64,
     sampled_at: Instant,
-    pub(super) overloaded_at: Option<Instant>,
 }
 
 impl Congestion {
@@ -25,7 +22,6 @@ impl Congestion {
             latency_seconds: 0.003,
             min_latency_seconds: f64::INFINITY,
             sampled_at: Instant::now(),
-            overloaded_at: None,
         }
     }
 
@@ -39,16 +35,12 @@ impl Congestion {
 
     /// Returns whether fetches queue on the network or at the service, which precedes a full window.
     /// A slow link delays the replies that would show it, so `pending_age`, of one in flight, counts too.
-    pub(super) fn are_fetches_late(&self, pending_age: Duration) -> bool {
+    pub(crate) fn are_fetches_late(&self, pending_age: Duration) -> bool {
         self.latency_seconds.max(pending_age.as_secs_f64())
             > 2.0 * self.min_latency_seconds + LATE_SECONDS
     }
 
     pub(crate) fn get_fetch_latency(&self) -> Duration {
         Duration::from_secs_f64(self.latency_seconds)
-    }
-
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.overloaded_at.is_some_and(|time| time.elapsed() < OVERLOAD_MEMORY)
     }
 }

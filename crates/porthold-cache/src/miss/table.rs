@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Error, Lsn, PageId, Priority, Result};
+use porthold_core::{Lsn, PageId, Result};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -171,9 +171,6 @@ impl LoadTable {
             self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
         }
         let is_queued = !shared.sources.find_images(page).estimate_wait(options.priority).is_zero();
-        if is_queued && options.priority != Priority::Prefetch {
-            self.congestion.overloaded_at = Some(now);
-        }
         self.sequence_number = self.sequence_number.wrapping_add(1);
         let slab_index = get_stripe_index() % SLAB_COUNT;
         let slot = self.slabs[slab_index].vacant_entry();
@@ -214,13 +211,10 @@ impl LoadTable {
         let result = self.update_entry(tag, |entry, usage, congestion| {
             if let Reply::Image(result) = &reply {
                 let is_sample = std::mem::take(&mut entry.is_latency_sample);
-                match result {
-                    Ok(_) if entry.is_waiting => usage.record_finished_wait(entry.started_at, now),
-                    Ok(_) if is_sample => congestion.record_latency(entry.started_at, now),
-                    // A service refuses prefetches as soon as it has no spare capacity.
-                    _ if entry.load.plan.options.priority == Priority::Prefetch => {}
-                    Err(Error::Overloaded { .. }) => congestion.overloaded_at = Some(now),
-                    _ => {}
+                if result.is_ok() && entry.is_waiting {
+                    usage.record_finished_wait(entry.started_at, now);
+                } else if result.is_ok() && is_sample {
+                    congestion.record_latency(entry.started_at, now);
                 }
             }
             if entry.load.handle_reply(shared, reply, now)? {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crossbeam_utils::atomic::AtomicCell;
 use porthold_config::NodeConfig;
-use porthold_core::{DatabaseId, Error, LogPosition, Lsn, Result};
+use porthold_core::{DatabaseId, Error, LogPosition, Result};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
 use porthold_routing::{Driver, EndpointSet};
@@ -15,8 +16,6 @@ use tracing::Instrument;
 
 use super::connection::maintain_connection;
 use super::requests::WireRequest;
-
-const UNKNOWN_LSN: u64 = u64::MAX;
 
 /// Returns whether the position of a reply is in the client's history (invariant 12). False ends the
 /// node's connection, and an error replaces only that reply.
@@ -40,7 +39,7 @@ pub(super) struct Lane<R: WireRequest> {
     /// The payload bytes of all replies.
     pub received_bytes: AtomicU64,
     /// Of each node, while it is serving.
-    durable_lsns: Vec<AtomicU64>,
+    pub progress: Vec<AtomicCell<Option<Progress>>>,
 }
 
 impl<R: WireRequest> ReadClient<R> {
@@ -79,7 +78,7 @@ impl<R: WireRequest> ReadClient<R> {
                 check_history: check_history.clone(),
                 driver: Driver::new(endpoints),
                 received_bytes: AtomicU64::new(0),
-                durable_lsns: nodes.iter().map(|_| AtomicU64::new(UNKNOWN_LSN)).collect(),
+                progress: nodes.iter().map(|_| AtomicCell::new(None)).collect(),
             });
             for (index, &node) in nodes.iter().enumerate() {
                 let task =
@@ -104,10 +103,10 @@ impl<R: WireRequest> ReadClient<R> {
     /// Returns the highest applied LSN and the lowest durable LSN of the nodes that are serving,
     /// or `None` if none is. It never blocks.
     pub fn get_progress(&self) -> Option<Progress> {
-        let lane = self.get_lane();
-        Some(Progress {
-            applied_lsn: lane.driver.get_applied_lsn()?,
-            durable_lsn: lane.list_durable_lsns().min()?,
+        let reports = self.get_lane().progress.iter().filter_map(AtomicCell::load);
+        reports.reduce(|left, right| Progress {
+            applied_lsn: left.applied_lsn.max(right.applied_lsn),
+            durable_lsn: left.durable_lsn.min(right.durable_lsn),
         })
     }
 
@@ -119,21 +118,7 @@ impl<R: WireRequest> ReadClient<R> {
             let byte_count = lane.received_bytes.load(Relaxed);
             *metrics.entry(format!("{prefix}_bytes_total")).or_default() += byte_count as f64;
         }
-        let serving_count = self.lanes[0].list_durable_lsns().count();
+        let serving_count = self.lanes[0].progress.iter().filter_map(AtomicCell::load).count();
         *metrics.entry(format!("{prefix}_serving_nodes")).or_default() += serving_count as f64;
-    }
-}
-
-impl<R: WireRequest> Lane<R> {
-    /// `durable_lsn` is `None` while node `index` is not serving.
-    pub fn set_durable_lsn(&self, index: usize, durable_lsn: Option<Lsn>) {
-        self.durable_lsns[index].store(durable_lsn.map_or(UNKNOWN_LSN, |lsn| lsn.0), Relaxed);
-    }
-
-    fn list_durable_lsns(&self) -> impl Iterator<Item = Lsn> {
-        self.durable_lsns
-            .iter()
-            .map(|lsn| Lsn(lsn.load(Relaxed)))
-            .filter(|lsn| lsn.0 != UNKNOWN_LSN)
     }
 }

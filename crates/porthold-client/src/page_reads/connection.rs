@@ -49,7 +49,7 @@ pub(super) async fn maintain_connection<R: WireRequest>(
             Ok(Err(error)) => error,
             Err(_) => describe_silence(),
         };
-        lane.set_durable_lsn(index, None);
+        lane.progress[index].store(None);
         let delay =
             lane.driver.update(|dispatcher, now| dispatcher.handle_disconnect(index, &error, now));
         tokio::time::sleep(delay).await;
@@ -177,7 +177,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
             self.round_trip = (self.round_trip * 15 + sample) / 16;
         }
         (self.unheard_ticks, self.partial_bytes) = (0, 0);
-        self.lane.set_durable_lsn(self.index, header.progress.map(|it| it.durable_lsn));
+        self.lane.progress[self.index].store(header.progress);
         self.lane.driver.update(|dispatcher, now| {
             dispatcher.set_distant(self.index, self.round_trip >= DISTANT_ROUND_TRIP);
             dispatcher.handle_progress(self.index, header.progress.map(|it| it.applied_lsn), now);
@@ -199,7 +199,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
             dispatcher.check_silence(self.index, self.unheard_ticks > IDLE_HEARTBEAT_INTERVALS, now)
         });
         if liveness != Liveness::Live {
-            self.lane.set_durable_lsn(self.index, None);
+            self.lane.progress[self.index].store(None);
         }
         if liveness == Liveness::Lost { Err(describe_silence()) } else { Ok(()) }
     }

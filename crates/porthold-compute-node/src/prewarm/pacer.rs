@@ -21,7 +21,7 @@ pub(super) struct Round {
     pub(super) elapsed: Duration,
     /// The moving average of all the cache's fetches, demand fetches included.
     pub(super) fetch_latency: Duration,
-    /// Whether a demand fetch was refused recently.
+    /// Whether fetches are late beside the fastest since the cache opened.
     pub(super) is_overloaded: bool,
 }
 
