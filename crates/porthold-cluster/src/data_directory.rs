@@ -110,7 +110,7 @@ impl DataDirectory {
         })
     }
 
-    /// Returns the file in which a compute that owns this directory keeps its cache.
+    /// Returns the file in which the owner of this directory keeps its cache or its restart record.
     pub fn shared_memory_path(&self) -> &Path {
         &self.shared_memory_path
     }

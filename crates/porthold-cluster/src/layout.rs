@@ -93,7 +93,7 @@ impl Layout {
         config: &ClusterConfig,
         node: &NodeConfig,
     ) -> Result<()> {
-        self.free_cache(config, node)?;
+        self.free_node_memory(config, node)?;
         let path = self.node_directory(&node.name);
         // Removing a link would move the node to the cluster directory's disk.
         if path.is_symlink() { remove_node_files(&path) } else { remove_directory(&path) }
@@ -122,19 +122,18 @@ impl Layout {
         remove_directory(&self.0)
     }
 
-    fn free_cache(&self, config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
+    fn free_node_memory(&self, config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
         let directory = self.node_directory(&node.name);
         remove_file(&locate_shared_memory(&directory, config.database, &node.name))
     }
 
-    /// Frees the shared memory of every compute, and keeps its hot list. All must be stopped.
-    pub(crate) fn free_caches(&self, config: &ClusterConfig) -> Result<()> {
-        let mut computes = config.nodes.iter().filter(|node| node.role.is_compute());
-        computes.try_for_each(|node| self.free_cache(config, node))
+    /// Frees the shared memory of every node, and keeps the hot lists. All must be stopped.
+    pub(crate) fn free_shared_memory(&self, config: &ClusterConfig) -> Result<()> {
+        config.nodes.iter().try_for_each(|node| self.free_node_memory(config, node))
     }
 }
 
-/// Returns the shared memory file of the compute `name`. The hash of its absolute `directory` keeps
+/// Returns the shared memory file of the node `name`. The hash of its absolute `directory` keeps
 /// copies of one cluster apart.
 pub(crate) fn locate_shared_memory(directory: &Path, database: DatabaseId, name: &str) -> PathBuf {
     let hash = compute_checksum(directory.as_os_str().as_encoded_bytes());

@@ -183,7 +183,7 @@ impl Cluster {
                 // The directory of a cluster file from `porthold init` opens as a local cluster.
                 self.refuse_unsupervised_nodes(&self.config.nodes).await?;
                 // A supervisor that was killed has not cleaned up.
-                layout.free_caches(&self.config)
+                layout.free_shared_memory(&self.config)
             }
             // A temporary cluster deletes its directory.
             Err(_) if !layout.0.exists() => Ok(()),

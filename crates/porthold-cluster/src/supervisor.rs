@@ -83,7 +83,7 @@ pub async fn run_supervisor(
         supervisor.stop_nodes(&nodes, if is_temporary { Signal::KILL } else { Signal::TERM });
     }
     supervisor.ports.clear();
-    supervisor.layout.free_caches(&supervisor.config)?;
+    supervisor.layout.free_shared_memory(&supervisor.config)?;
     if is_temporary {
         supervisor.layout.remove_cluster(&supervisor.config)?;
     }

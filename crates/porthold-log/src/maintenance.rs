@@ -12,30 +12,22 @@ use crate::storage::{Position, Storage};
 
 /// [`save_progress`] runs once in this many steps.
 const STEPS_PER_MANIFEST_SYNC: u64 = 8;
+/// A node whose disk is low takes this many more segments. That covers the appends in flight when
+/// commits are refused, and the records of elections and epochs after that.
+const RESERVED_SEGMENT_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Maintenance {
     step_count: u64,
     recorder: Recorder,
+    /// While the disk is low, the number of segments when it became so.
+    low_segment_count: Option<usize>,
 }
 
 impl Maintenance {
     pub fn run_step(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
         self.step_count += 1;
-        let free_bytes = storage.directory.measure_free_bytes()?;
-        // Each segment stays open, so the open-file limit bounds the log as the disk's size does.
-        let segment_count = storage.table.read().count_segments();
-        let max_segments = shared.transport.descriptor_budget().data_files;
-        let is_low =
-            free_bytes < shared.options.min_free_disk_bytes || segment_count >= max_segments;
-        if !shared.is_disk_low.swap(is_low, Ordering::Relaxed) && is_low {
-            tracing::warn!(
-                free_bytes,
-                segment_count,
-                max_segments,
-                "refusing commits: the disk or the open-file limit has no room for more log"
-            );
-        }
+        self.check_space(shared, storage)?;
         let commit_lsn = storage.table.read().find_recent_commit_lsn().unwrap_or_default();
         let Lsn(expired_lsn) = shared.retention_clocks.lock().committed.advance(commit_lsn);
         shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);
@@ -49,6 +41,33 @@ impl Maintenance {
         }
         if *storage.manifest.get_contents() != *previous {
             storage.manifest.remove_obsolete_files()?;
+        }
+        Ok(())
+    }
+
+    fn check_space(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
+        let free_bytes = storage.directory.measure_free_bytes()?;
+        // Each segment stays open, so the open-file limit bounds the log as the disk's size does.
+        let segment_count = storage.table.read().count_segments();
+        let max_segments = shared.transport.descriptor_budget().data_files;
+        let is_low =
+            free_bytes < shared.options.min_free_disk_bytes || segment_count >= max_segments;
+        self.low_segment_count = is_low.then(|| self.low_segment_count.unwrap_or(segment_count));
+        let is_full = self
+            .low_segment_count
+            .is_some_and(|count| segment_count > count + RESERVED_SEGMENT_COUNT);
+        for (flag, is_set, effect) in [
+            (&shared.is_disk_low, is_low, "commits need every other log node"),
+            (&shared.is_disk_full, is_full, "this node takes no more entries"),
+        ] {
+            if !flag.swap(is_set, Ordering::Relaxed) && is_set {
+                tracing::warn!(
+                    free_bytes,
+                    segment_count,
+                    max_segments,
+                    "the disk or the open-file limit has no room for more log, so {effect}"
+                );
+            }
         }
         Ok(())
     }

@@ -22,7 +22,9 @@ use crate::maintenance::{Maintenance, save_progress};
 use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
-use crate::storage::{Directory, ManifestFile, load_storage, read_manifest, start_segment_threads};
+use crate::storage::{
+    Directory, ManifestFile, RestartRecord, load_storage, read_manifest, start_segment_threads,
+};
 use crate::{LogOptions, consensus, index, service};
 
 struct LogNode {
@@ -31,7 +33,7 @@ struct LogNode {
     port_stop: CancellationToken,
 }
 
-/// Starts a log node, which is `Loading` until it has heard from every other log node.
+/// Starts a log node, which is `Loading` until it knows that its disk is current.
 ///
 /// # Errors
 ///
@@ -49,7 +51,15 @@ pub async fn start_node_with_options(
     context: NodeContext,
     options: LogOptions,
 ) -> Result<Arc<dyn Node>> {
-    let NodeContext { cluster, node, data_directory, create, transport, listener, .. } = context;
+    let NodeContext {
+        cluster,
+        node,
+        data_directory,
+        shared_memory_path,
+        create,
+        transport,
+        listener,
+    } = context;
     let mut peers: BTreeMap<_, _> = (1..).zip(cluster.list_nodes(Role::Log).cloned()).collect();
     let id = peers.iter().find_map(|(id, peer)| (peer.name == node.name).then_some(*id));
     let id = id.ok_or_else(|| Error::Invalid(format!("{} is not a log node", node.name)))?;
@@ -59,6 +69,9 @@ pub async fn start_node_with_options(
     })?;
     let directory = Directory { path: data_directory, database: cluster.database };
     let manifest = open_manifest(&directory, create)?;
+    let restart_record = shared_memory_path
+        .map(|path| RestartRecord::open(&path, cluster.database))
+        .unwrap_or_default();
     let mut retention_clocks = RetentionClocks::new(&cluster.settings, &options);
     manifest.retention_samples.iter().for_each(|samples| retention_clocks.merge_samples(samples));
     let bulk_thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
@@ -91,6 +104,7 @@ pub async fn start_node_with_options(
         forwarded_streams: Default::default(),
         is_id_budget_full: Default::default(),
         is_disk_low: Default::default(),
+        is_disk_full: Default::default(),
         is_ingest_stopped: Default::default(),
         failure: Default::default(),
         stop: Default::default(),
@@ -109,7 +123,7 @@ pub async fn start_node_with_options(
     let (task_shared, task_page_reads) = (shared.clone(), page_reads.clone());
     tokio::spawn(async move {
         let (shared, page_reads) = (task_shared, task_page_reads);
-        let work = run_node(&shared, directory, manifest, &page_reads);
+        let work = run_node(&shared, directory, manifest, restart_record, &page_reads);
         match shared.stop.run_until_cancelled(AssertUnwindSafe(work).catch_unwind()).await {
             Some(Ok(Err(error))) => shared.fail(error),
             Some(Err(_)) => shared.fail(Error::Unavailable("the Raft task panicked".into())),
@@ -137,9 +151,11 @@ async fn run_node(
     shared: &Arc<Shared>,
     directory: Directory,
     manifest: LogManifest,
+    restart_record: RestartRecord,
     page_reads: &ReadServer,
 ) -> Result<()> {
-    let storage = porthold_net::run_blocking(|| load_storage(directory, manifest)).await?;
+    let storage =
+        porthold_net::run_blocking(|| load_storage(directory, manifest, restart_record)).await?;
     shared.storage.get_or_init(|| storage);
     let (disk, restore_gap) = consensus::recover(shared).await?;
     let interval = shared.options.maintenance_interval;
@@ -174,6 +190,7 @@ impl Node for LogNode {
             ("log_is_leader", view.is_some_and(|view| view.leadership.is_some()).into()),
             ("log_is_current", shared.is_current().into()),
             ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
+            ("log_is_disk_full", shared.is_disk_full.load(Ordering::Relaxed).into()),
             ("log_undated_id_bytes", shared.undated_id_bytes.load(Ordering::Relaxed)),
             ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_shard_subscribers", shared.shard_subscribers.receiver_count() as u64),

@@ -68,7 +68,10 @@ pub(crate) struct Shared {
     /// Cloned by each stream that this node forwards to the leader, which counts them.
     pub forwarded_streams: Arc<()>,
     pub is_id_budget_full: AtomicBool,
+    /// Whether the free space or the descriptors for segments are down to their reserve.
     pub is_disk_low: AtomicBool,
+    /// Whether the log has since grown by as much as that reserve allows.
+    pub is_disk_full: AtomicBool,
     pub is_ingest_stopped: AtomicBool,
     pub failure: OnceLock<Error>,
     /// Cancelled by shutdown and by failure.
@@ -93,11 +96,21 @@ impl Shared {
         self.current_at.lock().is_some_and(|instant| instant.elapsed() < CURRENT_TIMEOUT)
     }
 
+    pub fn accepts_entries(&self) -> bool {
+        !self.is_ingest_stopped.load(Ordering::Relaxed)
+            && !self.is_disk_full.load(Ordering::Relaxed)
+    }
+
     /// Stops the node for good. After a failed fsync the kernel may have dropped the dirty pages,
     /// so a retry that succeeds would prove nothing.
     pub fn fail(&self, error: Error) {
         if !self.stop.is_cancelled() {
             tracing::error!(%error, "the log node has failed and refuses service until restarted");
+            if let (Error::Corrupt(_), Some(storage)) = (&error, self.storage.get())
+                && let Err(error) = storage.restart_record.discard()
+            {
+                tracing::error!(%error, "restart this node only while every other log node runs");
+            }
             self.failure.set(error).ok();
             self.stop.cancel();
         }

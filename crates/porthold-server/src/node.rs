@@ -24,7 +24,8 @@ pub struct NodeContext {
     pub node: NodeConfig,
     /// An existing directory that this process has locked for itself.
     pub data_directory: PathBuf,
-    /// The file that keeps a compute's cache across restarts, unless `warm_restart` is off.
+    /// A file in memory that outlives the process. It holds a compute's cache, unless `warm_restart`
+    /// is off, or a log node's restart record.
     pub shared_memory_path: Option<PathBuf>,
     /// Whether the operator asked to create a new database. Otherwise an empty directory is a
     /// lost disk.

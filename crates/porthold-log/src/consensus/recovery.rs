@@ -1,7 +1,7 @@
 //! The recovery rule.
 //!
-//! A node cannot know that its disk is old, so it may have forgotten votes and acknowledged
-//! entries. After every start it therefore takes no part in Raft until it has heard from every
+//! A disk cannot show that it is old, so a node may have forgotten votes and acknowledged
+//! entries. After a start it therefore takes no part in Raft until it has heard from every
 //! other node and holds the highest term and the most up-to-date log among them.
 //!
 //! - Any vote that it has forgotten was for a candidate that had saved that term. So it adopts the
@@ -11,13 +11,16 @@
 //!
 //! Both hold only if the other disks are current, which is certain for nodes that have not
 //! restarted. If a majority has, that log must also reach every LSN that was observed as committed.
+//!
+//! A node whose restart record proves its disk current has forgotten nothing, so it needs to hear only
+//! from a majority, and keeps its log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use porthold_core::{EpochId, Error, LogPosition, Lsn, Result};
 use porthold_net::Channel;
 use porthold_net::TrafficClass;
@@ -25,7 +28,8 @@ use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_summary::TermEnd;
 use porthold_protocol::wire::{
-    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogSummary, decode_status,
+    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogStartAnnouncement,
+    LogSummary, decode_status,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
@@ -51,8 +55,14 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let storage = shared.get_storage()?;
     let manifest = storage.manifest.get_contents();
     let retention_samples = Some(shared.retention_clocks.lock().encode());
+    let (record, is_recovering) = (&storage.restart_record, shared.consensus.get().is_none());
+    let is_current = !is_recovering || record.matches_disk();
+    let peer_start_ids = if is_current { record.list_peer_start_ids() } else { Default::default() };
+    let start_id = record.get_start_id();
     let table = storage.table.read();
     Ok(LogSummary {
+        start_id,
+        peer_start_ids,
         retention_samples,
         condition: manifest.condition,
         restore_mark: manifest.restore_mark,
@@ -62,7 +72,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         checkpoint_index: table.get_checkpoint().index,
         commit_index: table.get_committed().index,
         term_ends: table.list_term_ends(),
-        is_recovering: shared.consensus.get().is_none(),
+        is_recovering,
         end_lsn: table.get_end_lsn(table.get_last_index()),
         observed_lsn: shared.observations.replicated_lsn.load(Ordering::SeqCst),
         client_lsns: (shared.observations.list_client_positions().iter())
@@ -106,6 +116,28 @@ fn get_last_entry(summary: &LogSummary) -> (u64, u64) {
     summary.term_ends.last().map_or((0, 0), |end| (end.term, end.last_index))
 }
 
+/// Another node's answer to a recovering one.
+struct PeerAnswer<'a> {
+    id: u64,
+    name: &'a str,
+    stub: LogPeerClient<Channel>,
+    summary: LogSummary,
+}
+
+/// Asks every other node for its summary. Returns the answers, and the error of a node that gave none.
+async fn fetch_summaries(shared: &Shared) -> (Vec<PeerAnswer<'_>>, Option<Error>) {
+    let outcomes = join_all(shared.peers.iter().map(|(&id, peer)| async move {
+        let channel = shared.transport.connect_as(TrafficClass::Background, &peer.address)?;
+        let mut stub = LogPeerClient::new(channel).max_decoding_message_size(MAX_SUMMARY_BYTES);
+        let summary = call(stub.get_summary(create_request(shared))).await;
+        let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
+        Ok(PeerAnswer { id, name: &peer.name, stub, summary: summary.map_err(describe)? })
+    }))
+    .await;
+    let error = outcomes.iter().find_map(|outcome| outcome.as_ref().err()).cloned();
+    (outcomes.into_iter().flatten().collect(), error)
+}
+
 async fn try_recover(
     shared: &Arc<Shared>,
     disk: &mut Option<DiskWriter>,
@@ -113,22 +145,20 @@ async fn try_recover(
     // In this order, so that `own` includes the observation of every node that has reported.
     let reports = shared.list_reports();
     let own = summarize_log(shared)?;
-    let answers = try_join_all(shared.peers.values().map(|peer| async {
-        let mut stub = LogPeerClient::new(
-            shared.transport.connect_as(TrafficClass::Background, &peer.address)?,
-        )
-        .max_decoding_message_size(MAX_SUMMARY_BYTES);
-        let summary = call(stub.get_summary(create_request(shared))).await;
-        let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
-        Ok::<_, Error>((stub, summary.map_err(describe)?))
-    }))
-    .await?;
-    let summaries: Vec<_> = answers.iter().map(|(_, summary)| summary).chain([&own]).collect();
-    check_failure_budget(&summaries)?;
-    let restore_gap = check_history(shared, &summaries, reports)?;
-    for samples in answers.iter().flat_map(|(_, summary)| &summary.retention_samples) {
+    let (answers, peer_error) = fetch_summaries(shared).await;
+    let peers = answers.iter().map(|answer| (answer.name, &answer.summary));
+    let nodes = Vec::from_iter(peers.chain([(&*shared.name, &own)]));
+    let summaries = Vec::from_iter(nodes.iter().map(|(_, summary)| *summary));
+    match &peer_error {
+        None => check_failure_budget(&summaries)?,
+        Some(peer_error) => check_disk_current(shared, &nodes)
+            .map_err(|error| Error::Unavailable(format!("{peer_error}; {error}")))?,
+    }
+    let restore_gap = check_history(shared, &nodes, reports)?;
+    for samples in answers.iter().flat_map(|answer| &answer.summary.retention_samples) {
         shared.retention_clocks.lock().merge_samples(samples);
     }
+    let start_id = announce_start(shared, &answers).await?;
 
     let term = summaries.iter().map(|summary| summary.term).max().unwrap_or(0);
     shared.term.store(term, Ordering::SeqCst);
@@ -136,17 +166,66 @@ async fn try_recover(
     // A vote for itself, in a term in which it is not a candidate, withholds the vote.
     disk.submit(WriteRequest { vote: Some((term, shared.id)), ..WriteRequest::default() });
 
-    let best = answers.into_iter().max_by_key(|(_, summary)| get_last_entry(summary));
-    if let Some((stub, source)) = best
+    let best = answers.into_iter().max_by_key(|answer| get_last_entry(&answer.summary));
+    // The missing node may be a leader that counts entries as stored here, which a copy could replace.
+    if let Some(PeerAnswer { stub, summary: source, .. }) = best
+        && peer_error.is_none()
         && get_last_entry(&source) >= get_last_entry(&own)
     {
         copy_log(shared, disk, stub, &source).await?;
     }
-    let condition = Some(LogDiskCondition::Intact);
-    let number = disk.submit(WriteRequest { condition, ..WriteRequest::default() });
+    let recovered_start_id = Some(start_id);
+    let number = disk.submit(WriteRequest { recovered_start_id, ..WriteRequest::default() });
     disk.wait_until_durable(number).await?;
-    tracing::info!(term, "the log node has recovered");
+    tracing::info!(term, used_restart_record = peer_error.is_some(), "the log node has recovered");
     Ok(restore_gap)
+}
+
+fn find_best_summary<'a>(nodes: &[(&str, &'a LogSummary)]) -> &'a LogSummary {
+    let summaries = nodes.iter().map(|(_, summary)| *summary);
+    summaries.max_by_key(|summary| get_last_entry(summary)).expect("it includes this node")
+}
+
+/// Fails unless this node may recover without the nodes that `nodes` lacks. `nodes` are the peers
+/// that answered and then this node.
+fn check_disk_current(shared: &Shared, nodes: &[(&str, &LogSummary)]) -> Result<()> {
+    let refuse = |reason: String| Err(Error::Unavailable(reason));
+    let record = &shared.get_storage()?.restart_record;
+    let (_, peers) = nodes.split_last().expect("it includes this node");
+    if !record.matches_disk() {
+        return refuse("no restart record shows that this disk is current".into());
+    } else if nodes.len() < raft::majority(shared.peers.len() + 1) {
+        return refuse("no majority of the log nodes answers".into());
+    }
+    for (name, summary) in peers {
+        if !summary.peer_start_ids.get(&shared.id).is_some_and(|id| record.has_start_id(*id)) {
+            return refuse(format!(
+                "{name} does not confirm that the restart record is the last one"
+            ));
+        }
+    }
+    let best = find_best_summary(nodes);
+    if find_pending_gap(nodes, best)?.is_some() {
+        return refuse("a marked restore needs every log node".into());
+    }
+    // Memory can be reverted together with the disk.
+    if let Some(observed_lsn) = find_missing_observation(nodes, best) {
+        return refuse(format!("end_lsn={} is below observed_lsn={observed_lsn}", best.end_lsn));
+    }
+    Ok(())
+}
+
+/// Makes the nodes of `answers` confirm only restart records that include this process. Returns its
+/// start id.
+async fn announce_start(shared: &Shared, answers: &[PeerAnswer<'_>]) -> Result<u64> {
+    let peer_start_ids = answers.iter().map(|answer| (answer.id, answer.summary.start_id));
+    let start_id = shared.get_storage()?.restart_record.register_start(peer_start_ids)?;
+    let database = encode_database(shared.cluster.database);
+    let announcement = LogStartAnnouncement { database, node_id: shared.id, start_id };
+    let mut stubs = Vec::from_iter(answers.iter().map(|answer| answer.stub.clone()));
+    try_join_all(stubs.iter_mut().map(|stub| call(stub.announce_start(announcement.clone()))))
+        .await?;
+    Ok(start_id)
 }
 
 /// Fails if so many disks are lost that a committed entry may be on none of the others.
@@ -170,20 +249,17 @@ fn check_failure_budget(summaries: &[&LogSummary]) -> Result<()> {
     Ok(())
 }
 
-/// Checks the marks of a deliberate restore, or else the observations. `summaries` are those of the
-/// peers and then this node's. Returns the gap of the last marked restore.
+/// Checks the marks of a deliberate restore, or else the observations. `nodes` are the peers and
+/// then this node. Returns the gap of the last marked restore.
 fn check_history(
     shared: &Shared,
-    summaries: &[&LogSummary],
+    nodes: &[(&str, &LogSummary)],
     mut reports: BTreeMap<String, LogPosition>,
 ) -> Result<Option<LogGap>> {
     let mut lost_after_lsn = shared.observations.lost_after_lsn.lock();
     *lost_after_lsn = None;
-    let names = shared.peers.values().map(|peer| &*peer.name).chain([&*shared.name]);
-    let nodes = Vec::from_iter(names.zip(summaries.iter().copied()));
-    let own = summaries[summaries.len() - 1];
-    let best = summaries.iter().max_by_key(|summary| get_last_entry(summary)).unwrap_or(&own);
-    if let Some(gap) = find_pending_gap(&nodes, best)? {
+    let (own, best) = (nodes[nodes.len() - 1].1, find_best_summary(nodes));
+    if let Some(gap) = find_pending_gap(nodes, best)? {
         return Ok(Some(gap));
     }
     check_not_abandoned(own, best)?;
@@ -195,32 +271,36 @@ fn check_history(
             || !position.epoch_id.precedes_restore(EpochId(best.restore_id))
     });
     let missing_report = shared.find_missing_report(&reports);
-    check_observations(summaries, best, missing_report, &mut lost_after_lsn)?;
+    check_observations(nodes, best, missing_report, &mut lost_after_lsn)?;
     Ok(best.marked_gaps.last().cloned())
+}
+
+/// Returns the highest LSN that `nodes` know to be committed, if `best` ends before it.
+fn find_missing_observation(nodes: &[(&str, &LogSummary)], best: &LogSummary) -> Option<Lsn> {
+    let client_lsns = (nodes.iter().flat_map(|(_, summary)| &summary.client_lsns))
+        .filter(|(id, _)| !EpochId(**id).precedes_restore(EpochId(best.restore_id)))
+        .map(|(_, lsn)| *lsn);
+    let observed_lsn =
+        nodes.iter().map(|(_, summary)| summary.observed_lsn).chain(client_lsns).max();
+    observed_lsn.filter(|lsn| *lsn > best.end_lsn).map(Lsn)
 }
 
 /// Fails if a majority has restarted, and the most up-to-date log may end before a commit.
 fn check_observations(
-    summaries: &[&LogSummary],
+    nodes: &[(&str, &LogSummary)],
     best: &LogSummary,
     missing_report: Option<String>,
     lost_after_lsn: &mut Option<Lsn>,
 ) -> Result<()> {
-    if summaries.iter().filter(|summary| summary.is_recovering).count() <= summaries.len() / 2 {
+    if nodes.iter().filter(|(_, summary)| summary.is_recovering).count() <= nodes.len() / 2 {
         return Ok(());
     }
-    let LogSummary { end_lsn, restore_id, .. } = *best;
-    let client_lsns = (summaries.iter().flat_map(|summary| &summary.client_lsns))
-        .filter(|(id, _)| !EpochId(**id).precedes_restore(EpochId(restore_id)))
-        .map(|(_, lsn)| *lsn);
-    let observed_lsn =
-        summaries.iter().map(|summary| summary.observed_lsn).chain(client_lsns).max();
-    if let Some(observed_lsn) = observed_lsn.filter(|lsn| *lsn > end_lsn) {
-        *lost_after_lsn = Some(Lsn(end_lsn));
-        return Err(Error::Unavailable(describe_loss(Lsn(observed_lsn), Lsn(end_lsn))));
+    if let Some(observed_lsn) = find_missing_observation(nodes, best) {
+        *lost_after_lsn = Some(Lsn(best.end_lsn));
+        return Err(Error::Unavailable(describe_loss(observed_lsn, Lsn(best.end_lsn))));
     }
     // The nodes of a new database start before its computes.
-    match missing_report.filter(|_| summaries.iter().any(|summary| summary.term > 0)) {
+    match missing_report.filter(|_| nodes.iter().any(|(_, summary)| summary.term > 0)) {
         Some(node) => Err(Error::Unavailable(format!("waiting for the observation of {node}"))),
         None => Ok(()),
     }

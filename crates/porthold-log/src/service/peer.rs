@@ -9,8 +9,8 @@ use porthold_protocol::log_codec::{PacketReader, check_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_peer_server::LogPeer;
 use porthold_protocol::wire::{
-    LogEmpty, LogEntriesRequest, LogFragment, LogRequest, LogSnapshotRequest, LogSummary,
-    RaftMessage, encode_status,
+    LogEmpty, LogEntriesRequest, LogFragment, LogRequest, LogSnapshotRequest, LogStartAnnouncement,
+    LogSummary, RaftMessage, encode_status,
 };
 use tonic::{Request, Response, Status, Streaming};
 
@@ -84,6 +84,20 @@ impl LogPeer for PeerService {
     ) -> Result<Response<LogSummary>, Status> {
         self.check_request(&request, &request.get_ref().database)?;
         summarize_log(&self.0).map(Response::new).map_err(encode_status)
+    }
+
+    async fn announce_start(
+        &self,
+        request: Request<LogStartAnnouncement>,
+    ) -> Result<Response<LogEmpty>, Status> {
+        self.check_request(&request, &request.get_ref().database)?;
+        let LogStartAnnouncement { node_id, start_id, .. } = request.into_inner();
+        if !self.0.peers.contains_key(&node_id) {
+            return Err(encode_status(Error::Invalid(format!("unexpected node_id={node_id}"))));
+        }
+        let record = &self.0.get_storage().map_err(encode_status)?.restart_record;
+        record.register_peer_start(node_id, start_id).map_err(encode_status)?;
+        Ok(Response::new(LogEmpty {}))
     }
 
     async fn fetch_entries(&self, request: Request<LogEntriesRequest>) -> StreamResult {

@@ -14,17 +14,23 @@ use super::directory::describe_io;
 use super::frame::{SEGMENT_FORMAT, parse_frame};
 use super::synced_marker::read_synced_marker;
 use super::{
-    Directory, EntryTable, ManifestFile, Position, Storage, list_files, read_commit_id_file,
+    Directory, EntryTable, ManifestFile, Position, RestartRecord, Storage, list_files,
+    read_commit_id_file,
 };
 
 /// Loads the longest valid prefix of the log that `manifest` describes.
-pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> Result<Storage> {
+pub(crate) fn load_storage(
+    directory: Directory,
+    mut manifest: LogManifest,
+    mut restart_record: RestartRecord,
+) -> Result<Storage> {
     let snapshot = manifest.snapshot.clone().unwrap_or_default();
     if let Some(error) =
         list_files(&snapshot).find_map(|file| read_commit_id_file(&directory, file).err())
     {
         tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
-        return load_storage(directory, LogManifest { term: manifest.term, ..Default::default() });
+        let manifest = LogManifest { term: manifest.term, ..Default::default() };
+        return load_storage(directory, manifest, restart_record);
     }
     let checkpoint = snapshot.checkpoint.unwrap_or_default();
     let start = Position(manifest.start_position);
@@ -40,6 +46,7 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
         tracing::warn!(segment, offset, "the log is damaged, so the disk counts as lost");
         manifest.set_condition(LogDiskCondition::Rebuilding);
     }
+    restart_record.compare_disk(&manifest, table.get_cursor());
     if table.get_cursor() == start {
         let last_segment = directory.list_segments()?.into_iter().max().unwrap_or(0);
         let start = Position::first_in(last_segment.max(start.get_segment()) + 1);
@@ -50,7 +57,7 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     manifest.synced_position = table.get_cursor().0;
     table.mark_synced(table.get_cursor(), 0);
     let manifest = ManifestFile::new(directory.clone(), manifest);
-    Ok(Storage { directory, manifest, table: RwLock::new(table) })
+    Ok(Storage { directory, manifest, restart_record, table: RwLock::new(table) })
 }
 
 fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Position) -> Result<()> {
@@ -154,7 +161,7 @@ mod tests {
         }
         let manifest = LogManifest { start_position: start.0, ..LogManifest::default() };
         let device_bytes = count_device_reads(|| {
-            let storage = load_storage(directory, manifest).unwrap();
+            let storage = load_storage(directory, manifest, RestartRecord::default()).unwrap();
             assert_eq!(storage.table.read().get_last_index(), 1);
         });
         assert!(device_bytes >= PAYLOAD_BYTES, "device_bytes={device_bytes}");

@@ -7,6 +7,7 @@ mod frame;
 mod load;
 mod manifest;
 mod read;
+mod restart_record;
 mod segment_files;
 mod synced_marker;
 mod writer;
@@ -25,6 +26,7 @@ pub(crate) use self::frame::Position;
 pub(crate) use self::load::load_storage;
 pub(crate) use self::manifest::{ManifestFile, PinnedSnapshot, read_manifest};
 pub(crate) use self::read::join_payloads;
+pub(crate) use self::restart_record::RestartRecord;
 pub(crate) use self::segment_files::start_segment_threads;
 pub(crate) use self::writer::{DiskWriter, WriteRequest};
 
@@ -32,6 +34,7 @@ pub(crate) use self::writer::{DiskWriter, WriteRequest};
 pub(crate) struct Storage {
     pub directory: Directory,
     pub manifest: ManifestFile,
+    pub restart_record: RestartRecord,
     pub table: RwLock<EntryTable>,
 }
 

@@ -24,7 +24,8 @@ const MAX_COPIED_BYTES: usize = 128 << 10;
 pub(crate) struct WriteRequest {
     /// The term and the vote.
     pub vote: Option<(u64, u64)>,
-    pub condition: Option<LogDiskCondition>,
+    /// The start id of this process, whose recovery has made the disk intact.
+    pub recovered_start_id: Option<u64>,
     /// A snapshot whose files are on this disk, and the position of the frames after it.
     pub snapshot: Option<(PinnedSnapshot, Position)>,
     pub frames: Vec<Frame>,
@@ -115,9 +116,13 @@ impl<'a> SegmentOutput<'a> {
     }
 
     fn write_request(&mut self, request: &WriteRequest) -> Result<()> {
-        if request.vote.is_some() || request.condition.is_some() || request.snapshot.is_some() {
+        if request.vote.is_some()
+            || request.recovered_start_id.is_some()
+            || request.snapshot.is_some()
+        {
             self.sync()?;
             self.update_manifest(request)?;
+            self.update_restart_record()?;
         }
         for frame in &request.frames {
             if self.file.is_none() || frame.position != self.end {
@@ -143,7 +148,10 @@ impl<'a> SegmentOutput<'a> {
     fn update_manifest(&self, request: &WriteRequest) -> Result<()> {
         self.storage.manifest.update(|manifest| {
             (manifest.term, manifest.vote) = request.vote.unwrap_or((manifest.term, manifest.vote));
-            manifest.set_condition(request.condition.unwrap_or(manifest.condition()));
+            if let Some(start_id) = request.recovered_start_id {
+                manifest.set_condition(LogDiskCondition::Intact);
+                manifest.start_id = start_id;
+            }
             manifest.synced_position = self.end.0;
             if let Some((snapshot, start)) = &request.snapshot {
                 (manifest.snapshot, manifest.start_position) =
@@ -191,8 +199,13 @@ impl<'a> SegmentOutput<'a> {
             self.flush()?;
             self.use_file("fsync", File::sync_data)?;
             self.marker.advance_to(self.end)?;
+            self.update_restart_record()?;
         }
         Ok(())
+    }
+
+    fn update_restart_record(&self) -> Result<()> {
+        self.storage.restart_record.advance_to(&self.storage.manifest.get_contents(), self.end)
     }
 
     fn use_file(&self, action: &str, call: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {

@@ -245,10 +245,14 @@ impl TestCluster {
         self.directory.path().join(format!("log-{index}"))
     }
 
+    pub fn locate_restart_record(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("restart-record-{index}"))
+    }
+
     pub async fn try_start_node(&mut self, index: usize, create: bool) -> Result<()> {
         let cluster = Arc::new(self.create_config(index));
         let context = NodeContext {
-            shared_memory_path: None,
+            shared_memory_path: Some(self.locate_restart_record(index)),
             node: cluster.nodes[index].clone(),
             cluster,
             data_directory: self.locate_directory(index),

@@ -14,6 +14,7 @@ mod priorities;
 mod random_faults;
 mod recovery;
 mod refusals;
+mod rejoin;
 mod restores;
 mod result_cache;
 mod shard_streams;

@@ -229,16 +229,62 @@ async fn delays_appends_and_batches_as_configured() {
     assert!(start.elapsed() >= 2 * delay);
 }
 
+/// Restarts node `index`, with a disk that is low or not.
+async fn set_disk_low(cluster: &mut TestCluster, index: usize, is_low: bool) {
+    cluster.stop_node(index).await;
+    cluster.options.min_free_disk_bytes = if is_low { u64::MAX } else { 0 };
+    cluster.start_node(index).await;
+    cluster.wait_until_running().await;
+    let is_reported = || cluster.get_metric(index, "log_is_disk_low") == u64::from(is_low);
+    wait_until("the node has checked its disk", is_reported).await;
+}
+
 #[tokio::test]
-async fn asks_the_writer_to_stop_when_a_follower_is_short_of_disk() {
+async fn asks_the_writer_to_stop_unless_a_majority_is_reachable_and_has_disk_space() {
     let mut cluster = TestCluster::start().await;
     let history = History::open(&cluster.connect("primary")).await;
     assert!(!history.writer.is_overloaded());
-    let [_, follower, _] = cluster.list_roles().await;
-    cluster.stop_node(follower).await;
-    cluster.options.min_free_disk_bytes = u64::MAX;
-    cluster.start_node(follower).await;
-    wait_until("the writer is overloaded", || history.writer.is_overloaded()).await;
-    cluster.stop_node(follower).await;
-    wait_until("the writer may resume", || !history.writer.is_overloaded()).await;
+    let [_, follower, other] = cluster.list_roles().await;
+    set_disk_low(&mut cluster, follower, true).await;
+    for is_stopped in [true, false] {
+        if is_stopped {
+            cluster.stop_node(other).await;
+        } else {
+            set_disk_low(&mut cluster, other, true).await;
+        }
+        wait_until("the writer is overloaded", || history.writer.is_overloaded()).await;
+        set_disk_low(&mut cluster, other, false).await;
+        wait_until("the writer may resume", || !history.writer.is_overloaded()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_short_of_disk_stops_growing_while_the_others_commit() {
+    // Node 0 is the first leader of a cluster, and node 1 a follower.
+    for low_index in [0, 1] {
+        let mut cluster = TestCluster::new();
+        for index in (0..NODE_COUNT).rev() {
+            cluster.options.min_free_disk_bytes = if index == low_index { u64::MAX } else { 0 };
+            cluster.try_start_node(index, true).await.unwrap();
+        }
+        cluster.wait_until_running().await;
+        let mut history = History::open(&cluster.connect("primary")).await;
+        let deadline = create_deadline();
+        while cluster.get_metric(low_index, "log_is_disk_full") == 0
+            || cluster.get_metric(low_index, "log_is_leader") == 1
+        {
+            assert!(Instant::now() < deadline, "node {low_index} still takes entries");
+            history.write_commits(50).await;
+        }
+        history.write_commits(1).await;
+        let segment_count = cluster.get_metric(low_index, "log_segments");
+        while cluster.get_metric(2, "log_segments") < segment_count + 20 {
+            history.write_commits(100).await;
+        }
+        wait_until("the writer may continue", || !history.writer.is_overloaded()).await;
+        // It may still have been writing the entries that it had accepted.
+        assert!(cluster.get_metric(low_index, "log_segments") < segment_count + 10);
+        set_disk_low(&mut cluster, low_index, false).await;
+        history.check_log(&cluster.connect_to_node(low_index), Lsn(0)).await;
+    }
 }

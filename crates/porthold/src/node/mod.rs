@@ -107,7 +107,8 @@ async fn serve_node(
         directory.discard_state(is_warm && cache.discard_pages(PAGE_SIZE).is_ok())?;
     }
     let context = NodeContext {
-        shared_memory_path: is_warm.then(|| directory.shared_memory_path().to_owned()),
+        shared_memory_path: (is_warm || node.role == Role::Log)
+            .then(|| directory.shared_memory_path().to_owned()),
         cluster: cluster.clone(),
         node: node.clone(),
         data_directory: directory.initialize()?,

@@ -14,6 +14,7 @@ mod fixture;
 mod late_attempts;
 mod lifecycle;
 mod log_disk;
+mod log_rejoin;
 mod many_epochs;
 mod mark_restored;
 mod prewarm;

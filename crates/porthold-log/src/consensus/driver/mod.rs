@@ -33,7 +33,7 @@ const MAX_BACKLOG_BYTES: u64 = 128 << 20;
 /// A node whose disk takes this long over one write stops leading and stands for no election.
 const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a peer's report of low disk space counts.
+/// How long a peer's report of its disk space counts.
 const DISK_REPORT_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_QUEUED_CONTROL_EVENTS: usize = 1024;
 const MAX_QUEUED_BULK_EVENTS: usize = 16;
@@ -41,7 +41,8 @@ const MAX_QUEUED_BULK_EVENTS: usize = 16;
 struct Peer {
     link: PeerLink,
     snapshot_sent_at: Instant,
-    disk_low_at: Option<Instant>,
+    /// When its last message arrived, and whether its disk was low.
+    disk_report: Option<(Instant, bool)>,
 }
 
 /// The state that exists only during a [`Leadership`].
@@ -102,7 +103,7 @@ pub(crate) async fn run_driver(
         .map_err(|error| Error::Invalid(format!("Raft configuration: {error}")))?;
     let peers = shared.peers.iter().map(|(id, peer)| {
         let link = PeerLink::start(shared, &peer.address);
-        (*id, Peer { link, snapshot_sent_at: Instant::now(), disk_low_at: None })
+        (*id, Peer { link, snapshot_sent_at: Instant::now(), disk_report: None })
     });
     let driver = Driver {
         shared,
@@ -176,8 +177,19 @@ impl Driver<'_> {
 
     fn can_lead(&self) -> bool {
         let oldest_write = self.pending_writes.front();
-        !self.shared.is_ingest_stopped.load(Ordering::Relaxed)
+        self.shared.accepts_entries()
             && oldest_write.is_none_or(|write| write.submitted_at.elapsed() < DISK_STALL_TIMEOUT)
+    }
+
+    /// Returns whether a disk is low, and the reachable nodes with room are no majority.
+    fn lacks_disk_space(&self) -> bool {
+        let reports = self.peers.values().filter_map(|peer| peer.disk_report);
+        let mut low_flags = (reports
+            .filter(|(instant, _)| instant.elapsed() < DISK_REPORT_LIFETIME))
+        .map(|(_, is_low)| is_low)
+        .chain([self.shared.is_disk_low.load(Ordering::Relaxed)]);
+        low_flags.clone().filter(|is_low| !is_low).count() < raft::majority(self.peers.len() + 1)
+            && low_flags.any(|is_low| is_low)
     }
 
     fn handle_tick(&mut self) {
@@ -268,9 +280,9 @@ impl Driver<'_> {
         self.shared.observations.replicated_lsn.fetch_max(header.committed_lsn, Ordering::SeqCst);
         let now = Instant::now();
         if let Some(peer) = self.peers.get_mut(&header.from) {
-            peer.disk_low_at = header.is_disk_low.then_some(now);
+            peer.disk_report = Some((now, header.is_disk_low));
         }
-        if is_bulk(header.kind) && self.shared.is_ingest_stopped.load(Ordering::Relaxed) {
+        if is_bulk(header.kind) && !self.shared.accepts_entries() {
             return Ok(());
         }
         let last_index = self.raft.raft.raft_log.last_index();
@@ -338,12 +350,7 @@ impl Driver<'_> {
         self.shared
             .committed_lsn
             .send_if_modified(|lsn| std::mem::replace(lsn, end_lsn) != end_lsn);
-        let is_overloaded = self.shared.is_disk_low.load(Ordering::Relaxed)
-            || self
-                .peers
-                .values()
-                .filter_map(|peer| peer.disk_low_at)
-                .any(|instant| instant.elapsed() < DISK_REPORT_LIFETIME);
+        let is_overloaded = self.lacks_disk_space();
         let leader_id = self.raft.raft.leader_id;
         let mut view = View { leadership: None, leader_id, committed, is_overloaded };
         let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);

@@ -1,0 +1,206 @@
+//! A restart while another node is down, which succeeds only if the disk is provably current.
+
+use std::fs;
+
+use porthold_core::{LogService, Lsn};
+use porthold_log::RestoredDisk;
+use porthold_protocol::AdminCommand;
+use tempfile::TempDir;
+
+use crate::cluster::{NODE_COUNT, TIMEOUT, TestCluster, create_deadline, wait_until};
+use crate::history::History;
+use crate::recovery::{assert_refuses_service, flip_byte};
+
+/// Returns a cluster whose nodes all have 100 commits, and whose files do not change while it is idle.
+async fn start_with_history() -> (TestCluster, History) {
+    let cluster = TestCluster::start_with(|cluster| {
+        cluster.options.maintenance_interval = 10 * TIMEOUT;
+        cluster.options.segment_bytes = 64 << 20;
+    })
+    .await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    history.write_commits(100).await;
+    let has_log = |index| cluster.get_status(index).lsn == history.get_end_lsn();
+    wait_until("every node has the log", || (0..NODE_COUNT).all(has_log)).await;
+    (cluster, history)
+}
+
+/// A stopped cluster in which nodes 0 and 1 have commits that node 2 and every client know nothing of.
+struct OldCopy {
+    cluster: TestCluster,
+    /// Node 1's files from before those commits.
+    disk: TempDir,
+    restart_record: Vec<u8>,
+    end_lsn: Lsn,
+}
+
+impl OldCopy {
+    /// Copies the files of node 1 during its last process, or with `restarts_node` before it.
+    async fn create(restarts_node: bool) -> Self {
+        let (mut cluster, mut history) = start_with_history().await;
+        if restarts_node {
+            cluster.stop_node(1).await;
+        } else {
+            // After the election that this may cause, the copy has the last term too.
+            cluster.stop_node(2).await;
+            history.write_commits(1).await;
+        }
+        let disk = cluster.save_disk(1);
+        let restart_record = fs::read(cluster.locate_restart_record(1)).unwrap();
+        if restarts_node {
+            cluster.start_node(1).await;
+            cluster.wait_until_running().await;
+            cluster.stop_node(2).await;
+        }
+        history.write_commits(100).await;
+        let end_lsn = history.get_end_lsn();
+        drop(history);
+        cluster.stop_all().await;
+        Self { cluster, disk, restart_record, end_lsn }
+    }
+
+    /// Asserts that node 1 waits for node 0, and that the log then has every commit.
+    async fn assert_waits_for_every_node(mut self) {
+        self.cluster.start_node(1).await;
+        self.cluster.start_node(2).await;
+        assert_refuses_service(&self.cluster, &[1]).await;
+        self.cluster.start_node(0).await;
+        self.assert_has_every_commit().await;
+    }
+
+    async fn assert_has_every_commit(&self) {
+        let status = self.cluster.connect("test").read_status(create_deadline()).await;
+        assert_eq!(status.unwrap().end_lsn, self.end_lsn);
+    }
+}
+
+#[tokio::test]
+async fn commits_continue_through_any_restarts_while_one_node_is_down() {
+    let (mut cluster, mut history) = start_with_history().await;
+    let [dead, first, second] = cluster.list_roles().await;
+    cluster.stop_node(dead).await;
+    for restarted in [&[first][..], &[second], &[first, second], &[first], &[first]] {
+        drop(history.send_commits(100));
+        for &index in restarted {
+            cluster.stop_node(index).await;
+        }
+        for &index in restarted {
+            cluster.start_node(index).await;
+        }
+        history.write_commits(10).await;
+    }
+    // A rebuilt node learns the others' start ids, and so can confirm their records.
+    cluster.wipe_disk(dead);
+    cluster.start_node(dead).await;
+    cluster.wait_until_running().await;
+    cluster.stop_node(first).await;
+    cluster.stop_node(second).await;
+    cluster.start_node(second).await;
+    history.write_commits(10).await;
+    history.check_log(&cluster.connect_to_node(dead), Lsn(0)).await;
+}
+
+#[tokio::test]
+async fn a_current_disk_gives_its_commits_to_a_node_that_lacks_them() {
+    let mut copy = OldCopy::create(false).await;
+    copy.cluster.start_node(1).await;
+    copy.cluster.start_node(2).await;
+    copy.assert_has_every_commit().await;
+}
+
+#[tokio::test]
+async fn a_directory_that_is_copied_back_waits_for_every_node() {
+    for restarts_node in [false, true] {
+        let copy = OldCopy::create(restarts_node).await;
+        copy.cluster.restore_disk(1, &copy.disk);
+        copy.assert_waits_for_every_node().await;
+    }
+}
+
+/// As after a reboot, or in a new container.
+#[tokio::test]
+async fn a_disk_without_a_valid_record_waits_for_every_node() {
+    for is_removed in [false, true] {
+        let copy = OldCopy::create(false).await;
+        let path = copy.cluster.locate_restart_record(1);
+        if is_removed {
+            fs::remove_file(path).unwrap()
+        } else {
+            flip_byte(&path, 300)
+        }
+        copy.assert_waits_for_every_node().await;
+    }
+}
+
+/// As on a machine from which the node was moved, or one that is reverted to a snapshot of its memory.
+#[tokio::test]
+async fn an_old_disk_with_its_old_record_waits_for_every_node() {
+    let copy = OldCopy::create(true).await;
+    copy.cluster.restore_disk(1, &copy.disk);
+    fs::write(copy.cluster.locate_restart_record(1), &copy.restart_record).unwrap();
+    copy.assert_waits_for_every_node().await;
+}
+
+/// As after a revert to a snapshot of a running process.
+#[tokio::test]
+async fn an_old_record_of_the_last_process_waits_if_the_other_node_heard_of_a_later_commit() {
+    let (mut cluster, mut history) = start_with_history().await;
+    let [leader, reverted, lagging] = cluster.list_roles().await;
+    cluster.get_node(lagging).execute_command(AdminCommand::StopIngest).await.unwrap();
+    history.write_commits(1).await;
+    let record_path = cluster.locate_restart_record(reverted);
+    let (record, disk) = (fs::read(&record_path).unwrap(), cluster.save_disk(reverted));
+    history.write_commits(100).await;
+    let end_lsn = history.get_end_lsn();
+    drop(history);
+    let has_heard = || cluster.get_metric(lagging, "log_observed_lsn") == end_lsn.0;
+    wait_until("the third node hears of the commits", has_heard).await;
+    cluster.stop_node(leader).await;
+    cluster.stop_node(reverted).await;
+    cluster.restore_disk(reverted, &disk);
+    fs::write(record_path, record).unwrap();
+    cluster.start_node(reverted).await;
+    assert_refuses_service(&cluster, &[reverted]).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_stays_untrusted_after_a_recovery_that_was_interrupted() {
+    let mut copy = OldCopy::create(true).await;
+    let cluster = &mut copy.cluster;
+    cluster.restore_disk(1, &copy.disk);
+    // The node registers its start, and then fails to replace its manifest.
+    let obstacle = cluster.locate_directory(1).join("temporary");
+    fs::create_dir(&obstacle).unwrap();
+    cluster.start_all().await;
+    let has_failed = || cluster.get_status(1).state == porthold_protocol::NodeState::Failed;
+    wait_until("the node fails", has_failed).await;
+    cluster.stop_all().await;
+    fs::remove_dir(obstacle).unwrap();
+    copy.assert_waits_for_every_node().await;
+}
+
+#[tokio::test]
+async fn marked_disks_wait_for_the_third_mark() {
+    let (mut cluster, history) = start_with_history().await;
+    drop(history);
+    cluster.stop_all().await;
+    for index in [1, 2] {
+        let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
+        disk.unwrap().write_mark(Lsn(1 << 40)).unwrap();
+        cluster.start_node(index).await;
+    }
+    assert_refuses_service(&cluster, &[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_node_serves_without_a_record_and_follows_no_link_to_one() {
+    let mut cluster = TestCluster::new();
+    let target = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&target, "unrelated").unwrap();
+    for index in 0..NODE_COUNT {
+        std::os::unix::fs::symlink(&target, cluster.locate_restart_record(index)).unwrap();
+        cluster.try_start_node(index, true).await.unwrap();
+    }
+    History::open(&cluster.connect("primary")).await.write_commits(10).await;
+    assert_eq!(fs::read_to_string(&target).unwrap(), "unrelated");
+}
