@@ -114,7 +114,10 @@ impl Store {
         file.sync()?;
         let RunIndex { start_lsn, end_lsn, .. } = index;
         let files = self.files_lock.lock();
-        let run = Arc::new(file.commit(index)?);
+        let replaced_path = self.directory.link_replaced_file(&index);
+        let run =
+            file.commit(index).inspect_err(|_| self.remove_files(replaced_path.as_slice()))?;
+        let run = Arc::new(run);
         let mut current = self.layers.write();
         let layers = Arc::make_mut(&mut current);
         let first = layers.runs.partition_point(|older| older.index.end_lsn <= start_lsn);
@@ -123,7 +126,8 @@ impl Store {
         let flushed_count = layers.memtables.partition_point(|frozen| frozen.start_lsn < end_lsn);
         let old_memtables: Vec<_> = layers.memtables.drain(..flushed_count).collect();
         drop(current);
-        let retired_paths = self.directory.retire_superseded(&self.list_runs());
+        let mut retired_paths = self.directory.retire_superseded(&self.list_runs());
+        retired_paths.extend(replaced_path);
         drop(files);
         wait_for_readers(&old_runs);
         wait_for_readers(&old_memtables);

@@ -107,6 +107,14 @@ impl Directory {
         retired_paths
     }
 
+    /// Gives the file that a run with `index` is about to replace a second name, and returns that.
+    /// Otherwise closing the replaced run would free all of its blocks at once.
+    pub fn link_replaced_file(&self, index: &RunIndex) -> Option<PathBuf> {
+        let path = self.locate_run(index);
+        let retired_path = path.with_extension(PARTIAL_EXTENSION);
+        fs::hard_link(path, &retired_path).ok().map(|()| retired_path)
+    }
+
     pub fn create_file(&self) -> Result<PendingFile<'_>> {
         let suffix = format!(".{PARTIAL_EXTENSION}");
         let file = NamedTempFile::with_suffix_in(suffix, &self.path);

@@ -378,3 +378,18 @@ fn each_run_stores_only_its_own_readable_epochs() {
     fixture.store.merge_runs(&fixture.store.list_runs()[..29], lsns[250]).unwrap();
     check_epochs(&mut fixture, &lsns[250..], 40);
 }
+
+#[test]
+fn a_run_that_is_folded_alone_keeps_a_name_until_it_is_removed_gradually() {
+    let mut fixture = Fixture::new();
+    let lsns = [1, 2].map(|byte| fixture.commit(&[], &[(0, 0, &[byte; 4000])]));
+    fixture.store.flush().unwrap();
+    let old_bytes = fs::read(&fixture.list_files()[0]).unwrap();
+    fixture.store.raise_horizon(lsns[1]);
+    let retired_paths = fixture.store.merge_runs(&fixture.store.list_runs(), lsns[1]).unwrap();
+    assert!(matches!(&retired_paths[..], [path] if fs::read(path).unwrap() == old_bytes));
+    fixture.store.remove_files(&retired_paths);
+    assert_eq!(fixture.list_files().len(), 1);
+    fixture.reopen();
+    fixture.check_versions();
+}
