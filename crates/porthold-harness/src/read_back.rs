@@ -50,7 +50,7 @@ pub fn select_pages(paths: &[PathBuf], config: &ClusterConfig) -> Result<Vec<u64
             if mix_bits(record.number.0).is_multiple_of(SAMPLE_PERIOD) {
                 selected.extend(record.pages);
             } else if record.number.get_kind() != CommitKind::Filler
-                && !record.pages.iter().any(|page| selected.contains(page))
+                && !record.pages.iter().rev().any(|page| selected.contains(page))
             {
                 selected.extend(record.pages.last());
             }

@@ -476,3 +476,13 @@ fn catches_a_log_that_ends_below_the_folded_commits() {
     checker.check_read_back(200, &[]);
     assert_eq!(checker.into_findings().violations.lost_commits, 1);
 }
+
+#[test]
+fn snapshot_age_counts_an_earlier_acknowledgement_above_the_window() {
+    let mut fixture = Fixture::with_three_commits();
+    fixture.commit_pages(CommitKind::Plain, &[9]);
+    fixture.commits[1].timing.finished_us = 301_000;
+    (fixture.commits[2].since_lsn, fixture.commits[3].since_lsn) = (100, 200);
+    fixture.add_query(100, fixture.read_slice(7, 100, false)).sent_us = 302_000;
+    assert_eq!(fixture.check_history(&[]).1.measured.snapshot_age.compute_quantile_ms(1.0), 2.0);
+}

@@ -187,3 +187,29 @@ impl State {
 fn warn_not_kept(error: impl std::fmt::Display) {
     tracing::warn!(%error, "cannot keep a restart record, so a restart will need every log node");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_only_a_disk_with_its_start_id_term_and_frames_in_the_same_boot() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let record = RestartRecord::open(file.path(), DatabaseId(1));
+        let start_id = record.register_start(std::iter::empty()).unwrap();
+        let mut manifest = LogManifest { start_id, term: 5, ..LogManifest::default() };
+        manifest.set_condition(LogDiskCondition::Intact);
+        record.advance_to(&manifest, Position(100)).unwrap();
+        let matches_disk = |start_id, term, end| {
+            let mut record = RestartRecord::open(file.path(), DatabaseId(1));
+            record.compare_disk(&LogManifest { start_id, term, ..manifest.clone() }, Position(end));
+            record.matches_disk()
+        };
+        assert!(matches_disk(start_id, 5, 100) && matches_disk(start_id, 6, 101));
+        assert!(!matches_disk(start_id, 4, 100), "it has forgotten a vote");
+        assert!(!matches_disk(start_id, 5, 99), "it has forgotten an entry");
+        assert!(!matches_disk(!start_id, 5, 100), "it is of a copy of the cluster");
+        record.update(|state| state.contents.boot_id = "earlier".into()).unwrap();
+        assert!(!matches_disk(start_id, 5, 100), "the record is from before a reboot");
+    }
+}
