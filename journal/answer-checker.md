@@ -63,3 +63,5 @@ page, which 146 commits share.
 - The bytes of a page that no query reads before the read-back, unless the read-back selects it.
 - With several load machines, real-time order between machines. Their clocks agree only to half a round
   trip, which is enough for snapshot age but not for a check that must never raise a false alarm.
+
+Long runs are now checked while they are in progress: see [streaming-checker.md](streaming-checker.md).

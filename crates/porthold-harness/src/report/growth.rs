@@ -14,7 +14,7 @@ pub(super) const PERIOD_COUNT: usize = 6;
 const COMPUTE_OVERHEAD_BYTES: f64 = (128 << 20) as f64;
 const COMMIT_ID_BYTES: f64 = 210e6;
 const LOG_DISK_OVERHEAD_BYTES: f64 = 400e6;
-const LOG_MEMORY_OVERHEAD_BYTES: f64 = 400e6;
+const LOG_MEMORY_OVERHEAD_BYTES: f64 = 500e6;
 /// The index's 22 bytes for a change, over the 79 bytes of log of a change of 64 bytes.
 const LOG_INDEX_SHARE: f64 = 22.0 / 79.0;
 const PAGE_MEMORY_OVERHEAD_BYTES: f64 = 400e6;
@@ -98,9 +98,11 @@ impl Sizing<'_> {
                 let configured_bytes = (settings.cache_size.0 + settings.log_memory.0) as f64;
                 Some(configured_bytes + COMPUTE_OVERHEAD_BYTES + id_bytes)
             }
-            (Role::Log, Resource::Memory) => {
-                Some(LOG_MEMORY_OVERHEAD_BYTES + LOG_INDEX_SHARE * log_bytes)
-            }
+            (Role::Log, Resource::Memory) => Some(
+                LOG_MEMORY_OVERHEAD_BYTES
+                    + LOG_INDEX_SHARE * log_bytes
+                    + get_gauge("log_result_cache_bytes"),
+            ),
             (Role::Log, Resource::Disk) => {
                 Some(2.0 * log_bytes + LOG_DISK_OVERHEAD_BYTES + get_gauge("log_undated_id_bytes"))
             }

@@ -49,7 +49,7 @@ pub struct Workload {
     pub lost_reply_share: f64,
     /// Defaults to a number derived from the peak request rate.
     pub load_threads: Option<u16>,
-    /// Whether answers are checked while the load runs, which takes about 0.3 core at 75,000 queries
+    /// Whether answers are checked while the load runs, which takes about 0.4 core at 75,000 queries
     /// a second and saves storing the queries. It defaults to true for a run of over five minutes, and
     /// has no effect with several shares. See `journal/streaming-checker.md`.
     pub streaming_check: Option<bool>,
