@@ -101,9 +101,11 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let (monitor, config) = (&shared.monitor, &shared.config);
     // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
     let mut unreached_ends: VecDeque<(Instant, Lsn)> = VecDeque::new();
-    let mut last_sample_at = None;
+    let (mut last_sample_at, mut interval) = (None, Duration::ZERO);
     loop {
-        let round = monitor.rounds.take_round();
+        // A timeout starts a periodic round.
+        let round = timeout(interval, monitor.rounds.wait_for_round()).await;
+        interval = config.status_interval;
         monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
         let sent_at = Instant::now();
         let result = shared.feed.read_status(sent_at + STATUS_TIMEOUT).await;
@@ -141,13 +143,11 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
             unreached_ends.pop_front();
         }
         *monitor.oldest_unreached_end.lock() = unreached_ends.front().copied();
-        if let Some(round) = round {
+        if let Ok(round) = round {
             round.send_reply(result);
         }
         if has_failed {
             sleep(RETRY_DELAY).await;
         }
-        // A timeout starts a periodic round.
-        let _ = timeout(config.status_interval, monitor.rounds.wait_for_caller()).await;
     }
 }

@@ -336,7 +336,7 @@ pub trait LogWriter: Send + Sync + 'static {
     ///
     /// The future resolves once the batch is durable. The writer resends across failures, in
     /// order, until then or until [`Error::Fenced`]. Dropping the future does not withdraw the
-    /// batch. The caller bounds the bytes in flight.
+    /// batch. The caller bounds the bytes in flight, and starts no record past 1 MiB of a batch.
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>>;
 
     /// Closes the writer as dropping it does. The future resolves once the log has recorded that, or

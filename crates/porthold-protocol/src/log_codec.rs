@@ -5,15 +5,16 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::{self, Stream, StreamExt};
 use porthold_core::{
-    CommitIdEntry, CompactChangedPages, DatabaseId, EpochId, EpochStart, Error, Lineage, Lsn,
-    LsnGap, LsnGaps, MAX_RECORD_BYTES, PageId, PageRange, PageSet, Result, compute_checksum,
+    CommitIdEntry, CompactChangedPages, DatabaseId, Epoch, EpochId, EpochStart, Error, Lineage,
+    LogStatus, Lsn, LsnGap, LsnGaps, MAX_RECORD_BYTES, PageId, PageRange, PageSet, Record, Result,
+    Retention, WriterIdentity, compute_checksum,
 };
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
-use crate::wire::{LogFragment, LogGap, LogPageSet, decode_status};
+use crate::wire::{LogFragment, LogGap, LogPageSet, LogStatusReply, decode_status};
 
 /// A client takes each fragment as a sign of life, so one must arrive soon even on a congested link.
 const MAX_REPLY_CHUNK_BYTES: usize = 64 << 10;
@@ -90,9 +91,10 @@ fn split_into_chunks<Header: Message>(
 
 /// Returns the fragments of the request packets in `queue`.
 pub fn split_packets<Header: Message>(
-    database: Bytes,
+    database: DatabaseId,
     queue: mpsc::Receiver<Packet<Header>>,
 ) -> impl Stream<Item = LogFragment> {
+    let database = encode_database(database);
     ReceiverStream::new(queue).flat_map(move |packet| {
         stream::iter(split_into_chunks(database.clone(), packet, MAX_REQUEST_CHUNK_BYTES))
     })
@@ -187,6 +189,27 @@ impl<Header: Message + Default> PacketReader<Header> {
             }
         }
     }
+}
+
+/// Decodes the status that a log node or a relay has sent.
+pub fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {
+    let state = reply.state.unwrap_or_default();
+    let retention = if state.retention_record.is_empty() {
+        Retention::default()
+    } else if let (Record::Retention(retention), _) = Record::decode(&state.retention_record)? {
+        retention
+    } else {
+        return Err(Error::Corrupt("retention_record is another kind of record".into()));
+    };
+    let claim = state.writer.and_then(|writer| writer.claim);
+    Ok(LogStatus {
+        end_lsn: Lsn(reply.end_lsn),
+        epoch: Epoch(claim.as_ref().map_or(0, |claim| claim.epoch)),
+        writer: claim.map(|claim| WriterIdentity { name: claim.name, address: claim.address }),
+        is_writer_active: reply.is_writer_active,
+        is_writer_silent: reply.is_writer_silent,
+        retention,
+    })
 }
 
 /// Decodes consecutive entries.

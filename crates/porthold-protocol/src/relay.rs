@@ -3,11 +3,11 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use porthold_core::{
-    Epoch, EpochId, Error, LogPosition, LogStatus, Lsn, Record, Result, WriterIdentity,
-    encode_retention,
+    EpochId, Error, LogPosition, LogStatus, Lsn, Result, WriterIdentity, encode_retention,
 };
 use prost::Message;
 
+use crate::log_codec::decode_status_reply;
 use crate::wire;
 
 /// The most bytes of records in one message.
@@ -123,39 +123,37 @@ impl RelayMessage {
             STATUS if body.is_empty() => Self::Status(None),
             STATUS => {
                 let epoch_id = EpochId(body.try_get_u64_le().ok()?);
-                Self::Status(Some((parse_log_status(&body)?, epoch_id)))
+                let reply = wire::LogStatusReply::decode_length_delimited(body).ok()?;
+                Self::Status(Some((decode_status_reply(reply).ok()?, epoch_id)))
             }
             _ => return None,
         })
     }
 }
 
-/// Appends the end LSN, a byte for each flag, a retention record and a `LogWriterClaim`.
+/// Appends a `LogStatusReply` with its length.
 fn encode_log_status(output: &mut Vec<u8>, status: &LogStatus) {
-    let LogStatus { end_lsn, epoch, writer, is_writer_active, is_writer_silent, retention } =
-        status;
-    output.put_u64_le(end_lsn.0);
-    output.extend([*is_writer_active, *is_writer_silent, writer.is_some()].map(u8::from));
-    encode_retention(output, retention);
-    let WriterIdentity { name, address } = writer.clone().unwrap_or_default();
-    let claim = wire::LogWriterClaim { epoch: epoch.0, name, address, ..Default::default() };
-    output.extend(claim.encode_to_vec());
-}
-
-fn parse_log_status(mut body: &[u8]) -> Option<LogStatus> {
-    let end_lsn = Lsn(body.try_get_u64_le().ok()?);
-    let (flags, body) = body.split_first_chunk::<3>()?;
-    let [is_writer_active, is_writer_silent, has_writer] = flags.map(|flag| flag != 0);
-    let (Record::Retention(retention), length) = Record::decode(body).ok()? else { return None };
-    let wire::LogWriterClaim { epoch, name, address, .. } =
-        Message::decode(&body[length..]).ok()?;
-    let (epoch, writer) = (Epoch(epoch), has_writer.then_some(WriterIdentity { name, address }));
-    Some(LogStatus { end_lsn, epoch, writer, is_writer_active, is_writer_silent, retention })
+    let writer = status.writer.clone().map(|WriterIdentity { name, address }| {
+        let claim =
+            wire::LogWriterClaim { epoch: status.epoch.0, name, address, ..Default::default() };
+        wire::log_state::Writer { claim: Some(claim), ..Default::default() }
+    });
+    let mut record = Vec::new();
+    encode_retention(&mut record, &status.retention);
+    let state = wire::LogState { writer, retention_record: record.into(), ..Default::default() };
+    let reply = wire::LogStatusReply {
+        end_lsn: status.end_lsn.0,
+        state: Some(state),
+        is_writer_active: status.is_writer_active,
+        is_writer_silent: status.is_writer_silent,
+        ..Default::default()
+    };
+    output.extend(reply.encode_length_delimited_to_vec());
 }
 
 #[cfg(test)]
 mod tests {
-    use porthold_core::{Pin, Retention};
+    use porthold_core::{Epoch, Pin, Retention};
 
     use super::*;
 

@@ -54,7 +54,6 @@ impl RelayedLog {
         Self(Arc::new(Shared {
             log,
             network,
-            is_relay: tree.is_relay.into(),
             status_endpoints: EndpointSet::new(&tree.parents, 0).into(),
             tree,
             max_child_count,

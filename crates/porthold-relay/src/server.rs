@@ -44,7 +44,6 @@ async fn serve_request(shared: &Shared, link: &mut Link) -> Result<()> {
     let RelayMessage::Subscribe { start_lsn, is_fallback } = request else {
         return Err(describe_unexpected("a request"));
     };
-    shared.is_relay.store(true, Ordering::Relaxed);
     // Fallback children never take the slots of the relay's own.
     let reserved_count = if is_fallback { FAN_OUT.min(shared.max_child_count / 3) } else { 0 };
     let slot = shared.child_slots.try_acquire();

@@ -20,8 +20,6 @@ pub(crate) struct Shared {
     pub divergence: DivergenceLatch,
     pub network: Arc<dyn RelayNetwork>,
     pub tree: TreePosition,
-    /// Whether records are buffered. A request sets it, since replicas can be added at any time.
-    pub is_relay: AtomicBool,
     pub max_child_count: usize,
     pub child_slots: Semaphore,
     pub buffer: RecordBuffer,

@@ -1,13 +1,14 @@
 //! A subscription on one relay, whose records are verified.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::{Bytes, BytesMut};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use porthold_core::{
     Error, LogBatch, LogPosition, Lsn, MAX_RECORD_BYTES, Result, count_skipped_lsns,
 };
@@ -64,17 +65,16 @@ fn read_chunks(
     mut link: Link,
 ) -> impl Stream<Item = Result<(Lsn, LogPosition, Bytes)>> {
     // Each unanswered status request and its send time, oldest first.
-    let (mut rounds, mut pacer) = (VecDeque::<(Round<_, _>, Instant)>::new(), create_pacer());
+    let mut rounds = VecDeque::<(Round<_, _>, Instant)>::new();
     try_stream! {
+        let mut new_rounds = pin!(stream::unfold(create_pacer(), async |mut pacer| {
+            pacer.tick().await;
+            Some((parent.statuses.wait_for_round().await, pacer))
+        }));
         loop {
-            let wait_for_round = async {
-                parent.statuses.wait_for_caller().await;
-                pacer.tick().await;
-                parent.statuses.take_round()
-            };
             let message = tokio::select! {
                 biased;
-                Some(round) = wait_for_round, if rounds.len() < MAX_ROUND_COUNT => {
+                Some(round) = new_rounds.next(), if rounds.len() < MAX_ROUND_COUNT => {
                     rounds.push_back((round, Instant::now()));
                     None
                 }

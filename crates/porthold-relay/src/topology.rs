@@ -9,7 +9,7 @@ pub(crate) const FAN_OUT: usize = 4;
 /// With at most this many replicas, all subscribe to the log: two on each of its nodes.
 const MAX_DIRECT_REPLICAS: usize = 2 * ROOT_COUNT;
 
-/// One compute's edges in the tree. The default subscribes to the log and relays nothing.
+/// One compute's edges in the tree. The default subscribes to the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TreePosition {
     /// The compute's own name.
@@ -20,8 +20,6 @@ pub struct TreePosition {
     /// fallbacks, one level up and each below a different root. Each later group is what it would
     /// have if the earlier groups were removed. All precede it, so members with one order form no cycle.
     pub parents: Vec<String>,
-    /// Whether it is the parent or a fallback of another compute.
-    pub is_relay: bool,
 }
 
 impl TreePosition {
@@ -44,7 +42,6 @@ impl TreePosition {
         let Some(index) = members.iter().position(|member| *member == name) else {
             return Self::default();
         };
-        let is_relay = (index..members.len()).any(|other| locate_member(other).1.contains(&index));
         let (mut predecessors, mut parents) = (members[..index].to_vec(), Vec::new());
         while predecessors.len() >= ROOT_COUNT {
             let mut group = locate_member(predecessors.len()).1;
@@ -54,7 +51,7 @@ impl TreePosition {
                 predecessors.remove(parent);
             }
         }
-        Self { name: name.into(), level: locate_member(index).0, parents, is_relay }
+        Self { name: name.into(), level: locate_member(index).0, parents }
     }
 }
 
@@ -101,13 +98,16 @@ mod tests {
         for replica_count in [7, 15, 40, 200] {
             let positions = list_positions(replica_count);
             assert_eq!(positions.iter().filter(|(_, position)| position.level == 0).count(), 3);
-            for (name, position) in &positions {
+            for (name, _) in &positions {
                 let is_child =
                     |(_, other): &&(_, TreePosition)| other.parents.first() == Some(name);
                 let child_count = positions.iter().filter(is_child).count();
-                assert!(child_count <= FAN_OUT && (child_count == 0 || position.is_relay));
+                assert!(child_count <= FAN_OUT);
                 if ["primary", "replica-0", "replica-1"].contains(&name.as_str()) {
-                    assert!(!position.is_relay, "{name} of replica_count={replica_count}");
+                    let is_relay = positions.iter().any(|(_, other)| {
+                        other.parents.iter().take(ROOT_COUNT).any(|it| it == name)
+                    });
+                    assert!(!is_relay, "{name} of replica_count={replica_count}");
                 }
             }
         }

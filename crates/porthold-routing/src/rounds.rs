@@ -57,16 +57,14 @@ impl<Request, Reply> Rounds<Request, Reply> {
         reply.map(move |reply| reply.ok().filter(|_| has_space))
     }
 
-    /// Waits until the next round has a caller. Cancel safe.
-    pub async fn wait_for_caller(&self) {
-        while self.next.lock().is_none() {
+    /// Closes the next round once it has a caller. Send its request only afterwards. Cancel safe.
+    pub async fn wait_for_round(&self) -> Round<Request, Reply> {
+        loop {
+            if let Some(round) = self.next.lock().take() {
+                return round;
+            }
             self.joined.notified().await;
         }
-    }
-
-    /// Closes the next round, if it has a caller. Send its request only afterwards.
-    pub fn take_round(&self) -> Option<Round<Request, Reply>> {
-        self.next.lock().take()
     }
 }
 

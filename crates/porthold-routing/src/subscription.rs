@@ -171,7 +171,7 @@ impl<S: Sources> Subscription<S> {
                 Ok((lsn, batch)) => {
                     self.failover.lock_endpoints().record_progress(index, Instant::now());
                     if lsn >= self.due_lsn && self.is_overdue() {
-                        self.finish_trial(true);
+                        self.select_alternative();
                     }
                     if let Some(batch) = batch.filter(|_| lsn > self.position) {
                         return Ok((std::mem::replace(&mut self.position, lsn), batch));
@@ -236,15 +236,15 @@ impl<S: Sources> Subscription<S> {
                 return self.close_source(index, &Error::Unavailable("it is silent".into()));
             }
             Liveness::Silent if S::HAS_HEARTBEATS && self.alternative.is_some() => {
-                return self.finish_trial(true);
+                return self.select_alternative();
             }
             Liveness::Live if !self.is_overdue() => self.lag = Duration::ZERO,
             _ => {}
         }
         self.trial_lag = self.trial_lag.max(self.lag);
         match self.judge_trial(now, interval) {
-            Some(true) => return self.finish_trial(true),
-            Some(false) => self.finish_trial(false),
+            Some(true) => return self.select_alternative(),
+            Some(false) => self.alternative.take().iter().for_each(|it| self.record_loss(it.index)),
             None => {}
         }
         // An alternative would start the batch again, so a live source finishes it undisturbed.
@@ -324,13 +324,10 @@ impl<S: Sources> Subscription<S> {
         })
     }
 
-    fn finish_trial(&mut self, has_alternative_won: bool) {
+    fn select_alternative(&mut self) {
         let (Some(current), Some(alternative)) = (&self.current, self.alternative.take()) else {
             return;
         };
-        if !has_alternative_won {
-            return self.record_loss(alternative.index);
-        }
         if !self.lag.is_zero() {
             self.record_loss(current.index);
         }

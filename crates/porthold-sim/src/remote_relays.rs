@@ -39,13 +39,8 @@ impl RelayPort {
         let World { relay_ports: ports, restore_count, .. } = world;
         let restore_count = *restore_count;
         let parents = (0..node_index).rev().take(3).map(format_node_name).collect();
-        let is_relay = link.context.draw_bool(0.8);
-        let tree = TreePosition {
-            name: format_node_name(node_index),
-            level: node_index as u8,
-            parents,
-            is_relay,
-        };
+        let tree =
+            TreePosition { name: format_node_name(node_index), level: node_index as u8, parents };
         let network =
             Arc::new(RemoteRelays { ports: ports.clone(), link: link.clone(), restore_count });
         let connection_limit = link.context.choose(&[1, 12, 12, 12]);

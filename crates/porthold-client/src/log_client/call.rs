@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::TrafficClass;
 use porthold_protocol::log_codec::{FORWARD_HEADER, Packet, PacketReader, split_packets};
+use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogMethod, LogRequest, LogStatusReply, decode_status};
 use porthold_routing::{ATTEMPT_TIMEOUT, ErrorClass};
 use prost::Message;
@@ -142,12 +143,14 @@ impl Nodes {
         }
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
-        let mut fragments = tonic::Request::new(split_packets(self.database.clone(), receiver));
+        let mut fragments = tonic::Request::new(split_packets(self.cluster.database, receiver));
         let class = if is_write { TrafficClass::Urgent } else { TrafficClass::Standard };
         if self.is_forwarded(route) {
             fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
         }
-        let response = Box::pin(self.connect(class, route)?.call(fragments)).await;
+        let channel =
+            self.transport.connect_as(class, &self.addresses[route % self.get_count()])?;
+        let response = Box::pin(Stub::new(channel).call(fragments)).await;
         let (latency, response) = (sent_at.elapsed(), response.map_err(decode_status)?);
         let mut replies = PacketReader::new(self.cluster.database, response.into_inner());
         let reply = replies.wait_for_packet().await?;

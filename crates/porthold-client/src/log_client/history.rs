@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Result};
+use porthold_core::{EpochId, Error, Lineage, Lsn, Result};
 use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
 use porthold_protocol::wire::{LogLineage, LogMethod};
 
@@ -46,27 +46,20 @@ impl Nodes {
             && let Some(first) = part.epochs.get_first_epoch()
             && first.after_lsn > part.forgotten_lsn
         {
-            let earlier = self.read_epochs(lsn, first).await?;
+            let through_lsn = Lsn(first.after_lsn.0.saturating_add(1));
+            let request = create_request(LogMethod::ReadLineage, lsn, through_lsn);
+            let (_, (reply, _)) = self.call_log(None, request).await?;
+            let mut earlier = self.decode_lineage(&reply);
+            if earlier.forgotten_lsn >= first.after_lsn {
+                (earlier.epochs, earlier.forgotten_lsn) = (Lineage::default(), first.after_lsn);
+            } else if earlier.epochs.get_last_epoch() != Some(first) {
+                return Err(Error::Diverged(format!("it lacks the epoch of lsn={through_lsn}")));
+            }
             later_parts.push(std::mem::replace(&mut part, earlier).epochs);
         }
         let epochs =
             later_parts.iter().rfold(part.epochs, |joined, later| joined.with_lineage(later));
         Ok(LineagePart { epochs, ..part })
-    }
-
-    /// Reads the epochs that end with `last`, back to at most that of `lsn`.
-    async fn read_epochs(self: &Arc<Self>, lsn: Lsn, last: EpochStart) -> Result<LineagePart> {
-        let through_lsn = Lsn(last.after_lsn.0.saturating_add(1));
-        let request = create_request(LogMethod::ReadLineage, lsn, through_lsn);
-        let (_, (reply, _)) = self.call_log(None, request).await?;
-        let part = self.decode_lineage(&reply);
-        if part.forgotten_lsn >= last.after_lsn {
-            Ok(LineagePart { epochs: Lineage::default(), forgotten_lsn: last.after_lsn })
-        } else if part.epochs.get_last_epoch() == Some(last) {
-            Ok(part)
-        } else {
-            Err(Error::Diverged(format!("it lacks the epoch after lsn={}", last.after_lsn)))
-        }
     }
 
     fn decode_lineage(&self, message: &LogLineage) -> LineagePart {
@@ -79,10 +72,9 @@ impl Nodes {
 /// Fetches the epochs that per-page replies have needed.
 pub(super) async fn fetch_missing_epochs(nodes: Arc<Nodes>) {
     loop {
-        nodes.observation.lsn_missed.notified().await;
-        let Some(lsn) = nodes.observation.missing_lsn.lock().take() else { continue };
+        let lsns = nodes.observation.missing_lsns.wait_for_round().await.requests;
         // After a failure, the read that needs the epoch asks again.
-        nodes.fetch_epoch_id(lsn).await.ok();
+        nodes.fetch_epoch_id(lsns.into_iter().min().unwrap_or_default()).await.ok();
     }
 }
 

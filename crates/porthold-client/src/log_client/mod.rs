@@ -4,15 +4,13 @@ mod call;
 mod history;
 mod nodes;
 mod observation;
-mod reports;
-mod shared_calls;
+mod repeated_calls;
 mod subscription;
 mod transfers;
 mod writer;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -55,12 +53,12 @@ impl LogClient {
     ) -> Result<Self> {
         let nodes = Arc::new(Nodes::new(cluster, transport, client_name)?);
         let mut tasks = JoinSet::new();
-        tasks.spawn(shared_calls::answer_statuses(nodes.clone()));
-        tasks.spawn(shared_calls::answer_searches(nodes.clone()));
+        tasks.spawn(repeated_calls::answer_statuses(nodes.clone()));
+        tasks.spawn(repeated_calls::answer_searches(nodes.clone()));
         tasks.spawn(history::fetch_missing_epochs(nodes.clone()));
         tasks.spawn(history::report_divergence(nodes.clone()));
         for index in 0..nodes.get_count() {
-            tasks.spawn(reports::send_reports(nodes.clone(), index));
+            tasks.spawn(repeated_calls::send_reports(nodes.clone(), index));
         }
         Ok(Self { nodes, runtime: Handle::current(), page_reads: OnceLock::new(), tasks })
     }
@@ -126,7 +124,7 @@ impl LogClient {
 
     /// Sets whether the page node that this client reports for serves reads.
     pub fn set_serving(&self, is_serving: bool) {
-        self.nodes.reports.is_serving.store(is_serving, Ordering::Relaxed);
+        self.nodes.report.lock().is_serving = is_serving;
     }
 
     /// Returns the shards of which the log's leader hears from no serving copy.
@@ -279,7 +277,7 @@ impl LogService for LogClient {
 
     fn report_durable_position(&self, node: &str, position: LogPosition) {
         self.nodes.observation.observe_durable_position(position);
-        self.nodes.reports.durable_lsns.lock().insert(node.into(), position.lsn);
-        self.nodes.reports.started.set(()).ok();
+        self.nodes.report.lock().durable_lsns.insert(node.into(), position.lsn.0);
+        self.nodes.has_report.set(()).ok();
     }
 }

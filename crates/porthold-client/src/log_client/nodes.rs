@@ -3,29 +3,25 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{CommitId, Deadline, Error, LogStatus, Lsn, Result, compute_checksum};
-use porthold_net::{Channel, TrafficClass, Transport};
-use porthold_protocol::log_codec::{encode_database, is_database_mismatch};
-use porthold_protocol::wire::log_client::LogClient as Stub;
-use porthold_protocol::wire::{LogPageSet, LogStatusReply};
+use porthold_net::Transport;
+use porthold_protocol::log_codec::is_database_mismatch;
+use porthold_protocol::wire::{LogDurableReport, LogPageSet, LogStatusReply};
 use porthold_routing::{ATTEMPT_TIMEOUT, EndpointSet, Failover, Rounds};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout_at};
 
 use super::call::Call;
 use super::observation::Observation;
-use super::reports::Reports;
-use super::shared_calls::Matches;
+use super::repeated_calls::Matches;
 
 /// What every part of a client shares.
 pub(super) struct Nodes {
     pub cluster: Arc<ClusterConfig>,
-    pub database: Bytes,
     pub transport: Transport,
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
     /// Spreads clients over the nodes.
     spread: usize,
     /// The leader that a node last named, as in `LogStatusReply`. A wrong one costs only speed.
@@ -44,10 +40,12 @@ pub(super) struct Nodes {
     /// A request is an id, and the LSN through which to search.
     pub id_searches: Rounds<(CommitId, Lsn), Result<Matches>>,
     /// The call that returned the last page set, while it is idle.
-    pub page_set_call: Mutex<Weak<Mutex<Option<Call<LogPageSet>>>>>,
+    pub page_set_call: Mutex<Option<Call<LogPageSet>>>,
     /// The position of the newest subscription to every record, while that lasts.
     pub subscribed_lsn: Mutex<Weak<AtomicU64>>,
-    pub reports: Reports,
+    /// What the log nodes are told periodically, once `has_report` is set.
+    pub report: Mutex<LogDurableReport>,
+    pub has_report: SetOnce<()>,
     pub counters: Counters,
 }
 
@@ -77,7 +75,6 @@ impl Nodes {
         Ok(Self {
             readers: Failover::new(EndpointSet::new(names(), rand::random()), majority),
             leader_routes: Failover::new(EndpointSet::new(route_names, rand::random()), majority),
-            database: encode_database(cluster.database),
             cluster,
             transport,
             addresses,
@@ -91,7 +88,8 @@ impl Nodes {
             id_searches: Rounds::default(),
             page_set_call: Mutex::default(),
             subscribed_lsn: Mutex::default(),
-            reports: Reports::default(),
+            report: Mutex::default(),
+            has_report: SetOnce::new(),
             counters: Counters::default(),
         })
     }
@@ -126,11 +124,6 @@ impl Nodes {
         if let Some(offset) = self.spread.checked_rem(followers.len()) {
             endpoints.set_preference(followers[offset], 0);
         }
-    }
-
-    /// Opens a new connection to the node of `route`.
-    pub fn connect(&self, class: TrafficClass, route: usize) -> Result<Stub<Channel>> {
-        Ok(Stub::new(self.transport.connect_as(class, &self.addresses[route % self.get_count()])?))
     }
 
     /// Takes the error that ended a call. Nodes that served this client, and now have another

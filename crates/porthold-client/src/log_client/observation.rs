@@ -12,21 +12,20 @@ use porthold_core::{
     DatabaseId, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, LsnGaps, Result,
 };
 use porthold_protocol::wire::LogObservation;
-use tokio::sync::Notify;
+use porthold_routing::Rounds;
 
 /// The body is a `u64` LSN and its `u64` epoch id. In version 1 it is the `u64` start of a record
 /// and the record's header.
 const FILE_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGOBS", version: 2 };
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Observation {
     pub client: String,
     /// The highest position that was reported as durable, in whichever history.
     durable_position: Mutex<LogPosition>,
-    /// The lowest LSN whose epoch a reply needed and the lineage lacked, until it is requested.
-    pub(super) missing_lsn: Mutex<Option<Lsn>>,
-    pub(super) lsn_missed: Notify,
+    /// The LSNs whose epochs replies have needed, and the lineage lacked.
+    pub(super) missing_lsns: Rounds<Lsn, ()>,
     history: RwLock<History>,
 }
 
@@ -149,9 +148,7 @@ impl Observation {
             None => drop(history),
         }
         self.check_remembered(lsn)?;
-        let missing_lsn = &mut *self.missing_lsn.lock();
-        *missing_lsn = Some(missing_lsn.map_or(lsn, |other| other.min(lsn)));
-        self.lsn_missed.notify_one();
+        drop(self.missing_lsns.join_round(lsn));
         Err(Error::Unavailable(format!("waiting for the log to name the epoch of lsn={lsn}")))
     }
 

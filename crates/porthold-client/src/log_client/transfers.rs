@@ -1,7 +1,6 @@
 //! Calls with large replies: page sets, and the commit ids of a starting primary or a backup.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_stream::try_stream;
 use futures::Stream;
@@ -13,9 +12,6 @@ use prost::Message;
 
 use super::call::{Call, create_request};
 use super::nodes::{Nodes, count_bytes};
-
-/// How long the call of a page set stays open for the next one.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Nodes {
     /// Returns the next packet of `call`. With none, or after a failure, a node first accepts
@@ -46,16 +42,11 @@ impl Nodes {
         through_lsn: Lsn,
     ) -> Result<CompactChangedPages> {
         let request = create_request(LogMethod::ReadChangedPages, after_lsn, through_lsn);
-        let idle_call = self.page_set_call.lock().upgrade().and_then(|call| call.lock().take());
+        let idle_call = self.page_set_call.lock().take();
         let mut call = Some(self.call_log(idle_call, request.clone()).await?.0);
         let packet = self.read_transfer(&mut call, request).await?;
         count_bytes(&self.counters.page_set_bytes_total, &packet.1);
-        let idle_call = Arc::new(call.into());
-        *self.page_set_call.lock() = Arc::downgrade(&idle_call);
-        tokio::spawn(async move {
-            tokio::time::sleep(IDLE_TIMEOUT).await;
-            drop(idle_call);
-        });
+        *self.page_set_call.lock() = call;
         // A large set takes tens of milliseconds to verify.
         porthold_net::run_blocking(move || decode_page_set(packet)).await
     }

@@ -21,23 +21,21 @@ use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
 use porthold_protocol::wire::{LogAcknowledgement, LogGap, LogMethod, LogRequest, LogWriterClaim};
 
-/// One packet becomes one Raft entry. Only a single record makes a larger one.
-const MAX_PACKET_BYTES: usize = 1 << 20;
 /// Long enough to find a new leader. A close that the log misses leaves the writer silent.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves time to reach the leader by another route, before it reports the writer as inactive.
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Whole records that fit one packet. The last part of an append has its completion.
-type Part = (LogBatch, Option<oneshot::Sender<Result<()>>>);
+/// A batch, which becomes one Raft entry, and where its result goes.
+type Append = (LogBatch, oneshot::Sender<Result<()>>);
 
 pub(super) struct Writer {
     epoch: Epoch,
     /// Locked while an append is queued, so that the queue is in LSN order.
     end_lsn: Mutex<Lsn>,
     /// The caller of `append` bounds the bytes in this queue.
-    parts: mpsc::UnboundedSender<Part>,
+    appends: mpsc::UnboundedSender<Append>,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
     /// A message or its drop closes the writer. The receiver lasts as long as the writer's task.
     close_requests: mpsc::Sender<()>,
@@ -75,8 +73,8 @@ impl LogClient {
         let epoch_id = rand::random_range(1..=u64::MAX);
         let mut claim = create_request(LogMethod::Write, Lsn(0), Lsn(0));
         claim.0.claim = Some(LogWriterClaim { epoch, token, name, address, epoch_id, gap });
-        let (parts, receiver) = mpsc::unbounded_channel();
-        let delayed_parts = Delay::new(nodes.cluster.injection.log_append_delay)
+        let (appends, receiver) = mpsc::unbounded_channel();
+        let delayed_appends = Delay::new(nodes.cluster.injection.log_append_delay)
             .delay_stream(UnboundedReceiverStream::new(receiver), usize::MAX)?;
         let (call, first) =
             nodes.run_until(deadline, Lsn(0), present_claim(&nodes, &claim)).await?;
@@ -84,7 +82,7 @@ impl LogClient {
         let writer = Writer {
             epoch: Epoch(epoch),
             end_lsn: Mutex::new(Lsn(first.epoch_lsn)),
-            parts,
+            appends,
             last_acknowledgement: Arc::default(),
             close_requests,
         };
@@ -92,6 +90,7 @@ impl LogClient {
             nodes,
             claim,
             call,
+            appends: delayed_appends,
             unacknowledged: VecDeque::new(),
             sent_count: 0,
             last_acknowledgement: writer.last_acknowledgement.clone(),
@@ -101,7 +100,7 @@ impl LogClient {
             tokio::select! {
                 biased;
                 _ = close_receiver.recv() => {}
-                () = pipeline.send_parts(delayed_parts) => {}
+                () = pipeline.send_appends() => {}
             }
             pipeline.unacknowledged.clear();
             if timeout(CLOSE_TIMEOUT, pipeline.report_close(&close_receiver)).await.is_err() {
@@ -113,8 +112,8 @@ impl LogClient {
 }
 
 impl Writer {
-    fn queue_append(&self, batch: &LogBatch) -> Result<oneshot::Receiver<Result<()>>> {
-        let parts = split_batch(batch)?;
+    fn queue_append(&self, batch: LogBatch) -> Result<oneshot::Receiver<Result<()>>> {
+        batch.records().try_for_each(|record| record.map(drop))?;
         let mut end_lsn = self.end_lsn.lock();
         if batch.start_lsn != *end_lsn {
             return Err(Error::Invalid(format!(
@@ -124,11 +123,7 @@ impl Writer {
         }
         *end_lsn = batch.end_lsn();
         let (completion, receiver) = oneshot::channel();
-        let mut completion = Some(completion);
-        for part in parts {
-            let completion = completion.take_if(|_| part.end_lsn() == *end_lsn);
-            self.parts.send((part, completion)).ok();
-        }
+        self.appends.send((batch, completion)).ok();
         Ok(receiver)
     }
 }
@@ -143,7 +138,7 @@ impl LogWriter for Writer {
     }
 
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>> {
-        let completion = self.queue_append(&batch);
+        let completion = self.queue_append(batch);
         let describe_closed = |_| Error::Unknown("the log writer was closed".into());
         Box::pin(async move { completion?.await.map_err(describe_closed)? })
     }
@@ -174,25 +169,6 @@ impl LogWriter for Writer {
     }
 }
 
-fn split_batch(batch: &LogBatch) -> Result<Vec<LogBatch>> {
-    let slice_batch = |start: usize, end: usize| LogBatch {
-        start_lsn: Lsn(batch.start_lsn.0 + start as u64),
-        bytes: batch.bytes.slice(start..end),
-    };
-    let mut parts = Vec::with_capacity(1);
-    let (mut start, mut end) = (0, 0);
-    for record in batch.records() {
-        let record_end = (record?.0.0 - batch.start_lsn.0) as usize;
-        if record_end - start > MAX_PACKET_BYTES && end > start {
-            parts.push(slice_batch(start, end));
-            start = end;
-        }
-        end = record_end;
-    }
-    parts.push(slice_batch(start, end));
-    Ok(parts)
-}
-
 /// Presents `claim` to every node. Only the leader answers, once the epoch record is durable.
 async fn present_claim(
     nodes: &Arc<Nodes>,
@@ -207,7 +183,8 @@ struct Pipeline {
     nodes: Arc<Nodes>,
     claim: Packet<LogRequest>,
     call: Call<LogAcknowledgement>,
-    unacknowledged: VecDeque<Part>,
+    appends: BoxStream<'static, Append>,
+    unacknowledged: VecDeque<Append>,
     /// How many of `unacknowledged` were sent on `call`.
     sent_count: usize,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
@@ -229,16 +206,9 @@ impl Pipeline {
 
     /// Tells the log that the writer has closed, which the end of a stream does not prove.
     async fn report_close(&mut self, close_receiver: &mpsc::Receiver<()>) {
-        loop {
-            let packet = (LogRequest { is_closing: true, ..LogRequest::default() }, Bytes::new());
-            let silence_timeout = self.get_silence_timeout();
-            if let Ok(Ok(())) = timeout(silence_timeout, self.call.requests.send(packet)).await {
-                while let Ok((reply, _)) = self.call.replies.read_packet(silence_timeout).await {
-                    if reply.is_closed {
-                        return;
-                    }
-                }
-            }
+        self.appends = stream::pending().boxed();
+        self.unacknowledged.clear();
+        while self.exchange_packets(true).await.is_err() {
             // A dropped writer opens no call, and one that the log refuses has no role to give up.
             if close_receiver.is_closed() || self.replace_call().await.is_err() {
                 return;
@@ -246,9 +216,9 @@ impl Pipeline {
         }
     }
 
-    async fn send_parts(&mut self, mut parts: BoxStream<'static, Part>) {
+    async fn send_appends(&mut self) {
         let error = loop {
-            let Err(error) = self.exchange_packets(&mut parts).await else { return };
+            let Err(error) = self.exchange_packets(false).await else { return };
             if !ErrorClass::from(&error).is_retryable() {
                 break error;
             }
@@ -262,14 +232,14 @@ impl Pipeline {
             Error::Fenced { .. } => error,
             _ => Error::Unknown(format!("the log refused the writer: {error}")),
         };
-        let mut parts = stream::iter(self.unacknowledged.drain(..)).chain(parts);
-        while let Some(part) = parts.next().await {
-            complete_part(part, Err(error.clone()));
+        let mut appends = stream::iter(self.unacknowledged.drain(..)).chain(&mut self.appends);
+        while let Some((_, completion)) = appends.next().await {
+            completion.send(Err(error.clone())).ok();
         }
     }
 
-    /// Runs until the connection fails, or returns `Ok` if the writer was dropped.
-    async fn exchange_packets(&mut self, parts: &mut BoxStream<'static, Part>) -> Result<()> {
+    /// Runs until the connection fails, or the log confirms a heartbeat that `is_closing`.
+    async fn exchange_packets(&mut self, is_closing: bool) -> Result<()> {
         let (silence_timeout, requests) = (self.get_silence_timeout(), self.call.requests.clone());
         let (mut heartbeats, mut received_at) = (interval(HEARTBEAT_INTERVAL), Instant::now());
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -278,8 +248,10 @@ impl Pipeline {
                 biased;
                 fragment = self.call.replies.read_fragment() => {
                     received_at = Instant::now();
-                    if let Some((acknowledgement, _)) = fragment? {
-                        self.acknowledge(acknowledgement);
+                    match fragment? {
+                        Some((reply, _)) if is_closing && reply.is_closed => return Ok(()),
+                        Some((reply, _)) => self.acknowledge(reply),
+                        None => {}
                     }
                 }
                 // If the stream has closed, the first branch reports why.
@@ -295,12 +267,10 @@ impl Pipeline {
                     } else if self.call.has_shorter_route() {
                         return Err(Error::Unavailable("the log leader answers directly".into()));
                     }
-                    requests.try_send(Packet::default()).ok();
+                    let header = LogRequest { is_closing, ..LogRequest::default() };
+                    requests.try_send((header, Bytes::new())).ok();
                 }
-                part = parts.next() => {
-                    let Some(part) = part else { return Ok(()) };
-                    self.unacknowledged.push_back(part);
-                }
+                Some(append) = self.appends.next() => self.unacknowledged.push_back(append),
             }
         }
     }
@@ -312,14 +282,10 @@ impl Pipeline {
         let archive_start_lsn = last.archive_start_lsn.max(acknowledgement.archive_start_lsn);
         *last = LogAcknowledgement { archive_start_lsn, ..acknowledgement };
         drop(last);
-        while let Some(part) = self.unacknowledged.pop_front_if(|it| it.0.end_lsn() <= durable_lsn)
-        {
+        let is_durable = |(batch, _): &mut Append| batch.end_lsn() <= durable_lsn;
+        while let Some((_, completion)) = self.unacknowledged.pop_front_if(is_durable) {
             self.sent_count = self.sent_count.saturating_sub(1);
-            complete_part(part, Ok(()));
+            completion.send(Ok(())).ok();
         }
     }
-}
-
-fn complete_part((_, completion): Part, result: Result<()>) {
-    completion.and_then(|completion| completion.send(result).ok());
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Result};
 use porthold_net::TrafficClass;
-use porthold_protocol::log_codec::{PacketReader, encode_database, split_packets};
+use porthold_protocol::log_codec::{PacketReader, split_packets};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::{LogEmpty, decode_status};
 use raft::eraftpb::{Message, MessageType};
@@ -125,8 +125,7 @@ async fn send_messages(
     queue: &mut mpsc::Receiver<Queued>,
 ) -> Result<()> {
     let (packets, receiver) = mpsc::channel(2);
-    let database = encode_database(shared.cluster.database);
-    let fragments = split_packets(database, receiver);
+    let fragments = split_packets(shared.cluster.database, receiver);
     let mut stub = LogPeerClient::new(shared.transport.connect_as(TrafficClass::Urgent, address)?);
     let response = timeout(SILENCE_TIMEOUT, stub.replicate(fragments)).await;
     let response = response.map_err(|_| Error::Unavailable("no response".into()))?;

@@ -11,9 +11,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use porthold_core::{Error, Result};
 use porthold_net::{Channel, TrafficClass, require_write_access};
-use porthold_protocol::log_codec::FORWARD_HEADER;
+use porthold_protocol::log_codec::{FORWARD_HEADER, encode_database, split_packet};
 use porthold_protocol::wire::log_client::LogClient as Stub;
-use porthold_protocol::wire::{LogDurableReport, LogFragment, decode_status};
+use porthold_protocol::wire::{LogFragment, LogRequest, decode_status};
 use tokio_stream::StreamExt;
 use tonic::{Request, Streaming};
 
@@ -84,16 +84,20 @@ pub(super) fn forward_call(
 pub(super) struct ReportForwarder(Mutex<BTreeMap<u64, Result<Channel>>>);
 
 impl ReportForwarder {
-    /// Repeats `report` in the background, for one hop, to the nodes that its sender cannot reach.
-    pub fn forward_report(&self, shared: &Shared, mut report: LogDurableReport) {
-        let ids = std::mem::take(&mut report.unreachable_ids);
+    /// Repeats a report in the background, for one hop, to the nodes that its sender cannot reach.
+    pub fn forward_report(&self, shared: &Shared, mut request: LogRequest) {
+        let ids = std::mem::take(&mut request.report.get_or_insert_default().unreachable_ids);
         for (id, peer) in shared.peers.iter().filter(|(id, _)| ids.contains(id)) {
             let connect = || shared.transport.connect(&peer.address);
             let Ok(channel) = self.0.lock().entry(*id).or_insert_with(connect).clone() else {
                 continue;
             };
-            let report = report.clone();
-            let call = async move { Stub::new(channel).report_durable_lsn(report).await };
+            let packet = (request.clone(), bytes::Bytes::new());
+            let fragments = split_packet(encode_database(shared.cluster.database), packet);
+            let call = async move {
+                let response = Stub::new(channel).call(tokio_stream::iter(fragments)).await?;
+                response.into_inner().message().await
+            };
             tokio::spawn(tokio::time::timeout(REPORT_TIMEOUT, call));
         }
     }

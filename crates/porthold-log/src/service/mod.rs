@@ -17,22 +17,17 @@ mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_config::Role;
 use porthold_core::{Error, Lsn, Result, Shard};
-use porthold_net::require_write_access;
-use porthold_protocol::log_codec::{Packet, PacketReader, check_database};
+use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
 use porthold_protocol::wire::log_server::{Log, LogServer};
-use porthold_protocol::wire::{
-    LogDurableReport, LogEmpty, LogFragment, LogMethod, LogRequest, LogState, LogStatusReply,
-    encode_status,
-};
-use tokio::time::{Instant, timeout};
+use porthold_protocol::wire::{LogFragment, LogMethod, LogRequest, LogState, LogStatusReply};
+use tokio::time::Instant;
 use tonic::service::Routes;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Request, Streaming};
 
 use self::commit_ids::{serve_commit_ids, serve_searches};
 use self::history::{SentEpochs, serve_lineage, verify_client};
@@ -48,9 +43,6 @@ use self::subscribe::{Content, serve_subscription};
 use self::write::serve_writer;
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
-
-/// The limit for a client to send a first request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 struct LogService {
@@ -89,14 +81,20 @@ impl LogService {
         let (is_trusted, is_forwarded) = (forward::is_trusted(&call), forward::is_forwarded(&call));
         let mut requests = PacketReader::new(self.shared.cluster.database, call.into_inner());
         loop {
-            let describe_idle =
-                |_| Error::Unavailable(format!("no request in {REQUEST_TIMEOUT:?}"));
-            let packet = timeout(REQUEST_TIMEOUT, read_request(&mut requests)).await;
-            let (mut request, payload) = packet.map_err(describe_idle)??;
+            let (mut request, payload) = read_request(&mut requests).await?;
             let (method, shared, replies) =
                 (request.method(), self.shared.clone(), replies.clone());
-            if !is_trusted && matches!(method, LogMethod::Write | LogMethod::FindCommitIds) {
+            if !is_trusted
+                && matches!(
+                    method,
+                    LogMethod::Write | LogMethod::FindCommitIds | LogMethod::ReportDurableLsns
+                )
+            {
                 return Err(Error::Unauthorized("the call requires the read-write token".into()));
+            } else if method == LogMethod::ReportDurableLsns {
+                self.record_report(request).await?;
+                replies.send((), Bytes::new()).await?;
+                continue;
             }
             let observation = shared.record_observation(request.observation.take(), is_trusted);
             // A writer must keep presenting its observation until every node has it.
@@ -133,8 +131,28 @@ impl LogService {
                     serve_page_set(shared, after, through, replies).await
                 }
                 LogMethod::ReadLineage => serve_lineage(shared, after, through, replies).await,
+                LogMethod::ReportDurableLsns => unreachable!("it was answered above"),
             }?;
         }
+    }
+
+    async fn record_report(&self, request: LogRequest) -> Result<()> {
+        let (shared, report) = (&self.shared, request.report.clone().unwrap_or_default());
+        for name in report.durable_lsns.keys() {
+            let node = shared.cluster.list_nodes(Role::Page).find(|node| node.name == *name);
+            let Some(shard) = node.and_then(|node| node.shard) else {
+                return Err(Error::Invalid(format!("{name:?} is not a page node")));
+            };
+            if report.is_serving {
+                self.shards.record_serving_copy(shard);
+            }
+        }
+        self.report_forwarder.forward_report(shared, request.clone());
+        // In this order, so that recovery sees the observation of every node that has reported.
+        let observation = shared.record_observation(request.observation, true);
+        let durable_lsns = report.durable_lsns.into_iter().map(|(name, lsn)| (name, Lsn(lsn)));
+        shared.durable_reports.lock().extend(durable_lsns);
+        observation.check_history(shared).await
     }
 
     async fn serve_statuses(
@@ -182,29 +200,5 @@ impl Log for LogService {
             return forward::forward_call(&self.shared, request);
         }
         spawn_handler(&self.shared, |_, replies| self.clone().serve_call(request, replies))
-    }
-
-    async fn report_durable_lsn(
-        &self,
-        request: Request<LogDurableReport>,
-    ) -> Result<Response<LogEmpty>, Status> {
-        require_write_access(&request)?;
-        let report = request.into_inner();
-        let LogDurableReport { database, node, durable_lsn, is_serving, observation, .. } =
-            report.clone();
-        check_database(&database, self.shared.cluster.database).map_err(encode_status)?;
-        let page_node = self.shared.cluster.list_nodes(Role::Page).find(|other| other.name == node);
-        let Some(shard) = page_node.and_then(|page_node| page_node.shard) else {
-            return Err(encode_status(Error::Invalid(format!("{node:?} is not a page node"))));
-        };
-        self.report_forwarder.forward_report(&self.shared, report);
-        if is_serving {
-            self.shards.record_serving_copy(shard);
-        }
-        // In this order, so that recovery sees the observation of every node that has reported.
-        let observation = self.shared.record_observation(observation, true);
-        self.shared.durable_reports.lock().insert(node, Lsn(durable_lsn));
-        observation.check_history(&self.shared).await.map_err(encode_status)?;
-        Ok(Response::new(LogEmpty {}))
     }
 }

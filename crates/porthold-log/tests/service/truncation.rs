@@ -154,8 +154,10 @@ async fn forgets_only_the_ids_beyond_the_remembered_count() {
     .await;
     let log = cluster.connect("primary");
     let mut history = History::open(&log).await;
-    (0..250_000).for_each(|_| _ = history.add_commit(&[], &[]));
-    history.commit_batch().await;
+    for _ in 0..10 {
+        (0..25_000).for_each(|_| _ = history.add_commit(&[], &[]));
+        history.commit_batch().await;
+    }
     let first_name = format!("{:020}", 0);
     wait_until("the first file is removed", || {
         let files = cluster.list_files(0, "ids");

@@ -283,7 +283,7 @@ async fn fallback_children_leave_slots_for_a_relays_own() {
     for index in 1..=16 {
         let parents = ["replica-99", "replica-0"][usize::from(index > 12)..].iter();
         let (name, parents) = (format!("replica-{index}"), parents.map(|&it| it.into()).collect());
-        fleet.start_member_at(index, TreePosition { name, level: 1, parents, is_relay: false });
+        fleet.start_member_at(index, TreePosition { name, level: 1, parents });
         fleet.write_commits(SECOND / 10).await;
     }
     assert!((13..=16).all(|index| fleet.get_member(index).get_metric("relay_parent") == 0.0));

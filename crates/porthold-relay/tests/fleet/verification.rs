@@ -109,7 +109,7 @@ async fn members_whose_cluster_files_differ_form_no_cycle() {
         for index in 0..size {
             let (name, parent) =
                 (format!("replica-{index}"), format!("replica-{}", (index + 1) % size));
-            let tree = TreePosition { name, level: 1, parents: vec![parent], is_relay: true };
+            let tree = TreePosition { name, level: 1, parents: vec![parent] };
             fleet.start_member_at(index, tree);
         }
         // On an idle log, a parent that would close the cycle keeps up as well as any source.

@@ -14,13 +14,13 @@ use crate::model::SECOND;
 async fn caller_never_gets_the_reply_to_an_earlier_request() {
     let rounds = Rounds::default();
     let early_replies = [rounds.join_round(1), rounds.join_round(2)];
-    let round = rounds.take_round().unwrap();
+    let round = rounds.wait_for_round().await;
     let mut late_reply = rounds.join_round(3).boxed();
     assert_eq!(round.requests, [1, 2]);
     round.send_reply("first");
     assert!(join_all(early_replies).await.iter().all(|reply| reply.as_deref() == Some(&"first")));
     assert_eq!((&mut late_reply).now_or_never(), None);
-    drop(rounds.take_round());
+    drop(rounds.wait_for_round().await);
     assert_eq!(late_reply.await, None);
 }
 
@@ -29,7 +29,7 @@ async fn caller_never_gets_the_reply_to_an_earlier_request() {
 async fn full_round_answers_only_the_requests_that_it_holds() {
     let rounds = Rounds::default();
     let replies = Vec::from_iter((0..200).map(|_| rounds.join_round([0_u8; 1024])));
-    let round = rounds.take_round().unwrap();
+    let round = rounds.wait_for_round().await;
     assert_eq!(round.requests.len(), 128);
     round.send_reply(());
     assert_eq!(join_all(replies).await.iter().flatten().count(), 128);
@@ -40,6 +40,6 @@ async fn query_ends_2_to_4_seconds_after_its_last_caller() {
     let (rounds, started_at) = (Rounds::<(), ()>::default(), Instant::now());
     let reply = rounds.join_round(());
     tokio::spawn(sleep(7 * SECOND).map(|()| drop(reply)));
-    timeout(60 * SECOND, rounds.take_round().unwrap().run_query(pending())).await.unwrap();
+    timeout(60 * SECOND, rounds.wait_for_round().await.run_query(pending())).await.unwrap();
     assert!((9..=11).contains(&started_at.elapsed().as_secs()), "{:?}", started_at.elapsed());
 }

@@ -12,7 +12,6 @@ use std::time::Duration;
 use porthold_cluster::Cluster;
 use porthold_net::{Credentials, Stream, Transport};
 use porthold_protocol::version::PROTOCOL_VERSIONS;
-use porthold_protocol::wire::LogDurableReport;
 use porthold_protocol::wire::log_client::LogClient;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use socket2::{SockFilter, SockRef};
@@ -249,10 +248,10 @@ fn refuses_leaked_clients_of_a_log_node_but_not_its_peers() {
     for _ in 0..FLOOD_COUNT {
         let mut client =
             LogClient::new(Transport::new(Credentials::default()).connect(&address).unwrap());
-        // A served call is refused as well, because it names no database.
-        let status =
-            runtime.block_on(client.report_durable_lsn(LogDurableReport::default())).unwrap_err();
-        refusal_count += usize::from(status.message().contains("max_connections="));
+        let response = runtime.block_on(client.call(futures::stream::empty()));
+        let is_refused =
+            response.is_err_and(|status| status.message().contains("max_connections="));
+        refusal_count += usize::from(is_refused);
         leaked.push(client);
     }
     assert!((1..leaked.len()).contains(&refusal_count), "{refusal_count}");

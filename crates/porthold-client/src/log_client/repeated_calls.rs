@@ -1,19 +1,20 @@
-//! Status reads and id searches. Concurrent calls share one round trip, on a call that stays open.
+//! Status reads, id searches and durable reports. Each has a task, and a call that stays open.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use porthold_core::{
-    CommitId, CommitIdEntry, Epoch, Error, LogStatus, Lsn, Record, Result, Retention,
-    WriterIdentity,
-};
-use porthold_protocol::log_codec::decode_commit_id_entries;
+use porthold_core::{CommitId, CommitIdEntry, Lsn};
+use porthold_protocol::log_codec::{decode_commit_id_entries, decode_status_reply};
 use porthold_protocol::wire::{LogInterval, LogMethod, LogStatusReply};
 use tokio::time::Instant;
 
 use super::call::{Call, create_request};
 use super::nodes::Nodes;
+
+/// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The LSN through which a node searched, and the entries that it found.
 pub(super) type Matches = (Lsn, HashMap<CommitId, CommitIdEntry>);
@@ -21,8 +22,7 @@ pub(super) type Matches = (Lsn, HashMap<CommitId, CommitIdEntry>);
 pub(super) async fn answer_searches(nodes: Arc<Nodes>) {
     let mut open_call = None::<Call<LogInterval>>;
     loop {
-        nodes.id_searches.wait_for_caller().await;
-        let round = nodes.id_searches.take_round().expect("it has a caller");
+        let round = nodes.id_searches.wait_for_round().await;
         let through_lsn = round.requests.iter().map(|(_, lsn)| *lsn).max().unwrap_or_default();
         let (header, _) = create_request(LogMethod::FindCommitIds, Lsn(0), through_lsn);
         let request = (header, round.requests.iter().flat_map(|(id, _)| id.0).collect());
@@ -39,8 +39,7 @@ pub(super) async fn answer_searches(nodes: Arc<Nodes>) {
 pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
     let mut open_call = None::<Call<LogStatusReply>>;
     loop {
-        nodes.statuses.wait_for_caller().await;
-        let round = nodes.statuses.take_round().expect("it has a caller");
+        let round = nodes.statuses.wait_for_round().await;
         let position = nodes.subscribed_lsn.lock().upgrade();
         let position = Lsn(position.map_or(0, |lsn| lsn.load(Ordering::Relaxed)));
         let request = create_request(LogMethod::ReadStatus, position, Lsn(0));
@@ -61,22 +60,18 @@ pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
     }
 }
 
-fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {
-    let state = reply.state.unwrap_or_default();
-    let retention = if state.retention_record.is_empty() {
-        Retention::default()
-    } else if let (Record::Retention(retention), _) = Record::decode(&state.retention_record)? {
-        retention
-    } else {
-        return Err(Error::Corrupt("retention_record is another kind of record".into()));
-    };
-    let claim = state.writer.and_then(|writer| writer.claim);
-    Ok(LogStatus {
-        end_lsn: Lsn(reply.end_lsn),
-        epoch: Epoch(claim.as_ref().map_or(0, |claim| claim.epoch)),
-        writer: claim.map(|claim| WriterIdentity { name: claim.name, address: claim.address }),
-        is_writer_active: reply.is_writer_active,
-        is_writer_silent: reply.is_writer_silent,
-        retention,
-    })
+/// Tells node `index` what the page nodes hold durably, so that it can truncate its log. It passes
+/// that on to the nodes that failed.
+pub(super) async fn send_reports(nodes: Arc<Nodes>, index: usize) {
+    nodes.has_report.wait().await;
+    let has_failed = |id: &u64| nodes.readers.lock_endpoints().count_failures(*id as usize - 1) > 0;
+    let mut open_call = None::<Call<()>>;
+    loop {
+        let mut request = create_request(LogMethod::ReportDurableLsns, Lsn(0), Lsn(0));
+        let report = request.0.report.insert(nodes.report.lock().clone());
+        report.unreachable_ids = (1..=nodes.get_count() as u64).filter(has_failed).collect();
+        let attempt = nodes.send_request(index, open_call, request);
+        open_call = nodes.readers.run_attempt(index, attempt).await.ok().map(|(call, _)| call);
+        tokio::time::sleep(REPORT_INTERVAL).await;
+    }
 }
