@@ -1,21 +1,22 @@
-//! Loads a local cluster's log with replicas that have no cache: each follows the log, and reads its
-//! status in a loop as a replica that serves `LATEST` does. Watch the log nodes' metrics meanwhile.
+//! Loads a local cluster's log with replicas that have no cache: each follows the log, and in a loop
+//! waits for its end as a replica that serves `LATEST` does. Watch the log nodes' metrics meanwhile.
 //!
-//! Usage: `light_subscribers CLUSTER_FILE COUNT SECONDS tree|direct`
+//! Usage: `light_subscribers CLUSTER_FILE COUNT SECONDS INTERVAL_MS tree|direct`
 
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_compute_node::connect_relays;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{LogFeed, LogService, Result};
 use porthold_net::{ConnectionLimits, ConnectionTable, FramedService, Listener, Transport};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time for the tree to form.
@@ -34,15 +35,25 @@ async fn serve_children(listener: TcpListener, service: FramedService) {
     }
 }
 
-/// Returns the latency of each status read.
-async fn run_subscriber(log: impl LogFeed, duration: Duration) -> Result<Vec<Duration>> {
+/// Returns the latency of each read of the log's end, until the subscription has reached it.
+async fn run_subscriber(
+    log: impl LogFeed,
+    duration: Duration,
+    interval: Duration,
+) -> Result<Vec<Duration>> {
     let start_lsn = log.read_status(Instant::now() + STATUS_TIMEOUT).await?.end_lsn;
-    tokio::spawn(log.subscribe(start_lsn).count());
-    sleep(WARMUP).await;
+    let (sender, mut received_lsn) = watch::channel(start_lsn);
+    tokio::spawn(log.subscribe(start_lsn).try_for_each(move |batch| {
+        sender.send_replace(batch.end_lsn());
+        std::future::ready(Ok(()))
+    }));
+    sleep(WARMUP + interval.mul_f64(rand::random())).await;
     let (end, mut latencies) = (Instant::now() + duration, Vec::new());
     while let Some(sent_at) = Some(Instant::now()).filter(|now| *now < end) {
-        log.read_status(sent_at + STATUS_TIMEOUT).await?;
+        let end_lsn = log.read_status(sent_at + STATUS_TIMEOUT).await?.end_lsn;
+        received_lsn.wait_for(|lsn| *lsn >= end_lsn).await.expect("the subscription failed");
         latencies.push(sent_at.elapsed());
+        sleep_until(sent_at + interval).await;
     }
     Ok(latencies)
 }
@@ -51,10 +62,12 @@ async fn run_subscriber(log: impl LogFeed, duration: Duration) -> Result<Vec<Dur
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
-    let [cluster_file, count, seconds, mode @ ("tree" | "direct")] = arguments[..] else {
-        return Err("expected CLUSTER_FILE COUNT SECONDS tree|direct".into());
+    let [cluster_file, count, seconds, interval_ms, mode @ ("tree" | "direct")] = arguments[..]
+    else {
+        return Err("expected CLUSTER_FILE COUNT SECONDS INTERVAL_MS tree|direct".into());
     };
     let duration = Duration::from_secs(seconds.parse()?);
+    let interval = Duration::from_millis(interval_ms.parse()?);
     let mut cluster = ClusterConfig::load(cluster_file.as_ref())?;
     cluster.nodes.retain(|node| !node.role.is_compute());
     let mut listeners = Vec::new();
@@ -74,9 +87,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
         if mode == "tree" {
             let (relay, service) = connect_relays(&cluster, &transport, &name, log);
             tokio::spawn(serve_children(listener, service));
-            subscribers.spawn(run_subscriber(relay, duration));
+            subscribers.spawn(run_subscriber(relay, duration, interval));
         } else {
-            subscribers.spawn(run_subscriber(log, duration));
+            subscribers.spawn(run_subscriber(log, duration, interval));
         }
     }
     let mut latencies =
@@ -84,10 +97,6 @@ async fn main() -> Result<(), Box<dyn Error>> {
     latencies.sort_unstable();
     let get_percentile = |percent: usize| latencies.get(latencies.len() * percent / 100);
     let rate = latencies.len() as f64 / duration.as_secs_f64();
-    println!(
-        "{rate:.0} status reads/s, p50 {:?}, p99 {:?}",
-        get_percentile(50),
-        get_percentile(99)
-    );
+    println!("{rate:.0} reads/s, p50 {:?}, p99 {:?}", get_percentile(50), get_percentile(99));
     Ok(())
 }

@@ -27,6 +27,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::load::{Results, TICKS_PER_SECOND, run_appends, run_reads};
 use self::model::Model;
 
+/// As in a replica.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The time in which the replicas connect.
 const START_DELAY: Duration = Duration::from_secs(1);
 const SET_UP_TIMEOUT: Duration = Duration::from_secs(120);
