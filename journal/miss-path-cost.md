@@ -71,9 +71,67 @@ the port inlines. The later build also has changes to the port and the page clie
 
 The checksum fell from 2.6% to 1.0%. The two functions that spin on the lock still have 5.9%.
 
-## What remains
+## What remained after the first round
 
 - The one lock. Its holder still waits for the table of loads by page, the tail's head and the eviction queues, which other cores wrote last.
   The next step is a table of loads for each thread, and frames that each thread reserves in batches.
 - Four rare paths still copy or hash a page under the lock: the first use of a frame that survived a restart, the first read of a page that was read ahead,
   a guard on an old version, and a change to a guarded page.
+
+## The second round
+
+The aim was 2 to 3 us less for each miss. **About 1 us was reached.** Runs are of `payments` with `interface = "client"`, scaled down to 120,000 queries/s,
+8,000 commits/s and a 1 GiB cache (1.18 fetches a query), for 4 s on 14 reserved cores of a busy Zen 5 VM. Tails mean nothing there. No answer was wrong.
+
+us a query from `perf`, three alternating runs, both with LTO. The first run of fa517c0 was saturated, which makes batches larger.
+
+| | fa517c0 | 8421784 |
+|---|---|---|
+| The cache's miss path, with the copy and checksum | 4.87, 5.06, 5.17 | 4.08, 4.45, 3.63 |
+| Dispatcher and connection | 1.29, 1.33, 1.33 | 1.24, 1.32, 1.08 |
+| Allocator | 0.65, 0.66, 0.64 | 0.48, 0.46, 0.43 |
+| Receiving, the client port's included | 2.27, 2.54, 2.70 | 2.26, 2.26, 1.98 |
+| Sending fetches, and their timer | 1.26, 1.35, 1.57 | 1.52, 1.61, 1.35 |
+| The whole replica | 20.7, 22.6, 23.3 | 21.7, 22.0, 20.6 |
+| Page nodes, cores | 2.55, 2.54, 2.50 | 2.45, 2.68, 2.57 |
+
+I first reported twice that gain. A function that was no longer inlined had left the group of symbols that I summed.
+
+| Change | By itself, in us a query, from single profiles |
+|---|---|
+| A slab of loads for each thread, with no box | Allocator 0.49 to 0.43 |
+| The prefetches of the tail's head and the ghost run outside the lock, since a prefetch waits for its TLB miss | `handle_batch`, with its spinning, 0.91 to 0.75 |
+| A hasher that keeps adjacent pages together in the `HashMap` of loads | None: `remove_load` 0.31 and 0.32 |
+| Buckets that can be prefetched instead | 0.2. Then 0.1, once a bucket that had spilled to the heap was moved back |
+| A loop for `min_by_key` in eviction, which stalled on store forwarding | 0.17 to 0.05 |
+| The checksum between the non-temporal stores and their fence | 740 to 540 ns a page in a plain C loop, and nothing visible in a replica |
+| No batch interval below a round trip of 1 ms | No CPU change. Two dependent misses: p50 7.69 to 7.57 ms, p99 12.14 to 11.57 |
+| Frame buffers restart at their first byte | Not measured alone |
+| Huge pages for the first 32 MiB of the heap, switched 48 times in one run | None: medians of 17.8 without and 18.3 with. Not kept |
+
+What remains is spread thinly: 0.75 us for the copy and checksum, 0.75 in the two functions that take the lock, 0.6 for eviction, and a cold line or
+two in each of the load, the dispatcher's entry and the inbox, 3 ms after they were written. A page node spends 18% on sleeping and waking, and 8% on
+copies, mostly of pages that went cold during the injected delay. Delaying the request instead would save those, but only under injection, so it was not built.
+
+### Log reads
+
+With 4.3% of misses forced to read the log, the variants alternated every 200 ms in one run. Means of four series, in us a query:
+
+| No log reads | One shared connection to each log node | One for each worker (chosen) | Shared, frames 800 us apart |
+|---|---|---|---|
+| 21.6, 21.0, 20.7, 19.9 | 22.2, 22.4, 21.7, 22.2 | 22.1, 21.6, 21.4, 21.7 | 22.4, 22.1, 22.0, 20.8 |
+
+So a log read cost about 25 us, and now 17: at that rate each is a packet of its own in both directions. Clusters with many shards still share one connection.
+
+### Latency at low load
+
+One Python client reads a random page and then reads it again. In us, at 6a26f2f:
+
+| | Miss p50, p99 | Hit p50, p99 |
+|---|---|---|
+| No injected delay, two runs | 246, 580; 269, 1,108 | 97, 213; 109, 341 |
+| The same on fa517c0 | 238, 660 | 96, 266 |
+| With an idle-class spinner on each core, so that none halts | 204, 427 | 82, 168 |
+
+**The goal of 100 us at p50 and 300 at p99 was missed**: a miss adds 150 to 160 and 370 to 770. With a delay of 1 to 5 ms it adds 270 to 360 us to the mean.
+A plain TCP round trip between sleeping threads takes 86 us on this machine, and arming and waking from the delay's timer about 50.

@@ -339,23 +339,14 @@ impl<R: Request> Dispatcher<R> {
         let options = route.options;
         // An endpoint that holds a queued request may be serving again.
         if router.find_useful_attempt(route).is_none() {
-            let choice = match router.choose_endpoint(route, now) {
-                // Invariant 14: its reply would come too late, and so would all behind it.
-                Some(_)
-                    if !self.estimate_wait(options.priority).is_zero()
-                        && options.deadline - now < (now - route.submitted_at) / MAX_AGE_RATIO =>
-                {
-                    Err(REFUSAL)
-                }
-                Some(endpoint) => Ok(endpoint),
-                None => match router.find_rejection() {
-                    Some(error) => Err(error.clone()),
-                    None => return false,
-                },
-            };
-            let endpoint = match choice {
-                Ok(endpoint) => endpoint,
-                Err(error) => {
+            // Invariant 14: its reply would come too late, and so would all behind it.
+            let is_late = !self.estimate_wait(options.priority).is_zero()
+                && options.deadline - now < (now - route.submitted_at) / MAX_AGE_RATIO;
+            let endpoint = match (router.choose_endpoint(route, now), router.find_rejection()) {
+                (Some(endpoint), _) if !is_late => endpoint,
+                (None, None) => return false,
+                (_, rejection) => {
+                    let error = rejection.cloned().unwrap_or(REFUSAL);
                     self.finish_entry(index, Err(error));
                     return true;
                 }
