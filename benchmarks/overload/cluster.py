@@ -59,6 +59,7 @@ class Cluster:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         network = isolation.Network(self.names, topology.congestion_control, cleanup)
         self.write_cluster_file(topology, network)
+        cleanup.callback(self.remove_restart_records, self.file.read_text())
         for name in self.names:
             isolation.create_cgroup(name, cleanup)
         for name in self.names:
@@ -76,6 +77,12 @@ class Cluster:
         run_command("", self.binary, "credentials", "--cluster", self.file)
         node_header = "[[node]]\nprocess = { thread_count = 2 }"
         self.file.write_text(self.file.read_text().replace("[[node]]", node_header))
+
+    @staticmethod
+    def remove_restart_records(cluster_text: str) -> None:
+        for database in re.findall(r'^database = "(\w+)"', cluster_text, re.MULTILINE):
+            for path in Path("/dev/shm").glob(f"porthold-{database}-*"):
+                path.unlink()
 
     def format_command(self, name: str, *arguments: object) -> list[str]:
         words = [isolation.qualify_name(name), self.binary, *arguments, "--cluster", self.file]

@@ -32,9 +32,24 @@ impl Drop for Workspace {
     fn drop(&mut self) {
         for entry in std::fs::read_dir(&self.0).unwrap().flatten() {
             let _ = self.build_command("down --dir").arg(entry.path()).output();
+            remove_shared_memory(&entry.path());
             if std::thread::panicking() {
                 print_logs(&entry.path().join("logs"));
             }
+        }
+    }
+}
+
+/// If `path` is a cluster file, removes the files that its separately started nodes left.
+fn remove_shared_memory(path: &Path) {
+    let is_toml = path.extension().is_some_and(|extension| extension == "toml");
+    let Some(Ok(config)) = is_toml.then(|| porthold_config::ClusterConfig::load(path)) else {
+        return;
+    };
+    let prefix = format!("porthold-{}-", config.database);
+    for entry in std::fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            let _ = std::fs::remove_file(entry.path());
         }
     }
 }
