@@ -61,9 +61,9 @@ impl Shared {
     ) -> Result<T> {
         let confirm = async {
             loop {
-                match self.monitor.rounds.join_round(()).await.as_deref() {
-                    Some(Ok(status)) => return Ok(extract(status)),
-                    Some(Err(error @ (Error::Unauthorized(_) | Error::Invalid(_)))) => {
+                match &*self.monitor.rounds.fetch_reply(()).await {
+                    Ok(status) => return Ok(extract(status)),
+                    Err(error @ (Error::Unauthorized(_) | Error::Invalid(_))) => {
                         return Err(error.clone());
                     }
                     _ => {}

@@ -55,16 +55,11 @@ pub(crate) fn subscribe(
     })
 }
 
+/// The index of the log follows those of the parents.
 struct Upstream {
     shared: Arc<Shared>,
     /// The group of parents that is tried besides the first.
     group_index: AtomicUsize,
-}
-
-impl Upstream {
-    fn get_log_index(&self) -> usize {
-        self.shared.tree.parents.len()
-    }
 }
 
 impl Sources for Upstream {
@@ -78,7 +73,7 @@ impl Sources for Upstream {
         index: usize,
         position: Lsn,
     ) -> Result<(Option<Arc<Parent>>, ProgressStream<LogBatch>)> {
-        if index == self.get_log_index() {
+        if index == self.shared.tree.parents.len() {
             let batches = self.shared.log.subscribe(position);
             return Ok((None, batches.map_ok(|batch| (batch.end_lsn(), Some(batch))).boxed()));
         }
@@ -100,7 +95,7 @@ impl Sources for Upstream {
     }
 
     fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize> {
-        let log_index = self.get_log_index();
+        let log_index = self.shared.tree.parents.len();
         let list_group = |group: usize| (group * ROOT_COUNT..log_index).take(ROOT_COUNT);
         let has_failed =
             |group, count| list_group(group).all(|index| endpoints.count_failures(index) >= count);
@@ -127,14 +122,8 @@ impl Sources for Upstream {
     }
 
     fn select_source(&self, source: Option<&Option<Arc<Parent>>>) {
-        let parents = &self.shared.tree.parents;
-        if let Some(parent) = source.filter(|_| !parents.is_empty()) {
-            tracing::info!(
-                source = parent.as_ref().map_or("the log", |it| &parents[it.index]),
-                "subscribed"
-            );
-            self.shared.counters.switches_total.fetch_add(1, Ordering::Relaxed);
-        }
+        let is_switch = source.is_some() && !self.shared.tree.parents.is_empty();
+        self.shared.counters.switches_total.fetch_add(is_switch.into(), Ordering::Relaxed);
         *self.shared.parent.lock() = source.cloned().flatten();
         self.shared.path_changed.notify_waiters();
     }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::ATTEMPT_TIMEOUT;
 
@@ -35,7 +35,7 @@ impl<Request, Reply> Default for Rounds<Request, Reply> {
     }
 }
 
-impl<Request, Reply> Rounds<Request, Reply> {
+impl<Request: Copy, Reply> Rounds<Request, Reply> {
     /// Adds `request` to the next round at once. The future returns that round's reply, or `None`
     /// if it was dropped or had no space for `request`.
     pub fn join_round(
@@ -57,6 +57,15 @@ impl<Request, Reply> Rounds<Request, Reply> {
         reply.map(move |reply| reply.ok().filter(|_| has_space))
     }
 
+    /// Joins rounds until one answers `request`. Cancel safe.
+    pub async fn fetch_reply(&self, request: Request) -> Arc<Reply> {
+        loop {
+            if let Some(reply) = self.join_round(request).await {
+                return reply;
+            }
+        }
+    }
+
     /// Closes the next round once it has a caller. Send its request only afterwards. Cancel safe.
     pub async fn wait_for_round(&self) -> Round<Request, Reply> {
         loop {
@@ -74,19 +83,11 @@ impl<Request, Reply> Round<Request, Reply> {
         self.sender.send(Arc::new(reply)).ok();
     }
 
-    /// Answers with the result of `query`. That outlives the last caller by one to two
-    /// [`ATTEMPT_TIMEOUT`]s, since a new connection can take longer than a caller's timeout.
+    /// Answers with the result of `query`, or drops the round after three attempts' time. That
+    /// holds with no caller left too, since a new connection can take longer than a caller's timeout.
     pub async fn run_query(self, query: impl Future<Output = Reply>) {
-        let abandoned = async {
-            while self.receiver.strong_count() > Some(1) {
-                sleep(ATTEMPT_TIMEOUT).await;
-            }
-            sleep(ATTEMPT_TIMEOUT).await;
-        };
-        tokio::select! {
-            biased;
-            reply = query => self.send_reply(reply),
-            () = abandoned => {}
+        if let Ok(reply) = timeout(3 * ATTEMPT_TIMEOUT, query).await {
+            self.send_reply(reply);
         }
     }
 }

@@ -205,7 +205,10 @@ impl<S: Sources> Subscription<S> {
         self.sources.select_source(source.as_ref().map(|source| &source.handle));
         (self.checked_at, self.lag) = (Instant::now(), Duration::ZERO);
         if let Some(source) = &source {
-            self.failover.lock_endpoints().record_progress(source.index, self.checked_at);
+            let mut endpoints = self.failover.lock_endpoints();
+            endpoints.record_success(source.index);
+            endpoints.record_progress(source.index, self.checked_at);
+            tracing::info!(source = endpoints.get_name(source.index), "subscribed");
         }
         (self.current, self.alternative) = (source, None);
     }
@@ -331,7 +334,6 @@ impl<S: Sources> Subscription<S> {
         if !self.lag.is_zero() {
             self.record_loss(current.index);
         }
-        self.failover.lock_endpoints().record_success(alternative.index);
         self.set_source(Some(alternative));
     }
 

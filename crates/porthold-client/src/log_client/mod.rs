@@ -199,10 +199,8 @@ impl LogIndex for LogClient {
 
 impl LogService for LogClient {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
-        Box::pin(self.nodes.run_until(deadline, Lsn(0), async {
-            let reply = self.nodes.statuses.join_round(()).await;
-            (*reply.ok_or_else(|| Error::Unavailable("the log client has stopped".into()))?).clone()
-        }))
+        let status = async { Arc::unwrap_or_clone(self.nodes.statuses.fetch_reply(()).await) };
+        Box::pin(self.nodes.run_until(deadline, Lsn(0), status))
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
@@ -243,13 +241,9 @@ impl LogService for LogClient {
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
         Box::pin(self.nodes.run_until(deadline, through_lsn, async move {
-            loop {
-                if let Some(reply) = self.nodes.id_searches.join_round((id, through_lsn)).await {
-                    let (lsn, entries) = (*reply).as_ref().map_err(Error::clone)?;
-                    let entry = entries.get(&id).copied();
-                    return Ok(CommitIdSearch { entry, through_lsn: *lsn });
-                }
-            }
+            let reply = self.nodes.id_searches.fetch_reply((id, through_lsn)).await;
+            let (lsn, entries) = (*reply).as_ref().map_err(Error::clone)?;
+            Ok(CommitIdSearch { entry: entries.get(&id).copied(), through_lsn: *lsn })
         }))
     }
 

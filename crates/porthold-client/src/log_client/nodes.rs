@@ -24,8 +24,6 @@ pub(super) struct Nodes {
     pub addresses: Vec<String>,
     /// Spreads clients over the nodes.
     spread: usize,
-    /// The leader that a node last named, as in `LogStatusReply`. A wrong one costs only speed.
-    leader_id: AtomicU64,
     /// For the calls that any node answers.
     pub readers: Failover,
     /// The routes to the leader: each node directly, and then through each node.
@@ -79,7 +77,6 @@ impl Nodes {
             transport,
             addresses,
             spread,
-            leader_id: AtomicU64::new(0),
             observation: Arc::new(Observation::new(client)),
             divergence_found: Notify::new(),
             statuses: Rounds::default(),
@@ -105,13 +102,13 @@ impl Nodes {
 
     pub fn observe_leader(&self, leader_id: u64) {
         if leader_id != 0 {
-            self.leader_id.store(leader_id, Ordering::Relaxed);
+            self.last_status.lock().leader_id = leader_id;
         }
     }
 
-    /// Returns whether node `index` is probably the leader.
+    /// Returns whether node `index` was last named as the leader. A wrong one costs only speed.
     pub fn is_leader(&self, index: usize) -> bool {
-        self.leader_id.load(Ordering::Relaxed) == index as u64 + 1
+        self.last_status.lock().leader_id == index as u64 + 1
     }
 
     /// Prefers one follower, and puts the leader last, so that its link and CPUs are left to appends.

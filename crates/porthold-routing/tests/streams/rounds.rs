@@ -5,7 +5,7 @@ use std::future::pending;
 use futures::FutureExt;
 use futures::future::join_all;
 use porthold_routing::Rounds;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::model::SECOND;
 
@@ -36,10 +36,13 @@ async fn full_round_answers_only_the_requests_that_it_holds() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn query_ends_2_to_4_seconds_after_its_last_caller() {
-    let (rounds, started_at) = (Rounds::<(), ()>::default(), Instant::now());
-    let reply = rounds.join_round(());
-    tokio::spawn(sleep(7 * SECOND).map(|()| drop(reply)));
-    timeout(60 * SECOND, rounds.wait_for_round().await.run_query(pending())).await.unwrap();
-    assert!((9..=11).contains(&started_at.elapsed().as_secs()), "{:?}", started_at.elapsed());
+async fn caller_of_a_query_that_never_ends_joins_the_next_round() {
+    let (rounds, started_at) = (Rounds::default(), Instant::now());
+    let run_queries = async {
+        rounds.wait_for_round().await.run_query(pending()).await;
+        rounds.wait_for_round().await.run_query(async { "second" }).await;
+    };
+    let call = async { tokio::join!(rounds.fetch_reply(()), run_queries).0 };
+    assert_eq!(*timeout(60 * SECOND, call).await.unwrap(), "second");
+    assert_eq!(started_at.elapsed(), 6 * SECOND);
 }
