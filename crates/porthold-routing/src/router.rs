@@ -80,8 +80,7 @@ impl Router {
             applied_lsn: None,
             outbox: VecDeque::new(),
             is_distant: false,
-            windows: [Priority::Commit, Priority::Demand, Priority::Prefetch]
-                .map(|priority| Window::new(priority, now)),
+            windows: [Priority::Commit, Priority::Demand, Priority::Prefetch].map(Window::new),
         };
         Self {
             destinations: (0..endpoints.get_count()).map(create_destination).collect(),
@@ -226,7 +225,7 @@ impl Router {
             }
             _ => {
                 let seconds = (now - sent_at).as_secs_f64();
-                window.record_reply(sent_at, seconds, stall.as_secs_f64(), now);
+                window.record_reply(sent_at, stall, now);
                 self.endpoints.record_reply_latency(endpoint, seconds, now);
             }
         }
