@@ -120,7 +120,7 @@ Each of 60 breaks was made alone, and each fails `cargo test -p porthold-routing
 | Rejections | One suffices; all are needed; `TOOOLD` needs a quorum, or nothing |
 | Transfers | The timeout does not grow; the node is not marked as failed |
 | `EndpointSet` | Latencies never expire; no jitter ‡; a constant backoff; a pause counts as silence; the silence timeout ignores latency ‡ or failures; the rank ignores failure or slowness |
-| Shared rounds | No bound; a request beyond it is answered; a query never ends, or ends under a waiting caller |
+| Shared rounds | No bound; a request beyond it is answered; a query never ends, or ends within one attempt |
 | Relays | No later parents; the log is tried at once, or late with no relay left ‡; no hedge of a status, or a fixed one; no check for cycles; no pacing of statuses ‡ or records ‡; no reserved slots ‡ |
 
 The rules inside the gRPC client were not broken: forwarding, the leader's late trial, the early heartbeat and forwarded reports. No simulation runs that client.

@@ -17,8 +17,13 @@ repeated the code to connect, keep a connection, hedge and retry for each. Three
 | A relay's status is hedged by `EndpointSet`, and paced by Tokio's `Interval` | Its own average and pacer |
 | Generators | A struct for the state of each stream |
 | Every alternative gets its trial | No trial after a slow handshake, which had shown no gain in [stream-failover.md](stream-failover.md) |
+| An append is one packet, and closing is a flag on the writer's heartbeat | Splitting what the compute had already bounded, and a second loop |
+| Reports are a method of `Call`, and a page set's call stays open | A unary RPC, and an idle timer. It costs each compute one idle connection |
+| Every replica keeps the last 16 MiB of the log | A flag for relays. It costs a leaf that memory |
+| Counters are named as their metrics, and relays send the log's own status message | Four lists of names, and a second format |
 
-Together they removed about 590 lines, short of the 800 that were planned.
+The rows through "Every alternative" removed about 590 lines, the others about 180, and small wrappers about 60. Of those, 22 lines that decode a
+status are now in `porthold-protocol`, which the count leaves out, as it does the 8 that collect counters.
 
 The writer's grouping showed no gain. `payments` at 30,000 commits/s and 1,000 queries/s, for 5 s on 8 cores of a busy 32-core AMD EPYC machine, with
 data in memory and no LTO, three alternating runs. The load generator was short of cores, so the latencies are mostly noise.
@@ -27,6 +32,9 @@ data in memory and no LTO, three alternating runs. The load generator was short 
 |---|---|---|---|
 | With it (`4065032`) | 1.20, 1.31, 1.34 | 2.33, 2.25, 2.24 | 43, 34, 14 |
 | Without | 1.36, 1.30, 1.25 | 2.24, 2.25, 2.34 | 19, 35, 36 |
+
+`python3 benchmarks/overload --no-ideals` at `951c4df`, one run on 4 cores: `log-link` answered 99% of queries, and `relays-replica-link` 33% of those that miss,
+as it did with the rule for slow handshakes. The three `slow-follower` cells, `leader-long-stalls` and `rebuild-page` kept 100% of commits and queries.
 
 ## Cycles of relays
 
@@ -49,6 +57,5 @@ One later sample was 0.67 s. The test does not cover that case.
 - **The early heartbeat can go.** It costs ten lines, but statuses are 200 ms apart, so a paused follower would cost 250 ms instead of 50.
 - **Switching without a trial** would save about 110 lines, but a return to a slow node would then delay records every 5 s. Not built.
 - **Followers that always forward** would save about 40. The leader tells a lost writer from a lost follower by its direct connection. Not built.
-- Durable reports stay a unary call, since they go to every node and are never hedged.
 - The compute's monitor gives a status 500 ms, so a replica that is further than that from the leader goes stale.
 - In the model, trials cost 7% of a subscriber's full link, and 9% of full log nodes' links.

@@ -37,10 +37,6 @@ impl RecordBuffer {
         self.changed.notify_waiters();
     }
 
-    pub fn is_open(&self) -> bool {
-        self.records.lock().is_some()
-    }
-
     /// Adds `batch`, in place of all others if it does not continue them.
     pub fn append_batch(&self, batch: LogBatch) {
         let mut guard = self.records.lock();

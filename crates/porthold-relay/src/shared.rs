@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
-use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Result};
+use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Lsn, Result};
 use porthold_routing::{EndpointSet, Rounds};
 use tokio::sync::{Notify, Semaphore};
 
@@ -75,8 +75,8 @@ impl Shared {
         let parent_index = self.parent.lock().as_ref().map(|parent| parent.index);
         let parent_number = parent_index
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
-        let is_on_fallback =
-            self.buffer.is_open() && self.tree.level > 0 && parent_index != Some(0);
+        let is_subscribed = self.buffer.get_end_lsn(Lsn(u64::MAX)).is_ok();
+        let is_on_fallback = is_subscribed && self.tree.level > 0 && parent_index != Some(0);
         let child_count = self.max_child_count - self.child_slots.available_permits();
         metrics.insert("relay_children".into(), child_count as f64);
         metrics.insert("relay_level".into(), self.tree.level.into());

@@ -370,7 +370,7 @@ impl<R: Request> Dispatcher<R> {
 
     fn send_hedge(&mut self, index: usize, endpoint: Option<usize>, now: Instant) {
         if let Some(endpoint) = endpoint
-            && self.router.endpoints.try_hedge()
+            && self.router.endpoints.hedge_budget.try_withdraw()
         {
             self.counters.hedges_total += 1;
             self.send_attempt(index, endpoint, now);

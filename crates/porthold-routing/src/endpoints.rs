@@ -334,11 +334,6 @@ impl EndpointSet {
         self.retry_budget.try_withdraw().then(|| self.random.random_range(RETRY_BACKOFF))
     }
 
-    /// Takes a hedge from the budget.
-    pub fn try_hedge(&mut self) -> bool {
-        self.hedge_budget.try_withdraw()
-    }
-
     /// Returns the last failure of endpoint `index`, unless it has succeeded since.
     pub fn get_failure(&self, index: usize) -> Option<&Error> {
         self.endpoints[index].failure.as_ref().map(|(error, _)| error)

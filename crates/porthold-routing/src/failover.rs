@@ -109,16 +109,13 @@ impl Failover {
             };
             let Err(error) = result else { return result };
             failed_count += usize::from(is_first);
-            match ErrorClass::from(&error) {
-                ErrorClass::Transient | ErrorClass::Overloaded => {
-                    attempts.push(start_attempt(index, false));
-                }
-                ErrorClass::Rejected
-                    if rejections.len() + 1 < self.rejection_quorum.min(plan.len()) =>
-                {
-                    rejections.push(error);
-                }
-                ErrorClass::Rejected | ErrorClass::Final => return Err(error),
+            let (class, quorum) = (ErrorClass::from(&error), self.rejection_quorum.min(plan.len()));
+            if class.is_retryable() {
+                attempts.push(start_attempt(index, false));
+            } else if class == ErrorClass::Rejected && rejections.len() + 1 < quorum {
+                rejections.push(error);
+            } else {
+                return Err(error);
             }
             if failed_count == plan.len()
                 && let Some(error) = rejections.iter().find(|it| matches!(it, Error::TooOld { .. }))

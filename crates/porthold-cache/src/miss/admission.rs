@@ -91,12 +91,13 @@ pub(super) fn admit_read(
 }
 
 /// What the loads in progress hold. A load counts as one miss, and so does each miss that joined it.
+#[derive(Default)]
 pub(super) struct Usage {
     miss_count: usize,
     shard_miss_counts: Box<[usize]>,
     /// The misses that wait for the page service to catch up.
     pub(super) wait_count: usize,
-    last_wait_progress: Instant,
+    last_wait_progress: Option<Instant>,
     refused_at: Option<Instant>,
     /// The LSNs of recently admitted reads, each at its remainder.
     admitted_lsns: Box<[Lsn]>,
@@ -108,15 +109,9 @@ pub(super) struct Usage {
 impl Usage {
     pub(super) fn new(shard_count: u32) -> Self {
         Self {
-            miss_count: 0,
             shard_miss_counts: vec![0; shard_count.max(1) as usize].into(),
-            wait_count: 0,
-            last_wait_progress: Instant::now(),
-            refused_at: None,
             admitted_lsns: vec![Lsn(0); ADMITTED_LSN_COUNT].into(),
-            record_bytes: 0,
-            waiter_count: 0,
-            fetch_count: 0,
+            ..Self::default()
         }
     }
 
@@ -173,15 +168,15 @@ impl Usage {
     /// few changed pages could hold every client connection until their deadlines.
     pub(super) fn admit_wait(&mut self, shared: &Shared, now: Instant) -> Result<()> {
         if self.wait_count == 0 {
-            self.last_wait_progress = now;
+            self.last_wait_progress = Some(now);
         }
-        let is_stalled = now > self.last_wait_progress + STALL_THRESHOLD;
+        let is_stalled = self.last_wait_progress.is_some_and(|time| now > time + STALL_THRESHOLD);
         refuse_if(shared, self.wait_count >= if is_stalled { MAX_STALLED_WAITS } else { MAX_WAITS })
     }
 
     pub(super) fn record_finished_wait(&mut self, started_at: Instant, now: Instant) {
         if now < started_at + STALL_THRESHOLD {
-            self.last_wait_progress = now;
+            self.last_wait_progress = Some(now);
         }
     }
 }

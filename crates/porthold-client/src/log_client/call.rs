@@ -111,7 +111,7 @@ impl Nodes {
     }
 
     fn is_forwarded(&self, route: usize) -> bool {
-        route >= self.get_count()
+        route >= self.addresses.len()
     }
 
     /// Plans the route `first` and, once that is silent, every other. A node that is not the leader
@@ -149,7 +149,7 @@ impl Nodes {
             fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
         }
         let channel =
-            self.transport.connect_as(class, &self.addresses[route % self.get_count()])?;
+            self.transport.connect_as(class, &self.addresses[route % self.addresses.len()])?;
         let response = Box::pin(Stub::new(channel).call(fragments)).await;
         let (latency, response) = (sent_at.elapsed(), response.map_err(decode_status)?);
         let mut replies = PacketReader::new(self.cluster.database, response.into_inner());
@@ -165,7 +165,7 @@ impl Nodes {
             timeout(ATTEMPT_TIMEOUT, answer.map_ok(drop))
         };
         sleep(delay).await;
-        while !join_all((0..self.get_count()).map(probe)).await.contains(&Ok(Ok(()))) {
+        while !join_all((0..self.addresses.len()).map(probe)).await.contains(&Ok(Ok(()))) {
             sleep(PROBE_INTERVAL).await;
         }
     }

@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream, Stream, StreamExt};
+use futures::stream::{BoxStream, Stream, StreamExt};
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
@@ -28,12 +28,9 @@ use tokio::task::JoinSet;
 use self::nodes::Nodes;
 use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
-use porthold_net::{Delay, Transport, Workers};
+use porthold_net::{Transport, Workers};
 use porthold_protocol::wire::LogMethod;
 use porthold_routing::Driver;
-
-/// The most batches that the injected stream delay holds.
-const MAX_DELAYED_BATCHES: usize = 256;
 
 /// A [`LogService`] on the log nodes of a cluster. It follows the leader and retries by itself.
 pub struct LogClient {
@@ -57,7 +54,7 @@ impl LogClient {
         tasks.spawn(repeated_calls::answer_searches(nodes.clone()));
         tasks.spawn(history::fetch_missing_epochs(nodes.clone()));
         tasks.spawn(history::report_divergence(nodes.clone()));
-        for index in 0..nodes.get_count() {
+        for index in 0..nodes.addresses.len() {
             tasks.spawn(repeated_calls::send_reports(nodes.clone(), index));
         }
         Ok(Self { nodes, runtime: Handle::current(), page_reads: OnceLock::new(), tasks })
@@ -137,17 +134,6 @@ impl LogClient {
         Ok(self.nodes.last_status.lock().down_shards.clone())
     }
 
-    /// Applies the injected stream delay.
-    fn delay_batches<Batch: Send + 'static>(
-        &self,
-        batches: impl Stream<Item = Result<Batch>> + Send + 'static,
-    ) -> BoxStream<'static, Result<Batch>> {
-        let _runtime = self.runtime.enter();
-        Delay::new(self.nodes.cluster.injection.log_stream_delay)
-            .delay_stream(batches, MAX_DELAYED_BATCHES)
-            .unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
-    }
-
     fn get_page_reads(&self) -> Result<&Driver<PageChangesRequest>> {
         let cluster = &self.nodes.cluster;
         if !cluster.settings.log_page_reads {
@@ -204,7 +190,7 @@ impl LogService for LogClient {
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
-        self.delay_batches(subscription::subscribe(self.nodes.clone(), start_lsn))
+        subscription::subscribe(self.nodes.clone(), start_lsn).boxed()
     }
 
     fn subscribe_shard(
@@ -212,7 +198,7 @@ impl LogService for LogClient {
         start_lsn: Lsn,
         shard: Shard,
     ) -> BoxStream<'static, Result<ShardBatch>> {
-        self.delay_batches(subscription::subscribe_shard(self.nodes.clone(), start_lsn, shard))
+        subscription::subscribe_shard(self.nodes.clone(), start_lsn, shard).boxed()
     }
 
     fn open_writer(

@@ -91,10 +91,6 @@ impl Nodes {
         })
     }
 
-    pub fn get_count(&self) -> usize {
-        self.addresses.len()
-    }
-
     /// The signal lasts until the next status, however long that takes on a congested link.
     pub fn is_congested(&self) -> bool {
         self.congested_at.lock().is_some_and(|time| time.elapsed() < ATTEMPT_TIMEOUT)
@@ -113,9 +109,9 @@ impl Nodes {
 
     /// Prefers one follower, and puts the leader last, so that its link and CPUs are left to appends.
     pub fn set_preferences(&self, endpoints: &mut EndpointSet) {
-        let followers = (0..self.get_count()).filter(|index| !self.is_leader(*index));
+        let followers = (0..self.addresses.len()).filter(|index| !self.is_leader(*index));
         let followers: Vec<_> = followers.collect();
-        for index in 0..self.get_count() {
+        for index in 0..self.addresses.len() {
             endpoints.set_preference(index, if followers.contains(&index) { 1 } else { 2 });
         }
         if let Some(offset) = self.spread.checked_rem(followers.len()) {

@@ -78,9 +78,7 @@ impl Observation {
     /// Records a position that a page node has in its runs.
     pub fn observe_durable_position(&self, position: LogPosition) {
         let mut highest = self.durable_position.lock();
-        if position.lsn > highest.lsn {
-            *highest = position;
-        }
+        *highest = std::cmp::max_by_key(position, *highest, |position| position.lsn);
     }
 
     /// Returns the highest LSN that the log has shown to this process.

@@ -49,7 +49,6 @@ pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
             nodes.observe_lineage(reply.lineage.take()).await?;
             open_call = Some(call);
             nodes.observation.observe_lsn(Lsn(reply.end_lsn));
-            nodes.observe_leader(reply.leader_id);
             *nodes.last_status.lock() = reply.clone();
             if reply.is_congested {
                 *nodes.congested_at.lock() = Some(Instant::now());
@@ -69,7 +68,7 @@ pub(super) async fn send_reports(nodes: Arc<Nodes>, index: usize) {
     loop {
         let mut request = create_request(LogMethod::ReportDurableLsns, Lsn(0), Lsn(0));
         let report = request.0.report.insert(nodes.report.lock().clone());
-        report.unreachable_ids = (1..=nodes.get_count() as u64).filter(has_failed).collect();
+        report.unreachable_ids = (1..=nodes.addresses.len() as u64).filter(has_failed).collect();
         let attempt = nodes.send_request(index, open_call, request);
         open_call = nodes.readers.run_attempt(index, attempt).await.ok().map(|(call, _)| call);
         tokio::time::sleep(REPORT_INTERVAL).await;

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_stream::try_stream;
-use futures::stream::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use porthold_config::Role;
 use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipped_lsns};
+use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
 use porthold_protocol::wire::{LogInterval, LogMethod};
 use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
@@ -19,6 +20,8 @@ use super::nodes::{Nodes, count_bytes};
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// A subscriber with no source gives the followers this long before it competes with replication.
 const CONGESTED_LEADER_DELAY: Duration = Duration::from_secs(1);
+/// The most batches that the injected stream delay holds.
+const MAX_DELAYED_BATCHES: usize = 256;
 
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
@@ -60,8 +63,11 @@ fn stream_intervals(
     let sources = LogNodes { nodes: nodes.clone(), shard, busy_lsn: Arc::default() };
     let names = nodes.cluster.list_nodes(Role::Log).map(|node| &node.name);
     let endpoints = EndpointSet::new(names, rand::random());
-    follow_sources(sources, Failover::new(endpoints, nodes.get_count() / 2 + 1), start_lsn)
-        .map_err(move |error| nodes.interpret_error(error))
+    let failover = Failover::new(endpoints, nodes.addresses.len() / 2 + 1);
+    let delay = Delay::new(nodes.cluster.injection.log_stream_delay);
+    let packets = follow_sources(sources, failover, start_lsn);
+    let delayed = async move { delay.delay_stream(packets, MAX_DELAYED_BATCHES) };
+    delayed.try_flatten_stream().map_err(move |error| nodes.interpret_error(error))
 }
 
 struct LogNodes {
@@ -141,6 +147,6 @@ impl Sources for LogNodes {
                 || lag == Duration::MAX
                 || (lag >= endpoints.get_silence_timeout(*index) && !self.nodes.is_congested())
         };
-        (0..self.nodes.get_count()).filter(is_candidate).collect()
+        (0..self.nodes.addresses.len()).filter(is_candidate).collect()
     }
 }

@@ -111,23 +111,6 @@ impl LogClient {
     }
 }
 
-impl Writer {
-    fn queue_append(&self, batch: LogBatch) -> Result<oneshot::Receiver<Result<()>>> {
-        batch.records().try_for_each(|record| record.map(drop))?;
-        let mut end_lsn = self.end_lsn.lock();
-        if batch.start_lsn != *end_lsn {
-            return Err(Error::Invalid(format!(
-                "append has start_lsn={}, expected {end_lsn}",
-                batch.start_lsn
-            )));
-        }
-        *end_lsn = batch.end_lsn();
-        let (completion, receiver) = oneshot::channel();
-        self.appends.send((batch, completion)).ok();
-        Ok(receiver)
-    }
-}
-
 impl LogWriter for Writer {
     fn epoch(&self) -> Epoch {
         self.epoch
@@ -138,7 +121,17 @@ impl LogWriter for Writer {
     }
 
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>> {
-        let completion = self.queue_append(batch);
+        let completion = batch.records().try_for_each(|record| record.map(drop)).and_then(|()| {
+            let (start_lsn, mut end_lsn) = (batch.start_lsn, self.end_lsn.lock());
+            if start_lsn != *end_lsn {
+                let reason = format!("append has start_lsn={start_lsn}, expected {end_lsn}");
+                return Err(Error::Invalid(reason));
+            }
+            *end_lsn = batch.end_lsn();
+            let (sender, receiver) = oneshot::channel();
+            self.appends.send((batch.clone(), sender)).ok();
+            Ok(receiver)
+        });
         let describe_closed = |_| Error::Unknown("the log writer was closed".into());
         Box::pin(async move { completion?.await.map_err(describe_closed)? })
     }
@@ -191,11 +184,6 @@ struct Pipeline {
 }
 
 impl Pipeline {
-    fn get_silence_timeout(&self) -> Duration {
-        let routes = self.nodes.leader_routes.lock_endpoints();
-        routes.get_silence_timeout(self.call.route).min(MAX_SILENCE_TIMEOUT)
-    }
-
     /// The old call stays open meanwhile: closing it would report the writer as gone.
     async fn replace_call(&mut self) -> Result<()> {
         let (call, first) = present_claim(&self.nodes, &self.claim).await?;
@@ -240,7 +228,8 @@ impl Pipeline {
 
     /// Runs until the connection fails, or the log confirms a heartbeat that `is_closing`.
     async fn exchange_packets(&mut self, is_closing: bool) -> Result<()> {
-        let (silence_timeout, requests) = (self.get_silence_timeout(), self.call.requests.clone());
+        let limit = self.nodes.leader_routes.lock_endpoints().get_silence_timeout(self.call.route);
+        let requests = self.call.requests.clone();
         let (mut heartbeats, mut received_at) = (interval(HEARTBEAT_INTERVAL), Instant::now());
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -262,7 +251,7 @@ impl Pipeline {
                     self.sent_count += 1;
                 }
                 _ = heartbeats.tick() => {
-                    if received_at.elapsed() >= silence_timeout {
+                    if received_at.elapsed() >= limit.min(MAX_SILENCE_TIMEOUT) {
                         return Err(Error::Unavailable("the log leader is silent".into()));
                     } else if self.call.has_shorter_route() {
                         return Err(Error::Unavailable("the log leader answers directly".into()));
