@@ -47,7 +47,10 @@ With it paused they took 1.3, 1.4 and 2.4 s, since each attempt first waits 1 s 
 
 - The first version copied the other node's log if that was more up to date, as a full recovery does. That is unsafe when the missing node is a live leader.
   It may have given this node entries of term 2 that replace a suffix of term 3, which the other node still has. The copy would bring that suffix back below the
-  leader's match index, and a heartbeat would commit it. This was found by reasoning, and has no test. The node now keeps its log, as in plain Raft.
+  leader's match index, and a heartbeat would commit it. This was found by reasoning. The node now keeps its log, as in plain Raft, which
+  `a_node_that_rejoins_by_its_record_copies_nothing_from_a_longer_log` tests.
+- A full recovery added its start id to any record that matched the disk, even an old one. If it was then interrupted, the other nodes confirmed
+  that record, and the log [lost commits](rejoin-review.md). A record that no node confirms is now replaced.
 - It also skipped the wait for the page nodes. `commits_without_page_nodes_only_after_skip_page_nodes` failed: after a kill of all three, the first two to start
   rejoined before the third answered. That was safe, but the outcome depended on timing. Two restarted nodes now wait as three do.
 

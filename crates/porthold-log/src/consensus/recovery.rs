@@ -39,7 +39,7 @@ use super::snapshot::fetch_snapshot;
 use crate::observations::describe_loss;
 use crate::restore::{check_not_abandoned, find_pending_gap};
 use crate::shared::Shared;
-use crate::storage::{DiskWriter, WriteRequest};
+use crate::storage::{DiskWriter, RestartRecord, WriteRequest};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -198,7 +198,7 @@ fn check_disk_current(shared: &Shared, nodes: &[(&str, &LogSummary)]) -> Result<
         return refuse("no majority of the log nodes answers".into());
     }
     for (name, summary) in peers {
-        if !summary.peer_start_ids.get(&shared.id).is_some_and(|id| record.has_start_id(*id)) {
+        if !confirms_record(summary, shared.id, record) {
             return refuse(format!(
                 "{name} does not confirm that the restart record is the last one"
             ));
@@ -215,11 +215,18 @@ fn check_disk_current(shared: &Shared, nodes: &[(&str, &LogSummary)]) -> Result<
     Ok(())
 }
 
+/// Returns whether `record` includes the last process of node `id` that `summary` knows of.
+fn confirms_record(summary: &LogSummary, id: u64, record: &RestartRecord) -> bool {
+    summary.peer_start_ids.get(&id).is_some_and(|start_id| record.has_start_id(*start_id))
+}
+
 /// Makes the nodes of `answers` confirm only restart records that include this process. Returns its
 /// start id.
 async fn announce_start(shared: &Shared, answers: &[PeerAnswer<'_>]) -> Result<u64> {
     let peer_start_ids = answers.iter().map(|answer| (answer.id, answer.summary.start_id));
-    let start_id = shared.get_storage()?.restart_record.register_start(peer_start_ids)?;
+    let record = &shared.get_storage()?.restart_record;
+    let is_confirmed = answers.iter().any(|it| confirms_record(&it.summary, shared.id, record));
+    let start_id = record.register_start(is_confirmed, peer_start_ids)?;
     let database = encode_database(shared.cluster.database);
     let announcement = LogStartAnnouncement { database, node_id: shared.id, start_id };
     let mut stubs = Vec::from_iter(answers.iter().map(|answer| answer.stub.clone()));

@@ -120,11 +120,17 @@ impl RestartRecord {
 
     /// Adds this process to the record, and returns its start id. `peer_start_ids` are from the
     /// other nodes' summaries. A record that did not match the disk is replaced, and matches no disk
-    /// until the manifest has that id.
-    pub fn register_start(&self, peer_start_ids: impl Iterator<Item = (u64, u64)>) -> Result<u64> {
+    /// until the manifest has that id. So is one that another node has not confirmed, since the new id
+    /// would make the nodes confirm an old record.
+    pub fn register_start(
+        &self,
+        is_confirmed: bool,
+        peer_start_ids: impl Iterator<Item = (u64, u64)>,
+    ) -> Result<u64> {
         self.update(|State { contents, matches_disk, start_id, announced_ids, .. }| {
             if *start_id == 0 {
                 *start_id = rand::random_range(1..=u64::MAX);
+                *matches_disk &= is_confirmed;
                 if !*matches_disk {
                     let boot_id = std::mem::take(&mut contents.boot_id);
                     *contents = LogRestartRecord { boot_id, ..Default::default() };
@@ -196,7 +202,7 @@ mod tests {
     fn matches_only_a_disk_with_its_start_id_term_and_frames_in_the_same_boot() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let record = RestartRecord::open(file.path(), DatabaseId(1));
-        let start_id = record.register_start(std::iter::empty()).unwrap();
+        let start_id = record.register_start(false, std::iter::empty()).unwrap();
         let mut manifest = LogManifest { start_id, term: 5, ..LogManifest::default() };
         manifest.set_condition(LogDiskCondition::Intact);
         record.advance_to(&manifest, Position(100)).unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 
 use porthold_core::{LogService, Lsn};
 use porthold_log::RestoredDisk;
-use porthold_protocol::AdminCommand;
+use porthold_protocol::{AdminCommand, NodeState};
 use tempfile::TempDir;
 
 use crate::cluster::{NODE_COUNT, TIMEOUT, TestCluster, create_deadline, wait_until};
@@ -57,6 +57,22 @@ impl OldCopy {
         drop(history);
         cluster.stop_all().await;
         Self { cluster, disk, restart_record, end_lsn }
+    }
+
+    /// Lets node 1 announce its start to the others, and then fail to replace its manifest.
+    async fn interrupt_recovery(&mut self) {
+        let cluster = &mut self.cluster;
+        let temporary_path = cluster.locate_directory(1).join("temporary");
+        fs::create_dir(&temporary_path).unwrap();
+        // Node 2 must not learn of the commits.
+        cluster.cut_link(0, 2);
+        cluster.cut_link(2, 0);
+        cluster.cut_link(2, 1);
+        cluster.start_all().await;
+        wait_until("the node fails", || cluster.get_status(1).state == NodeState::Failed).await;
+        cluster.stop_all().await;
+        cluster.heal_links();
+        fs::remove_dir(temporary_path).unwrap();
     }
 
     /// Asserts that node 1 waits for node 0, and that the log then has every commit.
@@ -166,17 +182,38 @@ async fn an_old_record_of_the_last_process_waits_if_the_other_node_heard_of_a_la
 #[tokio::test]
 async fn an_old_disk_stays_untrusted_after_a_recovery_that_was_interrupted() {
     let mut copy = OldCopy::create(true).await;
-    let cluster = &mut copy.cluster;
-    cluster.restore_disk(1, &copy.disk);
-    // The node registers its start, and then fails to replace its manifest.
-    let obstacle = cluster.locate_directory(1).join("temporary");
-    fs::create_dir(&obstacle).unwrap();
-    cluster.start_all().await;
-    let has_failed = || cluster.get_status(1).state == porthold_protocol::NodeState::Failed;
-    wait_until("the node fails", has_failed).await;
-    cluster.stop_all().await;
-    fs::remove_dir(obstacle).unwrap();
+    copy.cluster.restore_disk(1, &copy.disk);
+    copy.interrupt_recovery().await;
     copy.assert_waits_for_every_node().await;
+}
+
+/// The other nodes then know a start id that the interrupted process added to the old record.
+#[tokio::test]
+async fn an_old_record_stays_untrusted_after_a_recovery_that_was_interrupted() {
+    let mut copy = OldCopy::create(true).await;
+    copy.cluster.restore_disk(1, &copy.disk);
+    fs::write(copy.cluster.locate_restart_record(1), &copy.restart_record).unwrap();
+    copy.interrupt_recovery().await;
+    copy.assert_waits_for_every_node().await;
+}
+
+/// The missing node may be a leader that counts the entries that a copy would replace.
+#[tokio::test]
+async fn a_node_that_rejoins_by_its_record_copies_nothing_from_a_longer_log() {
+    let mut copy = OldCopy::create(false).await;
+    let cluster = &mut copy.cluster;
+    let read_segments = |cluster: &TestCluster| -> Vec<u8> {
+        cluster.list_files(2, "segment").iter().flat_map(|path| fs::read(path).unwrap()).collect()
+    };
+    let old_bytes = read_segments(cluster);
+    // Node 1 answers node 2 but cannot recover, so no leader sends entries.
+    cluster.cut_link(1, 2);
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    wait_until("node 2 recovers", || cluster.get_status(2).state == NodeState::Running).await;
+    assert!(old_bytes.starts_with(&read_segments(cluster)), "node 2 has new frames");
+    cluster.heal_links();
+    copy.assert_has_every_commit().await;
 }
 
 #[tokio::test]
