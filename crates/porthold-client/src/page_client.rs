@@ -52,7 +52,15 @@ impl PageClient {
         let shards = (0..cluster.shard_count).map(|shard| {
             let copies = cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
             let (check_history, index) = (check_history.clone(), shard as usize);
-            ReadClient::new(cluster.database, copies, transport, check_history, lane_count, index)
+            ReadClient::new(
+                cluster.database,
+                copies,
+                transport,
+                check_history,
+                lane_count,
+                index,
+                1,
+            )
         });
         Ok(Self { shards: shards.collect::<Result<_>>()?, cluster })
     }

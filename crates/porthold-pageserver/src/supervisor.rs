@@ -155,7 +155,7 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
         });
         let (database, nodes) = (shared.cluster.database, shared.list_peers());
         // The only copy of a shard has no client.
-        let Ok(peers) = ReadClient::new(database, nodes, &shared.transport, check_history, 1, 1)
+        let Ok(peers) = ReadClient::new(database, nodes, &shared.transport, check_history, 1, 1, 1)
         else {
             return std::future::pending().await;
         };

@@ -26,7 +26,7 @@ pub const IDLE_HEARTBEAT_INTERVALS: u32 = 20;
 /// An idle client sends a frame after this many intervals.
 pub const KEEPALIVE_INTERVALS: u32 = 100;
 /// The longest that either side holds a message to share a packet with later ones.
-pub const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+pub const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(16);
 /// A request with a later deadline times out after this long, and its client sends it again.
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 const ERROR_FLAG: u32 = 1 << 31;

@@ -74,7 +74,12 @@ impl Sources for Upstream {
         position: Lsn,
     ) -> Result<(Option<Arc<Parent>>, ProgressStream<LogBatch>)> {
         if index == self.shared.tree.parents.len() {
-            let batches = self.shared.log.subscribe(position);
+            // A relay is never as fresh as a congested log, so no trial would end this subscription.
+            let (shared, kept_until) = (self.shared.clone(), Instant::now() + STATUS_TIMEOUT);
+            let batches = self.shared.log.subscribe(position).take_while(move |_| {
+                let is_kept = shared.tree.parents.is_empty() || Instant::now() < kept_until;
+                std::future::ready(is_kept || !shared.log.is_congested())
+            });
             return Ok((None, batches.map_ok(|batch| (batch.end_lsn(), Some(batch))).boxed()));
         }
         // A relay's error says nothing about the log.

@@ -146,8 +146,9 @@ impl LogClient {
             let transport = &self.nodes.transport;
             let worker_count = transport.workers().list_runtimes().len();
             let lane_count = Workers::count_log_connections(worker_count, cluster.shard_count);
+            let count = cluster.list_nodes(Role::Replica).count() as u32;
             // A single lane avoids the first worker, which runs replay.
-            ReadClient::new(cluster.database, nodes, transport, check_history, lane_count, 1)
+            ReadClient::new(cluster.database, nodes, transport, check_history, lane_count, 1, count)
         });
         page_reads.as_ref().map(ReadClient::get_driver).map_err(Error::clone)
     }

@@ -35,6 +35,8 @@ pub struct ReadClient<R: WireRequest> {
 pub(super) struct Lane<R: WireRequest> {
     pub database: DatabaseId,
     pub check_history: HistoryCheck,
+    /// The computes that share a budget of frames, so that their packets leave room for appends.
+    pub compute_count: u32,
     pub driver: Driver<R>,
     /// The payload bytes of all replies.
     pub received_bytes: AtomicU64,
@@ -52,6 +54,7 @@ impl<R: WireRequest> ReadClient<R> {
         check_history: HistoryCheck,
         lane_count: usize,
         client_index: usize,
+        compute_count: u32,
     ) -> Result<Self> {
         let nodes: Vec<_> = nodes.collect();
         if nodes.is_empty() {
@@ -76,6 +79,7 @@ impl<R: WireRequest> ReadClient<R> {
             let lane = Arc::new(Lane {
                 database,
                 check_history: check_history.clone(),
+                compute_count,
                 driver: Driver::new(endpoints),
                 received_bytes: AtomicU64::new(0),
                 progress: nodes.iter().map(|_| AtomicCell::new(None)).collect(),

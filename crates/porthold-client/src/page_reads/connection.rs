@@ -30,6 +30,9 @@ const FULL_FRAME_REQUESTS: usize = 64;
 const MAX_FRAME_REQUESTS: usize = 1024;
 /// With a shorter round trip, a batch interval adds latency and saves less than its timer costs.
 const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(1);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(8);
+/// The frames that a fleet sends to one log node in a round trip, if that is under two for each compute.
+const FLEET_FRAME_COUNT: u32 = 80;
 
 pub(super) async fn maintain_connection<R: WireRequest>(
     lane: Arc<Lane<R>>,
@@ -115,7 +118,9 @@ impl<'a, R: WireRequest> Connection<'a, R> {
     /// and batches grow with the request rate and with any queue in the network or an event loop.
     /// See `journal/read-transport.md`.
     fn get_batch_interval(&self) -> Duration {
-        if self.round_trip >= DISTANT_ROUND_TRIP { self.round_trip / 2 } else { Duration::ZERO }
+        let fleet_interval = self.round_trip * self.lane.compute_count / FLEET_FRAME_COUNT;
+        let interval = fleet_interval.clamp(self.round_trip / 2, MAX_BATCH_INTERVAL);
+        if self.round_trip >= DISTANT_ROUND_TRIP { interval } else { Duration::ZERO }
     }
 
     fn read_clock_micros(&self, now: Instant) -> u32 {
@@ -173,7 +178,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
         if let Some(echo_micros) = header.echo_micros {
             let micros =
                 self.read_clock_micros(Instant::now()).wrapping_sub(echo_micros.get()) as i32;
-            let sample = Duration::from_micros(micros.max(0) as u64).min(2 * MAX_BATCH_INTERVAL);
+            let sample = Duration::from_micros(micros.max(0) as u64).min(MAX_ROUND_TRIP);
             self.round_trip = (self.round_trip * 15 + sample) / 16;
         }
         (self.unheard_ticks, self.partial_bytes) = (0, 0);

@@ -130,6 +130,20 @@ async fn children_try_the_log_only_once_it_is_no_longer_congested() {
     fleet.verify_members(&[0, 1, 2]).await;
 }
 
+/// Invariant 14: their own subscriptions may be what congests it.
+#[tokio::test(start_paused = true)]
+async fn children_leave_a_congested_log_for_relays_that_lag() {
+    let fleet = Fleet::start(15).await;
+    (0..3).for_each(|index| fleet.get_member(index).log.gates().stream.set_delay(SECOND));
+    for (is_congested, expected_count) in [(false, 15), (true, 3)] {
+        fleet.log.set_congested(is_congested);
+        fleet.write_commits(8 * SECOND).await;
+        assert_eq!(fleet.count_log_subscribers(), expected_count);
+    }
+    sleep(3 * SECOND).await;
+    fleet.verify_members(&[]).await;
+}
+
 /// Invariant 14: more subscribers would keep a congested log congested.
 #[tokio::test(start_paused = true)]
 async fn fleet_stays_off_a_log_that_is_slow_for_everyone() {
