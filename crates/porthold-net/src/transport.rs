@@ -58,7 +58,7 @@ impl Interceptor for Authorization {
 /// If it is `Urgent`, the client sends the discriminant before the HTTP/2 preface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
-    /// Appends and Raft, which the reserved worker serves if the node has one.
+    /// Appends, Raft and status calls, which the reserved worker serves if the node has one.
     Urgent = 1,
     /// Subscriptions, page sets and every other call.
     Standard = 2,

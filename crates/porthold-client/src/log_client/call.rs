@@ -134,6 +134,8 @@ impl Nodes {
         mut request: Packet<LogRequest>,
     ) -> Result<Answer<Reply>> {
         let (sent_at, is_write) = (Instant::now(), request.0.method() == LogMethod::Write);
+        // Invariant 14: a relay needs a status before it can take subscribers off the log.
+        let is_urgent = is_write || request.0.method() == LogMethod::ReadStatus;
         request.0.observation = Some(self.observation.encode());
         if let Some(mut call) = open_call {
             // If the stream has closed, the read reports why.
@@ -144,7 +146,7 @@ impl Nodes {
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
         let mut fragments = tonic::Request::new(split_packets(self.cluster.database, receiver));
-        let class = if is_write { TrafficClass::Urgent } else { TrafficClass::Standard };
+        let class = if is_urgent { TrafficClass::Urgent } else { TrafficClass::Standard };
         if self.is_forwarded(route) {
             fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
         }
