@@ -9,6 +9,7 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 from client import Client, Cluster
 from forgotten_ids import settle_command
@@ -135,8 +136,12 @@ class Deployment:
         reply = settle_command(self.create_client(name), *words)
         return reply if isinstance(reply, str) else int(reply[1][1])
 
-    def save_disks(self, label):
-        for name in self.nodes:
+    def locate_shared_memory(self, name):
+        [path] = Path("/dev/shm").glob(f"porthold-{self.cluster.config['database']}-*-{name}")
+        return path
+
+    def save_disks(self, label, *names):
+        for name in names or self.nodes:
             shutil.copytree(self.directory / name, self.directory / label / name)
 
     def restore_disks(self, label, *names):

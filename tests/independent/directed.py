@@ -1,10 +1,12 @@
-"""Directed checks of restores, backups, clock steps, interrupts and status, on real processes.
+"""Directed checks of restores, log restarts, backups, clock steps, interrupts and status.
 
-Exits 1 on a violation. The clock checks need libfaketime.
+They run on real processes. Exits 1 on a violation. The clock checks need libfaketime.
 """
 
 import argparse
+import itertools
 import multiprocessing
+import random
 import signal
 import sqlite3
 import sys
@@ -172,6 +174,60 @@ def check_disk_restores(context):
     deployment.run_command("promote", "replica-0")
     require_outcomes(context, "after a restore and failover", deployment, outcomes, "replica-0")
     context.require_value("only new commits count", deployment.read_balance(2), 20)
+
+
+def check_log_restarts_while_a_node_is_down(context):
+    """Each restarted node is first killed at a random step of its start."""
+    deployment = context.start_deployment("--replicas 0")
+    deployment.kill_nodes("log-2")
+    for balance, names in enumerate([["log-0"], ["log-1"], ["log-0", "log-1"]] * 5, 1):
+        for _ in range(3):
+            deployment.kill_nodes(*names)
+            deployment.start_nodes(*names)
+            time.sleep(random.uniform(0, 0.1))
+        reply = deployment.settle_commit(create_uuid_v7(), "ADD", 1, 0, 1)
+        context.require_value("two current log disks commit", type(reply), int)
+        context.require_value("no commit is lost", deployment.read_balance(1, "LATEST"), balance)
+
+
+def check_old_log_disk_while_a_node_is_down(context):
+    deployment = context.start_deployment("--replicas 0")
+    record_path = deployment.locate_shared_memory("log-1")
+
+    def has_state(state):
+        return deployment.get_statuses()["log-1"]["state"] == state
+
+    cases = itertools.product(["current", "old", "missing"], [False, True])
+    for balance, (record_kind, is_interrupted) in enumerate(cases, 1):
+        label = f"{record_kind=} {is_interrupted=}"
+        deployment.kill_nodes("log-1")
+        deployment.save_disks(label, "log-1")
+        old_record = record_path.read_bytes()
+        deployment.start_nodes("log-1")
+        deployment.wait_until_ready("log-1")
+        deployment.settle_commit(create_uuid_v7(), "ADD", 1, 0, 1)
+        deployment.kill_nodes("log-1")
+        deployment.restore_disks(label, "log-1")
+        if record_kind == "old":
+            record_path.write_bytes(old_record)
+        elif record_kind == "missing":
+            record_path.unlink()
+        if is_interrupted:
+            # The node announces its start, and then cannot replace its manifest.
+            temporary_path = deployment.directory / "log-1" / "data" / "temporary"
+            temporary_path.unlink(missing_ok=True)
+            temporary_path.mkdir()
+            deployment.start_nodes("log-1")
+            assert wait_until(lambda: has_state("failed")), deployment.read_log("log-1")[-1000:]
+            deployment.kill_nodes("log-1")
+            temporary_path.rmdir()
+        deployment.kill_nodes("log-0")
+        deployment.start_nodes("log-1")
+        is_running = wait_until(lambda: has_state("running"), timeout_seconds=3)
+        context.require_value(f"an old disk waits for both nodes: {label}", is_running, False)
+        deployment.start_nodes("log-0")
+        deployment.wait_until_ready()
+        context.require_value("no commit is lost", deployment.read_balance(1, "LATEST"), balance)
 
 
 def check_backup_ids(context):

@@ -42,6 +42,7 @@ REQUIRED_COUNTERS = [
     "cache_fragment_loads_total under lag",
     "cache_page_sets_total under lag",
     "promotions_total",
+    "recoveries by restart record",
 ]
 ROLL_FORWARD_COUNTERS = ["cache_tail_loads_total", "cache_log_loads_total"]
 # Each must return to 0, on every node that has it, once the clients have left.
@@ -142,6 +143,14 @@ class Fleet:
     def interrupt_service(self, generator, role):
         self.interrupt_node(generator, role, generator.choice(self.list_names(role)), can_wipe=True)
 
+    def restart_beside_down_log_node(self, generator):
+        down_name, *names = generator.sample(self.list_names("log"), generator.choice([2, 2, 3]))
+        action = generator.choice(list(UNDO_ACTIONS))
+        self.apply_fault("log", action, down_name)
+        self.apply_fault("log, while another is down", "restart", *names)
+        self.is_stopping.wait(generator.choice([1.5, 3]))
+        self.run_command("fault", UNDO_ACTIONS[action], down_name, check=False)
+
     def restart_under_lag(self, generator):
         self.apply_fault("page service", "lag")
         self.is_lagging = True
@@ -166,6 +175,7 @@ class Fleet:
             (3, self.interrupt_service, "page"),
             (8, self.interrupt_service, "log"),
             (10, self.restart_under_lag),
+            (15, self.restart_beside_down_log_node),
         ]
         with open(self.directory.parent / "faults.log", "w") as self.fault_file:
             with ThreadPoolExecutor(len(self.nodes) + len(schedules)) as pool:
@@ -237,10 +247,10 @@ class Fleet:
             self.run_command("fault", "start")
             time.sleep(5)
 
-    def list_failure_lines(self):
+    def list_log_lines(self, *texts):
         paths = sorted((self.directory / "logs").iterdir())
         lines = (f"{path.name}: {line}" for path in paths for line in path.open(errors="replace"))
-        return [line.rstrip() for line in lines if "panicked" in line or " ERROR " in line]
+        return [line.rstrip() for line in lines if any(text in line for text in texts)]
 
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -262,7 +272,8 @@ try:
 finally:
     fleet.run_command("down")
 required = REQUIRED_COUNTERS + ROLL_FORWARD_COUNTERS * ("roll_forward=false" not in options.set)
-failure_lines = fleet.list_failure_lines()
+failure_lines = fleet.list_log_lines("panicked", " ERROR ")
+fleet.counters["recoveries by restart record"] = len(fleet.list_log_lines("restart_record=true"))
 print("faults:", dict(sorted(fleet.fault_counts.items())))
 print("counters, none of which may be 0:", {key: fleet.counters[key] for key in required})
 print("leaks:", leaks)
