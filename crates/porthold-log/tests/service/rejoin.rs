@@ -7,7 +7,9 @@ use porthold_log::RestoredDisk;
 use porthold_protocol::{AdminCommand, NodeState};
 use tempfile::TempDir;
 
-use crate::cluster::{NODE_COUNT, TIMEOUT, TestCluster, create_deadline, wait_until};
+use crate::cluster::{
+    NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
+};
 use crate::history::History;
 use crate::recovery::{assert_refuses_service, flip_byte};
 
@@ -227,6 +229,21 @@ async fn marked_disks_wait_for_the_third_mark() {
         cluster.start_node(index).await;
     }
     assert_refuses_service(&cluster, &[1, 2]).await;
+}
+
+#[tokio::test]
+async fn two_current_disks_continue_their_history_and_a_marked_third_waits() {
+    let mut copy = OldCopy::create(false).await;
+    let cluster = &mut copy.cluster;
+    let disk = RestoredDisk::open(&cluster.locate_directory(0), cluster.config.database);
+    disk.unwrap().write_mark(Lsn(1 << 40)).unwrap();
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    cluster.wait_until_running().await;
+    cluster.start_node(0).await;
+    tokio::time::sleep(REFUSAL_PERIOD).await;
+    assert_eq!(cluster.get_status(0).state, NodeState::Loading);
+    copy.assert_has_every_commit().await;
 }
 
 #[tokio::test]

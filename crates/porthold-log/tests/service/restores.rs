@@ -132,6 +132,12 @@ async fn no_node_serves_until_every_disk_is_marked_and_the_highest_mark_counts()
     let mut cluster = TestCluster::start().await;
     let Lsn(end_lsn) = write_commits(&cluster, 1).await[0].1;
     cluster.stop_all().await;
+    // As in a restore, the disks are older than their restart records.
+    let disks: [TempDir; NODE_COUNT] = std::array::from_fn(|index| cluster.save_disk(index));
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+    cluster.stop_all().await;
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &disks[index]));
     for (index, above_lsn) in [(0, 10_000), (1, 30_000)] {
         cluster.stop_node(index).await;
         mark_disk(&cluster, index, above_lsn);
