@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use porthold_client::{Client, ClientOptions, LogClient};
 use porthold_cluster::Cluster;
-use porthold_config::{ClusterConfig, Role};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{Deadline, Error, LogService, Lsn, WriterIdentity};
 use porthold_net::{Credentials, Transport};
+use porthold_protocol::log_codec::{FORWARD_HEADER, PacketReader, encode_database, split_packet};
+use porthold_protocol::wire::log_client::LogClient as LogStub;
+use porthold_protocol::wire::{LogMethod, LogRequest, decode_status};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::client_library::{create_options, payment};
@@ -174,6 +177,39 @@ fn gives_a_read_only_client_no_more_access_through_a_relay_or_a_follower() {
         writer.connect_framed(address, config.database).await.unwrap();
         let refusal = reader.connect_framed(address, config.database).await.map(drop);
         assert!(matches!(refusal, Err(Error::Unauthorized(_))), "{refusal:?}");
+
+        for method in [LogMethod::Write, LogMethod::FindCommitIds, LogMethod::ReportDurableLsns] {
+            for is_forwarded in [false, true] {
+                let call_node = async |node: &NodeConfig| {
+                    let header = LogRequest { method: method.into(), ..LogRequest::default() };
+                    let packet = split_packet(
+                        encode_database(config.database),
+                        (header, Default::default()),
+                    );
+                    let mut request = tonic::Request::new(futures::stream::iter(packet));
+                    if is_forwarded {
+                        request.metadata_mut().insert(FORWARD_HEADER, 1.into());
+                    }
+                    let mut stub = LogStub::new(reader.connect(&node.address)?);
+                    let replies = stub.call(request).await.map_err(decode_status)?.into_inner();
+                    PacketReader::<()>::new(config.database, replies).wait_for_packet().await
+                };
+                // The leader holds a call that it is asked to forward.
+                let deadline = Deadline::now() + Duration::from_secs(30);
+                let refusal = loop {
+                    let calls = config.list_nodes(Role::Log).map(|node| Box::pin(call_node(node)));
+                    match futures::future::select_all(calls).await.0 {
+                        // An election ends a forwarded call.
+                        Err(Error::Unavailable(_)) if Deadline::now() < deadline => {}
+                        outcome => break outcome,
+                    }
+                };
+                assert!(
+                    matches!(refusal, Err(Error::Unauthorized(_))),
+                    "method={method:?} is_forwarded={is_forwarded}: {refusal:?}"
+                );
+            }
+        }
 
         // One of the nodes that this hides is the leader.
         for (index, _) in config.nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Log)
