@@ -411,9 +411,19 @@ impl Drop for TestCluster {
     }
 }
 
+/// Starts again if a running node renames or removes a file meanwhile, so that the copy lacks none.
 fn copy_directory(source: &Path, destination: &Path) {
-    std::fs::create_dir_all(destination).unwrap();
-    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
-        std::fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    loop {
+        std::fs::create_dir_all(destination).unwrap();
+        let mut entries = std::fs::read_dir(source).unwrap().map(Result::unwrap);
+        let copy_file = |entry: std::fs::DirEntry| {
+            std::fs::copy(entry.path(), destination.join(entry.file_name())).map(drop)
+        };
+        match entries.try_for_each(copy_file) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                std::fs::remove_dir_all(destination).unwrap();
+            }
+            outcome => return outcome.unwrap(),
+        }
     }
 }
