@@ -75,9 +75,10 @@ impl Sources for Upstream {
     ) -> Result<(Option<Arc<Parent>>, ProgressStream<LogBatch>)> {
         if index == self.shared.tree.parents.len() {
             // A relay is never as fresh as a congested log, so no trial would end this subscription.
-            let (shared, kept_until) = (self.shared.clone(), Instant::now() + STATUS_TIMEOUT);
+            let (shared, mut first_batch_at) = (self.shared.clone(), None);
             let batches = self.shared.log.subscribe(position).take_while(move |_| {
-                let is_kept = shared.tree.parents.is_empty() || Instant::now() < kept_until;
+                let age = first_batch_at.get_or_insert_with(Instant::now).elapsed();
+                let is_kept = shared.tree.parents.is_empty() || age < STATUS_TIMEOUT;
                 std::future::ready(is_kept || !shared.log.is_congested())
             });
             return Ok((None, batches.map_ok(|batch| (batch.end_lsn(), Some(batch))).boxed()));

@@ -144,6 +144,17 @@ async fn children_leave_a_congested_log_for_relays_that_lag() {
     fleet.verify_members(&[]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn child_with_no_relay_advances_on_a_congested_log_whose_batches_take_seconds() {
+    let fleet = Fleet::start(4).await;
+    fleet.log.set_congested(true);
+    fleet.get_member(3).log.gates().stream.set_delay(2 * SECOND);
+    (0..3).for_each(|index| fleet.kill_member(index));
+    fleet.write_commits(SECOND).await;
+    sleep(10 * SECOND).await;
+    fleet.verify_members(&[]).await;
+}
+
 /// Invariant 14: more subscribers would keep a congested log congested.
 #[tokio::test(start_paused = true)]
 async fn fleet_stays_off_a_log_that_is_slow_for_everyone() {
