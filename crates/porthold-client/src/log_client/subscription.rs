@@ -12,13 +12,14 @@ use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
 use porthold_protocol::wire::{LogInterval, LogMethod};
 use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
+use tokio::time::{Instant, sleep};
 
 use super::call::{create_request, describe_lost_stream};
 use super::nodes::{Nodes, count_bytes};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
-/// A subscriber with no source gives the followers this long before it competes with replication.
+/// A subscriber gives the followers this long before it competes with replication, for as long.
 const CONGESTED_LEADER_DELAY: Duration = Duration::from_secs(1);
 /// The most batches that the injected stream delay holds.
 const MAX_DELAYED_BATCHES: usize = 256;
@@ -89,7 +90,7 @@ impl Sources for LogNodes {
         mut position: Lsn,
     ) -> Result<((), ProgressStream<Self::Batch>)> {
         if self.nodes.is_leader(index) && self.nodes.is_congested() {
-            tokio::time::sleep(CONGESTED_LEADER_DELAY).await;
+            sleep(CONGESTED_LEADER_DELAY).await;
         }
         let mut request = create_request(LogMethod::Subscribe, position, position);
         (request.0.shard, request.0.shard_count) =
@@ -99,6 +100,7 @@ impl Sources for LogNodes {
             nodes.send_request::<LogInterval>(index, None, request).await?;
         nodes.observe_leader(first.leader_id);
         nodes.counters.subscription_connects_total.fetch_add(1, Ordering::Relaxed);
+        let kept_until = Instant::now() + CONGESTED_LEADER_DELAY;
         let stream = try_stream! {
             nodes.observe_lineage(first.lineage).await?;
             loop {
@@ -113,6 +115,9 @@ impl Sources for LogNodes {
                 }
                 count_bytes(&nodes.counters.subscription_bytes_total, &bytes);
                 nodes.observe_leader(leader_id);
+                if nodes.is_leader(index) && nodes.is_congested() && Instant::now() > kept_until {
+                    Err(Error::Unavailable("the leader is congested".into()))?;
+                }
                 // A heartbeat does not show that its position is committed.
                 let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
                 busy_lsn.store(end_lsn.0, Ordering::Relaxed);
@@ -134,7 +139,7 @@ impl Sources for LogNodes {
     async fn wait_for_due_lsn(&self) -> Lsn {
         let (seen_lsn, busy_lsn) =
             (self.nodes.observation.get_seen_lsn(), self.busy_lsn.load(Ordering::Relaxed));
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        sleep(CHECK_INTERVAL).await;
         let is_silent = busy_lsn > 0 && busy_lsn == self.busy_lsn.load(Ordering::Relaxed);
         // The stream of a shard has no early heartbeat.
         if is_silent && self.shard.is_none() { seen_lsn.max(Lsn(busy_lsn + 1)) } else { seen_lsn }

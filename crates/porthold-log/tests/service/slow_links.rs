@@ -152,19 +152,44 @@ async fn stalls_of_every_link_fail_no_call() {
     }
 }
 
+async fn write_late_commit(cluster: &TestCluster, history: &mut History) {
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    followers.iter().for_each(|follower| cluster.cut_link(leader, *follower));
+    tokio::join!(history.write_commits(1), async {
+        sleep(Duration::from_millis(200)).await;
+        cluster.heal_links();
+    });
+}
+
+/// Invariant 14: no trial would move it, since the leader has the records first.
+#[tokio::test]
+async fn subscriber_leaves_a_congested_leader_for_a_slower_follower() {
+    let (mut fixture, deadline) = (Fixture::start().await, create_deadline());
+    let [leader, followers @ ..] = fixture.cluster.list_roles().await;
+    for follower in followers {
+        fixture.cluster.client_link.node_delay_ms[follower].store(100, Relaxed);
+        fixture.cluster.cut_link(CLIENT, follower);
+    }
+    assert_eq!(fixture.wait_for_source(followers[0], 1).await, leader);
+    fixture.cluster.heal_links();
+    while fixture.cluster.get_metric(leader, "log_subscribers") > 0 {
+        assert!(Instant::now() < deadline, "still on the leader");
+        let position = fixture.history.get_end_lsn();
+        write_late_commit(&fixture.cluster, &mut fixture.history).await;
+        fixture.log.read_status(deadline).await.unwrap();
+        fixture.history.check_stream(&mut fixture.batches, position).await;
+    }
+}
+
 /// Invariant 14: a subscription on the leader would take a third of its link from replication.
 #[tokio::test]
 async fn subscriber_uses_a_congested_leader_only_after_waiting_for_the_followers() {
     let Fixture { cluster, mut history, log, .. } = Fixture::start().await;
-    let ([leader, followers @ ..], deadline) = (cluster.list_roles().await, create_deadline());
+    let ([_, followers @ ..], deadline) = (cluster.list_roles().await, create_deadline());
     let mut asked_at = Instant::now();
     while !log.is_congested() {
         assert!(Instant::now() < deadline, "no status reported the late appends");
-        followers.iter().for_each(|follower| cluster.cut_link(leader, *follower));
-        tokio::join!(history.write_commits(1), async {
-            sleep(Duration::from_millis(200)).await;
-            cluster.heal_links();
-        });
+        write_late_commit(&cluster, &mut history).await;
         asked_at = Instant::now();
         log.read_status(deadline).await.unwrap();
     }
