@@ -104,10 +104,7 @@ impl Window {
         let newest_sent_at = self.newest_sent_at.map_or(sent_at, |time| time.max(sent_at));
         let seconds = (now - *self.newest_sent_at.insert(newest_sent_at)).as_secs_f64();
         let change = stall.max(newest_sent_at - sent_at).as_secs_f64() - self.reordering_seconds;
-        // A drain hides reordering.
-        if change > 0.0 || self.drain_rate.is_none() {
-            self.reordering_seconds += REORDERING_GAIN * change;
-        }
+        self.reordering_seconds += REORDERING_GAIN * change;
         let spread_seconds = JITTER_SECONDS.max(SPREAD_FACTOR * self.reordering_seconds);
         self.update_base(sent_at, seconds, spread_seconds, now);
         let delay_ratio = (seconds - self.base_seconds - spread_seconds)

@@ -195,3 +195,14 @@ fn server_that_is_slightly_behind_gets_only_the_requests_that_it_can_answer() {
     });
     assert_within!(history.measure_latency(1.0, |_| true), ..0.006);
 }
+
+/// A CPU quota stalls a client while its replies arrive.
+#[test]
+fn stalls_of_a_client_are_not_taken_for_a_queue() {
+    for max_stall_seconds in [0.1, 0.2] {
+        let load = Load { max_stall_seconds, ..Load::new(Demand, 2000.0) };
+        let history = simulate(&[load], 2, 10.0, |_, _| HEALTHY);
+        assert_eq!(history.count_failures(0.0), 0, "max_stall_seconds={max_stall_seconds}");
+        assert_within!(history.measure_latency(0.99, |_| true) / max_stall_seconds, ..2.1);
+    }
+}

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 
 const STEP_SECONDS: f64 = 0.0002;
 const HEARTBEAT_STEPS: u64 = 250;
+/// The steps between two stalls of a client.
+const RUNNING_STEPS: u64 = 10;
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// The log grows by one LSN in each step.
 const INITIAL_LSN: u64 = 1 << 20;
@@ -60,6 +62,8 @@ pub struct Load {
     pub has_affinity: bool,
     pub is_distant: bool,
     pub prefers_first_server: bool,
+    /// While it has load, the client alternately runs briefly and stalls for up to this long.
+    pub max_stall_seconds: f64,
     /// At most `TIMEOUT`.
     pub timeout: Duration,
     /// How long ago the log reached the LSN that a request needs. Requests alternate between the two.
@@ -76,6 +80,7 @@ impl Load {
             has_affinity: false,
             is_distant: false,
             prefers_first_server: false,
+            max_stall_seconds: 0.0,
             timeout: TIMEOUT,
             need_age_seconds: [100.0; 2],
         }
@@ -155,6 +160,13 @@ struct Message {
     id: u64,
     options: RequestOptions,
     reply: Result<bool>,
+}
+
+/// A client's last stall, and the replies that it has not read, each with its server.
+#[derive(Default)]
+struct Stall {
+    steps: Range<u64>,
+    replies: Vec<(usize, u64, Result<bool>)>,
 }
 
 #[derive(Default)]
@@ -238,6 +250,7 @@ pub fn simulate(
     let mut clients: Vec<Dispatcher<Read>> = loads.iter().map(create_client).collect();
     let mut servers: Vec<_> = (0..server_count).map(|_| Server::default()).collect();
     let (mut history, mut expected_count) = (History::default(), 0);
+    let mut stalls: Vec<_> = loads.iter().map(|_| Stall::default()).collect();
     for step in 0..count_steps(seconds + TIMEOUT.as_secs_f64() + 0.01) {
         let time = step as f64 * STEP_SECONDS;
         let now = origin + Duration::from_secs_f64(time);
@@ -263,16 +276,30 @@ pub fn simulate(
                     server.run_step(&conditions, step, applied_lsn, &mut random)
                 {
                     clients[client].handle_progress(index, Some(applied_lsn), now);
-                    clients[client].handle_reply(index, id, reply, now);
+                    match step <= stalls[client].steps.end {
+                        true => stalls[client].replies.push((index, id, reply)),
+                        false => clients[client].handle_reply(index, id, reply, now),
+                    }
                 }
             }
         }
         for (client, (dispatcher, load)) in clients.iter_mut().zip(loads).enumerate() {
+            let Stall { steps, replies } = &mut stalls[client];
+            if load.max_stall_seconds > 0.0 && time < seconds && step == steps.end + RUNNING_STEPS {
+                *steps = step..step + random.random_range(1..count_steps(load.max_stall_seconds));
+            }
+            if steps.contains(&step) {
+                continue;
+            }
+            for (index, id, reply) in replies.drain(..) {
+                dispatcher.handle_reply(index, id, reply, now);
+            }
+            let step_count = 1 + if step == steps.end { step - steps.start } else { 0 };
             dispatcher.handle_timeout(now);
             for priority in [Priority::Commit, Priority::Demand, Priority::Prefetch] {
                 let mean_count =
                     load.rates[priority as usize] * STEP_SECONDS * f64::from(time < seconds);
-                for _ in 0..(mean_count + random.random::<f64>()) as usize {
+                for _ in 0..(mean_count * step_count as f64 + random.random::<f64>()) as usize {
                     let affinity = load.has_affinity.then(|| random.random_range(0..1000));
                     let (deadline, need_lsn) =
                         (now + load.timeout, find_lsn(load.need_age_seconds[expected_count % 2]));

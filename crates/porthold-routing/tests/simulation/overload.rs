@@ -131,7 +131,7 @@ fn slow_or_distant_servers_are_not_taken_for_a_queue() {
     for (delay_seconds, jitter_seconds) in
         [(0.04, 0.0), (0.1, 0.0), (0.22, 0.0), (0.02, 0.08), (0.05, 0.2), (0.2, 0.05)]
     {
-        for (start_seconds, rate) in [(0.0, 5000.0), (1.0, 5000.0), (1.0, 200.0)] {
+        for (start_seconds, rate) in [(0.0, 5000.0), (1.0, 5000.0), (1.0, 1000.0), (1.0, 200.0)] {
             let slow = Conditions { delay_seconds, jitter_seconds, ..HEALTHY };
             let history = simulate(&[Load::new(Demand, rate)], 2, 5.0, |_, time| {
                 if time >= start_seconds { slow.clone() } else { HEALTHY }

@@ -80,6 +80,15 @@ async fn page_link_that_commits_fill_carries_only_their_fragments() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn full_page_link_carries_fragments_of_pages_that_commits_reuse_a_few_times() {
+    let mut fleet = start_warm_fleet().await;
+    let link = fleet.page_link.clone();
+    (fleet.commit_pages, fleet.query_pages) = (0..2000, 0..1);
+    fleet.offer_load(1).await;
+    assert_goodput(&offer_limited_load(&mut fleet, &link, 2 * FRAGMENT_DEMAND).await, 0.99, 1.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replay_keeps_up_on_a_link_that_fetches_fill() {
     for percent in [10, 30, 80] {
         let (mut fleet, link) = (Fleet::start().await, Link::start());
