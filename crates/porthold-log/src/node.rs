@@ -89,6 +89,7 @@ pub async fn start_node_with_options(
         storage: Default::default(),
         consensus: Default::default(),
         committed_lsn: Default::default(),
+        awaited_lsn: Default::default(),
         subscribers: Default::default(),
         shard_subscribers: Default::default(),
         shard_cache: Default::default(),

@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     pub consensus: OnceLock<ConsensusHandle>,
     pub index: PageIndex,
     pub committed_lsn: watch::Sender<Lsn>,
+    /// The end that the last ReadIndex round returns. A compute's reads wait for its records.
+    pub awaited_lsn: watch::Sender<Lsn>,
     /// Follows `committed_lsn` at a limited rate. Each subscription to records holds one receiver.
     pub subscribers: watch::Sender<Lsn>,
     /// The same for the subscriptions to one shard.

@@ -26,7 +26,7 @@ const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy)]
 struct WakeupInterval {
     per_subscriber: Duration,
-    /// For each KiB of records that the last wakeup released.
+    /// For each KiB of records that the last wakeup released. It does not delay awaited records.
     per_kibibyte: Duration,
     max: Duration,
 }
@@ -56,16 +56,22 @@ pub(super) enum Content {
 pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
     let can_lag = shared.cluster.settings.roll_forward;
     let shard_interval = if can_lag { BATCHED_WAKEUPS } else { PROMPT_WAKEUPS };
+    let release = |subscribers, interval| {
+        let (commits, awaited_lsn) =
+            (shared.committed_lsn.subscribe(), shared.awaited_lsn.subscribe());
+        release_commits(commits, awaited_lsn, subscribers, interval)
+    };
     tokio::join!(
-        release_commits(shared, &shared.subscribers, PROMPT_WAKEUPS),
-        release_commits(shared, &shared.shard_subscribers, shard_interval),
+        release(&shared.subscribers, PROMPT_WAKEUPS),
+        release(&shared.shard_subscribers, shard_interval),
     );
     Ok(())
 }
 
 /// Copies the committed LSN to `subscribers`, at most once in each `interval`.
 async fn release_commits(
-    shared: &Shared,
+    mut commits: watch::Receiver<Lsn>,
+    mut awaited_lsn: watch::Receiver<Lsn>,
     subscribers: &watch::Sender<Lsn>,
     interval: WakeupInterval,
 ) {
@@ -76,16 +82,23 @@ async fn release_commits(
         }
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     };
-    let mut commits = shared.committed_lsn.subscribe();
     commits.mark_changed();
-    let mut next_wakeup = Instant::now();
+    let (mut earliest_wakeup, mut next_wakeup) = (Instant::now(), Instant::now());
     while commits.changed().await.is_ok() {
-        poll_fn(|context| timer.poll_until(context, next_wakeup)).await;
+        poll_fn(|context| timer.poll_until(context, earliest_wakeup)).await;
+        let released_lsn = *subscribers.borrow();
+        tokio::select! {
+            biased;
+            _ = awaited_lsn.wait_for(|lsn| *lsn > released_lsn) => {}
+            () = poll_fn(|context| timer.poll_until(context, next_wakeup)) => {}
+        }
         let end_lsn = *commits.borrow_and_update();
         let released_bytes = end_lsn.0.saturating_sub(subscribers.send_replace(end_lsn).0);
-        let delay = (interval.per_subscriber * subscribers.receiver_count() as u32)
-            .max(interval.per_kibibyte.mul_f64(released_bytes as f64 / 1024.0));
-        next_wakeup = Instant::now() + delay.min(interval.max);
+        [earliest_wakeup, next_wakeup] = [
+            interval.per_subscriber * subscribers.receiver_count() as u32,
+            interval.per_kibibyte.mul_f64(released_bytes as f64 / 1024.0),
+        ]
+        .map(|delay| Instant::now() + delay.min(interval.max));
     }
 }
 
@@ -189,4 +202,31 @@ fn skip_records(batch: LogBatch, start_lsn: Lsn) -> Result<Bytes> {
         return Err(Error::Invalid(format!("start_lsn={start_lsn} is inside a record")));
     }
     Ok(batch.bytes.slice((start_lsn.0 - batch.start_lsn.0) as usize..))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn holds_commits_for_the_interval_until_a_read_awaits_them() {
+        let hour = Duration::from_secs(3600);
+        let interval =
+            WakeupInterval { per_subscriber: Duration::ZERO, per_kibibyte: hour, max: hour };
+        let [committed, awaited, released] = [1024, 0, 0].map(|lsn| watch::Sender::new(Lsn(lsn)));
+        let task = release_commits(committed.subscribe(), awaited.subscribe(), &released, interval);
+        let mut task = std::pin::pin!(task);
+        // A follower may learn that an LSN is awaited before it learns that it is committed.
+        for (sender, lsn, expected_lsn) in [
+            (&awaited, 1024, 1024),
+            (&committed, 2048, 1024),
+            (&awaited, 3072, 2048),
+            (&committed, 3072, 3072),
+            (&committed, 4096, 3072),
+        ] {
+            sender.send_replace(Lsn(lsn));
+            assert!(futures::poll!(&mut task).is_pending());
+            assert_eq!(*released.borrow(), Lsn(expected_lsn), "after lsn={lsn}");
+        }
+    }
 }

@@ -52,6 +52,8 @@ struct Leader {
     /// The readers of the ReadIndex round in flight, and those that arrived after it began.
     readers: Vec<oneshot::Sender<View>>,
     next_readers: Vec<oneshot::Sender<View>>,
+    /// The view at the start of that round. A later one would make reads wait for more records.
+    read_view: View,
 }
 
 struct Driver<'a> {
@@ -292,6 +294,10 @@ impl Driver<'_> {
                 message.commit
             )));
         }
+        // Only the heartbeats of a ReadIndex round have a context.
+        if message.msg_type == MessageType::MsgHeartbeat && !message.context.is_empty() {
+            self.shared.awaited_lsn.send_replace(Lsn(header.committed_lsn));
+        }
         self.raft.step(message).ok();
         if let Some(snapshot) = snapshot {
             let accepted_index = self.raft.snap().map(|accepted| accepted.get_metadata().index);
@@ -318,6 +324,8 @@ impl Driver<'_> {
             && !leader.next_readers.is_empty()
         {
             std::mem::swap(&mut leader.readers, &mut leader.next_readers);
+            leader.read_view = self.view.borrow().clone();
+            self.shared.awaited_lsn.send_replace(Lsn(leader.read_view.committed.end_lsn));
             self.read_round += 1;
             self.raft.read_index(self.read_round.to_le_bytes().into());
         }
@@ -361,7 +369,8 @@ impl Driver<'_> {
                 tracing::info!(term, %end_lsn, "the log node is now the leader");
                 let leadership = Leadership { term, changed_at: Instant::now() };
                 let sequencer = Sequencer::new(&view);
-                Leader { leadership, sequencer, readers: Vec::new(), next_readers: Vec::new() }
+                let (readers, next_readers, read_view) = Default::default();
+                Leader { leadership, sequencer, readers, next_readers, read_view }
             });
             if view.get_epoch() != self.view.borrow().get_epoch() {
                 leader.leadership.changed_at = Instant::now();

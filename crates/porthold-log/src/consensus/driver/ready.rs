@@ -55,7 +55,7 @@ impl Driver<'_> {
         if let Some(leader) = &mut self.leader
             && read_states.iter().any(|state| state.request_ctx == self.read_round.to_le_bytes())
         {
-            let view = self.view.borrow();
+            let view = &leader.read_view;
             leader.readers.drain(..).for_each(|reader| drop(reader.send(view.clone())));
         }
     }
