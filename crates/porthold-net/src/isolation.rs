@@ -107,11 +107,7 @@ impl PeerStream {
     /// Makes the calling thread's runtime the one that polls the socket. If that fails, the previous
     /// one still does, which only costs wake-ups.
     pub(crate) fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        let socket = match &mut self.stream {
-            Stream::Plain(socket) => socket,
-            Stream::Tls(stream) => stream.get_mut().0,
-        };
-        socket.move_to_current_runtime()
+        self.stream.get_socket_mut().move_to_current_runtime()
     }
 
     fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {

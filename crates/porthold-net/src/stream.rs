@@ -21,6 +21,16 @@ pub enum Stream {
     Tls(Box<TlsStream<Socket>>),
 }
 
+impl Stream {
+    /// Returns the socket below any TLS.
+    pub fn get_socket_mut(&mut self) -> &mut Socket {
+        match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(stream) => stream.get_mut().0,
+        }
+    }
+}
+
 /// Sets up a connected socket for small, latency-sensitive messages.
 ///
 /// # Errors

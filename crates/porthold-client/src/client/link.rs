@@ -27,6 +27,8 @@ use super::state::{Caller, Response, Shared, State};
 pub(super) const TARGET_BATCH_REQUESTS: usize = 32;
 /// A link that sends this many requests in a tick, or about 50,000 a second, is busy.
 const BUSY_TICK_REQUESTS: usize = 1000;
+/// A link that sends this many small batches in a tick while replies are owed polls its sockets.
+const POLLING_TICK_BATCHES: usize = 32;
 /// With this many unanswered requests, a link that is not busy also uses all of a node's workers.
 const MIN_PARALLEL_REQUESTS: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -96,6 +98,11 @@ struct Link<'a> {
     /// The requests sent since the last tick, and whether those before it made the link busy.
     tick_request_count: usize,
     is_busy: bool,
+    /// The batches sent since the last tick that could have been held.
+    tick_small_batch_count: usize,
+    /// Set while the sockets are read once in `max_batch_delay`, and not when replies arrive. The
+    /// next steps would be held anyway, and a wake-up for each reply is costly at both ends.
+    polled_at: Option<Instant>,
     tick: Pin<Box<Sleep>>,
     ping_sent_at: Instant,
     is_ping_unanswered: bool,
@@ -131,6 +138,8 @@ impl<'a> Link<'a> {
             batch_timer: LazyTimer::default(),
             tick_request_count: 0,
             is_busy: false,
+            tick_small_batch_count: 0,
+            polled_at: None,
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             ping_sent_at: now,
             is_ping_unanswered: false,
@@ -166,6 +175,13 @@ impl<'a> Link<'a> {
             let _ = socket.poll_output(context)?;
         }
         self.send_batch(context, now)?;
+        if let Some(polled_at) = self.polled_at {
+            if self.poll_batch_delay(context, polled_at).is_pending() {
+                return Ok(());
+            }
+            self.polled_at = Some(now);
+            context.waker().wake_by_ref();
+        }
         let (mut result, mut has_input) = (Ok(()), false);
         for (index, socket) in self.sockets.iter_mut().enumerate() {
             let poll = socket.poll_input(context, &mut self.spans, &mut self.responses);
@@ -182,6 +198,12 @@ impl<'a> Link<'a> {
         result
     }
 
+    /// Resolves `max_batch_delay` after `start`, or at once if no timer can be created.
+    fn poll_batch_delay(&mut self, context: &mut Context<'_>, start: Instant) -> Poll<()> {
+        let end = start + self.shared.options.max_batch_delay.min(TICK_INTERVAL);
+        self.batch_timer.poll_until(context, end.into_std()).map(drop)
+    }
+
     /// Writes the node's batch. A busy link holds a small one for `max_batch_delay` after the last,
     /// but only while it expects replies, as Nagle's algorithm does. See `journal/client-library.md`.
     fn send_batch(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
@@ -196,12 +218,14 @@ impl<'a> Link<'a> {
             self.tick.as_mut().reset(now + TICK_INTERVAL);
         }
         let sent_count = endpoints.count_attempts(self.index) - node.batch_request_count;
-        let send_at = self.batch_sent_at + self.shared.options.max_batch_delay.min(TICK_INTERVAL);
-        if node.batch_request_count < TARGET_BATCH_REQUESTS
-            && self.is_busy
-            && sent_count > 0
-            && self.batch_timer.poll_until(context, send_at.into_std()).is_pending()
-        {
+        let can_hold =
+            node.batch_request_count < TARGET_BATCH_REQUESTS && self.is_busy && sent_count > 0;
+        let is_held = can_hold
+            && match self.polled_at {
+                Some(polled_at) => polled_at < self.batch_sent_at,
+                None => self.poll_batch_delay(context, self.batch_sent_at).is_pending(),
+            };
+        if is_held {
             return Ok(());
         }
         let (count, sockets) = (self.sockets.len(), &mut self.sockets);
@@ -217,6 +241,7 @@ impl<'a> Link<'a> {
         statistics.batch_count += 1;
         drop(guard);
         self.batch_sent_at = now;
+        self.tick_small_batch_count += usize::from(can_hold);
         let _ = self.sockets[self.rotation.index].poll_output(context)?;
         Ok(())
     }
@@ -247,6 +272,10 @@ impl<'a> Link<'a> {
     /// Ends the wait of calls that are overdue or whose node is silent, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
         self.is_busy = std::mem::take(&mut self.tick_request_count) >= BUSY_TICK_REQUESTS;
+        let is_polled = std::mem::take(&mut self.tick_small_batch_count) >= POLLING_TICK_BATCHES
+            && !self.shared.options.max_batch_delay.is_zero();
+        self.polled_at = is_polled.then(|| self.polled_at.unwrap_or(now));
+        self.sockets.iter_mut().for_each(|socket| socket.set_polled(is_polled));
         let mut guard = self.shared.state.lock();
         let State { nodes, endpoints, .. } = &mut *guard;
         let (node, attempt_count) = (&mut nodes[self.index], endpoints.count_attempts(self.index));

@@ -40,7 +40,7 @@ pub struct ClientOptions {
     /// How long to wait for the first connection. The default is 10 s.
     pub connect_timeout: Duration,
     /// How long a client that sends a node over 50,000 requests a second may hold one, so that more
-    /// share its packet. The default is 100 us.
+    /// share its packet, and may leave a reply unread. The default is 100 us.
     pub max_batch_delay: Duration,
     /// Whether to use every compute that the cluster lists, at the address that it lists. Turn it off
     /// to use only the nodes passed to [`Client::with_nodes`], for example through proxies.
