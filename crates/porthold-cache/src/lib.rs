@@ -39,7 +39,7 @@ pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
 pub use explain::{Explanation, ReadSource};
 pub use frames::PageGuard;
 #[doc(hidden)]
-pub use frames::PrefaultedArray;
+pub use frames::{PrefaultedArray, prefetch_line};
 pub use hot_set::{CacheStatus, HotSet};
 pub use miss::PendingRead;
 pub use replay::CacheWriter;

@@ -15,6 +15,9 @@ pub(crate) const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_LOAD_PERCENT: usize = 50;
 /// A smaller difference between two threads is noise.
 const MIN_GAP_PERCENT: usize = 6;
+/// What each doubling of a loop's queue adds to its load. Near saturation every thread is always
+/// busy, and only the queues differ.
+const QUEUE_DOUBLING_PERCENT: f32 = 10.0;
 
 /// The next `count` connections that finish a request go to loop `target_index`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,7 +26,7 @@ pub(crate) struct Transfer {
     pub(crate) count: usize,
 }
 
-/// Measures the share of its time that the calling worker spends in any task.
+/// Measures the share of its time that the calling worker spends in any task, and its queue.
 pub(crate) struct LoadMeter {
     measured_at: Instant,
     busy_duration: Duration,
@@ -35,11 +38,13 @@ impl LoadMeter {
         Self { measured_at: Instant::now(), busy_duration }
     }
 
-    /// Returns the load since the last call.
-    pub(crate) fn take_load_percent(&mut self) -> usize {
+    /// Returns the load since the last call, in which turns waited for `wait_seconds` in total.
+    pub(crate) fn take_load_percent(&mut self, wait_seconds: f32) -> usize {
         let last = std::mem::replace(self, Self::new());
-        let busy_duration = self.busy_duration - last.busy_duration;
-        (100.0 * busy_duration.div_duration_f64(self.measured_at - last.measured_at)) as usize
+        let seconds = (self.measured_at - last.measured_at).as_secs_f32();
+        let busy_share = (self.busy_duration - last.busy_duration).as_secs_f32() / seconds;
+        let mean_queue_length = wait_seconds / seconds;
+        (100.0 * busy_share + QUEUE_DOUBLING_PERCENT * (1.0 + mean_queue_length).log2()) as usize
     }
 }
 

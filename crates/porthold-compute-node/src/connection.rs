@@ -1,10 +1,12 @@
 //! Moves bytes between one socket and its session, within the buffer limits.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
+use porthold_cache::prefetch_line;
 use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
 use crate::limits::Limits;
@@ -20,7 +22,7 @@ const MAX_BACKLOG_BYTES: usize = 4 << 20;
 /// Input that may be older than this is worth a system call to learn its age.
 const MAX_IGNORED_INPUT_AGE: Duration = Duration::from_millis(30);
 /// A turn executes no further request once it has produced this much.
-const TURN_OUTPUT_BYTES: usize = 256 << 10;
+pub(crate) const TURN_OUTPUT_BYTES: usize = 256 << 10;
 /// A client that transfers less than this within the stall timeout has stalled.
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
 
@@ -67,13 +69,26 @@ enum Phase {
     Lingering,
 }
 
-/// One client.
+/// What the earlier steps of a turn did.
+#[derive(Clone, Copy, Debug, Default)]
+struct Turn {
+    has_input_room: bool,
+    has_progressed: bool,
+}
+
+/// One client. A turn does a bounded amount of its work in three steps, between which the loop
+/// serves other connections: [`Self::start_turn`], [`Self::execute_turn`] and [`Self::finish_turn`].
 pub(crate) struct Connection<'a> {
     socket: Socket,
     session: Session<'a>,
     limits: &'a Limits,
     waker: Waker,
     is_scheduled: bool,
+    turn: Turn,
+    /// The CPU that delivers its packets, which for a local client is the client's own.
+    pub(crate) incoming_cpu: u16,
+    /// Wraps. Each time that it is 1, `incoming_cpu` is read again.
+    receive_count: u8,
     /// A copy of the permit's state, which saves each request a cache miss.
     is_established: bool,
     parser: RequestParser,
@@ -106,6 +121,9 @@ impl<'a> Connection<'a> {
             limits,
             waker,
             is_scheduled: false,
+            turn: Turn::default(),
+            incoming_cpu: 0,
+            receive_count: 0,
             parser: RequestParser::default(),
             input: ByteQueue::default(),
             unsent: ByteQueue::default(),
@@ -173,26 +191,63 @@ impl<'a> Connection<'a> {
         self.stalled_duration > self.limits.stall_timeout
     }
 
-    /// Does a bounded amount of work, and returns whether the connection stays open.
-    pub(crate) fn run_turn(
-        &mut self,
-        round_timer: &mut RoundTimer,
-        now: Instant,
-        receive_buffer: &mut [u8],
-        scratch: &mut Scratch,
-    ) -> io::Result<bool> {
-        self.is_scheduled = false;
-        scratch.output.clear();
+    /// Starts loading the connection's state. With hundreds of connections, the kernel's work on
+    /// the others has evicted it from the CPU cache.
+    #[inline]
+    pub(crate) fn prefetch_state(&self) {
+        for offset in (0..size_of::<Self>()).step_by(64) {
+            prefetch_line(std::ptr::from_ref(self).wrapping_byte_add(offset));
+        }
+    }
+
+    /// Returns the descriptor from which the loop may receive `buffer_length` bytes for this turn.
+    pub(crate) fn prepare_receive(&mut self, buffer_length: usize) -> Option<RawFd> {
+        prefetch_line(self.input.bytes.as_ptr());
+        // The rest of a long request or pipeline is received in larger parts.
+        let descriptor = self.socket.get_plain_descriptor().filter(|_| self.input.is_empty());
+        descriptor.filter(|_| self.needs_input() && self.session.memory.try_reserve(buffer_length))
+    }
+
+    /// Takes the first `length` bytes of `buffer`, which the loop has received.
+    pub(crate) fn finish_receive(&mut self, buffer: &[u8], length: usize) {
+        self.socket.record_read(length, buffer.len());
+        self.append_input(&buffer[..length]);
+    }
+
+    /// Returns the descriptor to which the loop may send this turn's output.
+    pub(crate) fn prepare_send(&self) -> Option<RawFd> {
+        self.socket.get_plain_descriptor().filter(|_| self.unsent.is_empty())
+    }
+
+    /// Sends earlier replies, and receives input. It may be repeated before the turn continues.
+    pub(crate) fn start_turn(&mut self, receive_buffer: &mut [u8]) -> io::Result<()> {
         if !self.unsent.is_empty() {
             let length = self.socket.send(self.unsent.as_slice())?;
             self.unsent.consume(length);
             self.progress_bytes += length;
             self.update_reservation();
         }
-        let has_room = !self.needs_input() || self.receive_input(receive_buffer, scratch)?;
+        self.turn.has_input_room = !self.needs_input() || self.receive_input(receive_buffer)?;
         // It leaves room for the replies.
         while self.can_read_ahead() && self.session.memory.try_reserve(2 * TURN_OUTPUT_BYTES) {
-            self.receive_input(receive_buffer, scratch)?;
+            self.receive_input(receive_buffer)?;
+        }
+        Ok(())
+    }
+
+    /// Executes requests and polls the running commands. Their replies replace `scratch.output`.
+    pub(crate) fn execute_turn(
+        &mut self,
+        round_timer: &mut RoundTimer,
+        now: Instant,
+        scratch: &mut Scratch,
+    ) {
+        self.is_scheduled = false;
+        scratch.output.clear();
+        if !self.turn.has_input_room && self.session.is_idle() && self.unsent.is_empty() {
+            // The incomplete request can neither finish nor be skipped.
+            self.session.queue_error(BUFFERS_EXHAUSTED, &mut scratch.output);
+            self.start_closing();
         }
         self.record_arrival(round_timer, now);
 
@@ -202,8 +257,19 @@ impl<'a> Connection<'a> {
         let has_executed = can_execute && self.execute_requests(scratch);
         let mut context = Context::from_waker(&self.waker);
         let has_finished = self.session.poll_replies(&mut context, &mut scratch.output);
-        let has_replied = has_finished || !scratch.output.is_empty();
-        self.send_output(scratch)?;
+        self.turn.has_progressed = has_executed || has_finished || !scratch.output.is_empty();
+    }
+
+    /// Sends the turn's `output` after its first `sent_length` bytes, and returns whether the
+    /// connection stays open.
+    pub(crate) fn finish_turn(&mut self, output: &[u8], sent_length: usize) -> io::Result<bool> {
+        let mut length = sent_length;
+        if self.unsent.is_empty() {
+            length += self.socket.send(&output[length..])?;
+        }
+        self.progress_bytes += length;
+        self.unsent.bytes.extend_from_slice(&output[length..]);
+        self.update_reservation();
         let has_peer_closed = self.has_input_ended || self.socket.has_peer_closed();
         if has_peer_closed {
             self.socket.permit.release_slot();
@@ -228,9 +294,9 @@ impl<'a> Connection<'a> {
             self.phase = Phase::Lingering;
         }
         // Without progress in this turn, only an event or a finished command can change anything.
-        let can_resume =
-            (has_executed || has_replied) && self.phase == Phase::Open && self.unsent.is_empty();
-        let can_receive = (has_room || can_resume) && self.needs_input();
+        let Turn { has_input_room, has_progressed } = self.turn;
+        let can_resume = has_progressed && self.phase == Phase::Open && self.unsent.is_empty();
+        let can_receive = (has_input_room || can_resume) && self.needs_input();
         if can_receive || can_resume && self.may_have_request {
             self.waker.wake_by_ref();
         }
@@ -283,27 +349,31 @@ impl<'a> Connection<'a> {
     }
 
     /// Returns false if the buffer budget has no room for more input.
-    fn receive_input(&mut self, buffer: &mut [u8], scratch: &mut Scratch) -> io::Result<bool> {
+    fn receive_input(&mut self, buffer: &mut [u8]) -> io::Result<bool> {
         if self.phase == Phase::Open && !self.session.memory.try_reserve(buffer.len()) {
-            if self.session.is_idle() && self.unsent.is_empty() {
-                // The incomplete request can neither finish nor be skipped.
-                self.session.queue_error(BUFFERS_EXHAUSTED, &mut scratch.output);
-                self.start_closing();
-            }
             return Ok(false);
         }
         match self.socket.receive(buffer)? {
             Some(0) => self.has_input_ended = true,
-            Some(length) if self.phase == Phase::Open => {
-                self.input.bytes.extend_from_slice(&buffer[..length]);
-                self.progress_bytes += length;
-                self.may_have_request = true;
-                self.session.handle_new_input();
-                self.update_reservation();
-            }
-            _ => {}
+            Some(length) => self.append_input(&buffer[..length]),
+            None => {}
         }
         Ok(true)
+    }
+
+    fn append_input(&mut self, bytes: &[u8]) {
+        if self.phase != Phase::Open {
+            return;
+        }
+        self.input.bytes.extend_from_slice(bytes);
+        self.progress_bytes += bytes.len();
+        self.may_have_request = true;
+        self.session.handle_new_input();
+        self.update_reservation();
+        self.receive_count = self.receive_count.wrapping_add(1);
+        if self.receive_count == 1 {
+            self.incoming_cpu = self.socket.read_incoming_cpu();
+        }
     }
 
     /// Offers buffered requests to the session, and returns whether it took any.
@@ -358,18 +428,6 @@ impl<'a> Connection<'a> {
             None => self.backlog = Some(Backlog::new(buffered_bytes, Instant::now())),
         }
         offset > 0
-    }
-
-    fn send_output(&mut self, scratch: &mut Scratch) -> io::Result<()> {
-        let length = if self.unsent.is_empty() { self.socket.send(&scratch.output)? } else { 0 };
-        self.progress_bytes += length;
-        self.unsent.bytes.extend_from_slice(&scratch.output[length..]);
-        self.update_reservation();
-        if scratch.output.capacity() > 4 * TURN_OUTPUT_BYTES {
-            scratch.output = Vec::new();
-        }
-        scratch.read_data.shrink_to(TURN_OUTPUT_BYTES);
-        Ok(())
     }
 
     fn update_reservation(&mut self) {

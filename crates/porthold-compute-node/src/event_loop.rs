@@ -1,10 +1,11 @@
 //! One task that serves many connections from an epoll instance of its own.
 //!
 //! The loop's buffers stay in the CPU cache, and a request that need not wait costs no task switch.
-//! See `journal/client-port-runtime.md`.
+//! See `journal/client-port-runtime.md` and `journal/port-batches.md`.
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Wake, Waker};
@@ -18,15 +19,24 @@ use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::balance::{BALANCE_INTERVAL, LoadMeter, Transfer, plan_transfer};
-use crate::connection::{Connection, RECEIVE_BYTES};
+use crate::connection::{Connection, RECEIVE_BYTES, TURN_OUTPUT_BYTES};
 use crate::metrics::Counter;
 use crate::port::{LoopState, PortState};
 use crate::queue_delay::RoundTimer;
+use crate::ring::{Operation, RING_ENTRIES, Ring};
 use crate::session::{Scratch, Session, SessionState};
 use crate::socket::Socket;
 
 /// How long the loop runs before it yields to the runtime's other tasks, such as replay.
 const TIME_SLICE: Duration = Duration::from_micros(200);
+/// How often the loop goes to the end of the run queue before a time slice. A message from the log
+/// passes through several tasks, and would otherwise wait for the slice after the first of them.
+const RUN_QUEUE_PASSES: u32 = 8;
+/// A turn with more input receives the rest by itself. A multiple of 4 KiB would put the start of
+/// every buffer in one set of the CPU cache.
+const MAX_BATCHED_INPUT_BYTES: usize = (8 << 10) + 320;
+/// A turn with more output sends it at once.
+const MAX_BATCHED_OUTPUT_BYTES: usize = 2 << 10;
 const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
@@ -86,8 +96,13 @@ struct EventLoop<'a> {
     ready: Arc<Mutex<ReadyQueue>>,
     /// Swapped with the keys of `ready`, so that neither allocates.
     woken_keys: Vec<usize>,
-    /// The connections that have not had their turn in this round, each once, oldest first.
-    round: VecDeque<usize>,
+    /// The connections that have not had their turn in this round, each once, with their sort keys.
+    round: VecDeque<(u16, usize)>,
+    /// The turns that have executed and not sent, with their ranges of `batched_output`.
+    batched_turns: Vec<(usize, Range<usize>)>,
+    batched_output: Vec<u8>,
+    batched_input: Vec<u8>,
+    ring: Ring,
     round_timer: RoundTimer,
     events: Events,
     receive_buffer: Vec<u8>,
@@ -110,6 +125,10 @@ pub(crate) async fn run_event_loop(
         ready: Arc::default(),
         woken_keys: Vec::new(),
         round: VecDeque::new(),
+        batched_turns: Vec::new(),
+        batched_output: Vec::new(),
+        batched_input: vec![0; RING_ENTRIES * MAX_BATCHED_INPUT_BYTES],
+        ring: Ring::new(),
         round_timer: RoundTimer::new(Instant::now()),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
@@ -122,8 +141,13 @@ pub(crate) async fn run_event_loop(
     stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut balance_timer, mut load_meter) = (interval(BALANCE_INTERVAL), LoadMeter::new());
     balance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut is_stopping = false;
+    let (mut is_stopping, mut pass_count) = (false, 0);
     std::future::poll_fn(|context| {
+        pass_count = (pass_count + 1) % (RUN_QUEUE_PASSES + 1);
+        if pass_count > 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         while !is_stopping && let Poll::Ready(arrival) = arrivals.poll_recv(context) {
             match arrival {
                 Some(arrival) => event_loop.add_connection(arrival),
@@ -137,7 +161,10 @@ pub(crate) async fn run_event_loop(
             event_loop.close_stalled_connections(stall_interval);
         }
         while balance_timer.poll_tick(context).is_ready() {
-            state.load_percent.store(load_meter.take_load_percent(), Ordering::Relaxed);
+            state.load_percent.store(
+                load_meter.take_load_percent(event_loop.round_timer.take_total_wait()),
+                Ordering::Relaxed,
+            );
             event_loop.transfer = plan_transfer(state, &port.loops);
         }
         event_loop.run_time_slice(context);
@@ -159,13 +186,11 @@ impl EventLoop<'_> {
             self.round_timer.start_round(now);
             self.start_round(context);
         }
-        while let Some(key) = self.round.pop_front() {
-            self.run_turn(key, now);
+        while !self.round.is_empty() && now < end {
+            self.run_batch();
             now = Instant::now();
             if self.round.is_empty() {
                 self.round_timer.finish_round(now);
-            } else if now >= end {
-                break;
             }
         }
         let can_sleep =
@@ -179,7 +204,8 @@ impl EventLoop<'_> {
         }
     }
 
-    /// Schedules the connections that were woken, and then those with socket events.
+    /// Schedules the connections that were woken or have socket events. Those of one incoming CPU
+    /// are adjacent, so that a local client's thread is woken once for several replies.
     fn start_round(&mut self, context: &mut Context<'_>) {
         std::mem::swap(&mut self.ready.lock().keys, &mut self.woken_keys);
         self.events.clear();
@@ -190,36 +216,101 @@ impl EventLoop<'_> {
                 guard.clear_ready();
             }
         }
+        let mut first_cpu = None;
         let woken = self.woken_keys.drain(..).map(|key| (key, None));
         for (key, event) in
             woken.chain(self.events.iter().map(|event| (event.token().0, Some(event))))
         {
             // The key of a closed connection may have been reused, which causes a harmless turn.
-            if self
-                .connections
-                .get_mut(key)
-                .is_some_and(|connection| connection.schedule_turn(event))
+            if let Some(connection) = self.connections.get_mut(key)
+                && connection.schedule_turn(event)
             {
-                self.round.push_back(key);
+                connection.prefetch_state();
+                // Counting from the oldest event's CPU keeps any client from always being last.
+                let cpu = connection.incoming_cpu;
+                self.round.push_back((cpu.wrapping_sub(*first_cpu.get_or_insert(cpu)), key));
+            }
+        }
+        self.round.make_contiguous().sort_unstable();
+    }
+
+    /// Runs the next turns of the round, step by step, so that each step's code stays in the CPU
+    /// cache. No execution starts after one time slice.
+    fn run_batch(&mut self) {
+        let turn_count = self.round.len().min(RING_ENTRIES);
+        self.start_turns(turn_count);
+        let mut now = Instant::now();
+        let end = now + TIME_SLICE;
+        for _ in 0..turn_count {
+            let Some((_, key)) = self.round.pop_front_if(|_| now < end) else { break };
+            self.execute_turn(key, now);
+            now = Instant::now();
+        }
+        self.finish_turns();
+    }
+
+    fn start_turns(&mut self, turn_count: usize) {
+        let buffers = self.batched_input.chunks_exact_mut(MAX_BATCHED_INPUT_BYTES);
+        let receives = self.round.range(..turn_count).zip(buffers).map(|(&(_, key), buffer)| {
+            let descriptor = self.connections.get_mut(key)?.prepare_receive(buffer.len())?;
+            Some(Operation { descriptor, buffer })
+        });
+        let lengths = self.ring.receive_batch(receives);
+        for (index, &length) in lengths[..turn_count].iter().enumerate() {
+            let (_, key) = self.round[index];
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            if length > 0 {
+                let (buffers, _) = self.batched_input.as_chunks::<MAX_BATCHED_INPUT_BYTES>();
+                connection.finish_receive(&buffers[index], length as usize);
+            }
+            if let Err(error) = connection.start_turn(&mut self.receive_buffer) {
+                self.handle_turn_result(key, Err(error));
             }
         }
     }
 
-    fn run_turn(&mut self, key: usize, now: Instant) {
+    fn execute_turn(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let result = connection.run_turn(
-            &mut self.round_timer,
-            now,
-            &mut self.receive_buffer,
-            &mut self.scratch,
-        );
+        connection.execute_turn(&mut self.round_timer, now, &mut self.scratch);
+        let (output, start) = (&mut self.scratch.output, self.batched_output.len());
+        if output.len() <= MAX_BATCHED_OUTPUT_BYTES {
+            self.batched_output.extend_from_slice(output);
+            self.batched_turns.push((key, start..self.batched_output.len()));
+        } else {
+            let result = connection.finish_turn(output, 0);
+            if output.capacity() > 4 * TURN_OUTPUT_BYTES {
+                *output = Vec::new();
+            }
+            self.handle_turn_result(key, result);
+        }
+        self.scratch.read_data.shrink_to(TURN_OUTPUT_BYTES);
+    }
+
+    fn finish_turns(&mut self) {
+        let sends = self.batched_turns.iter().map(|(key, range)| {
+            let descriptor = self.connections[*key].prepare_send().filter(|_| !range.is_empty())?;
+            Some(Operation { descriptor, buffer: &self.batched_output[range.clone()] })
+        });
+        let lengths = self.ring.send_batch(sends);
+        for (index, &length) in lengths[..self.batched_turns.len()].iter().enumerate() {
+            let (key, range) = self.batched_turns[index].clone();
+            let output = &self.batched_output[range];
+            let result = self.connections[key].finish_turn(output, length as usize);
+            self.handle_turn_result(key, result);
+        }
+        self.batched_turns.clear();
+        self.batched_output.clear();
+    }
+
+    /// Closes a connection unless `result` says that it stays open, and otherwise may transfer it.
+    fn handle_turn_result(&mut self, key: usize, result: io::Result<bool>) {
         if !result
             .inspect_err(|error| tracing::debug!(%error, "a client connection failed"))
             .unwrap_or(false)
         {
             self.connections.remove(key);
             self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
-        } else if self.transfer.count > 0 && connection.is_between_requests() {
+        } else if self.transfer.count > 0 && self.connections[key].is_between_requests() {
             self.transfer_connection(key);
         }
     }

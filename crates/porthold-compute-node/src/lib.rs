@@ -36,6 +36,7 @@ mod prewarm;
 mod queue_delay;
 mod read;
 mod relay_network;
+mod ring;
 mod session;
 mod socket;
 

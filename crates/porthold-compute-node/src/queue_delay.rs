@@ -26,6 +26,7 @@ pub(crate) struct RoundTimer {
     longest_seconds: f32,
     /// Follows each round's longest wait at a limited speed, which makes it their median over time.
     standing_seconds: f32,
+    total_wait_seconds: f32,
 }
 
 impl RoundTimer {
@@ -36,7 +37,13 @@ impl RoundTimer {
             finished_at: now,
             longest_seconds: 0.0,
             standing_seconds: MIN_STANDING_SECONDS,
+            total_wait_seconds: 0.0,
         }
+    }
+
+    /// Returns the sum of the turns' waits since the last call, in seconds.
+    pub(crate) fn take_total_wait(&mut self) -> f32 {
+        std::mem::take(&mut self.total_wait_seconds)
     }
 
     pub(crate) fn start_round(&mut self, now: Instant) {
@@ -61,6 +68,7 @@ impl RoundTimer {
     pub(crate) fn record_arrival(&mut self, time: Instant, now: Instant) -> Arrival {
         let wait = (now - time.min(self.started_at)).as_secs_f32();
         self.longest_seconds = self.longest_seconds.max(wait);
+        self.total_wait_seconds += wait;
         let mut standing = self.standing_seconds;
         if wait > standing {
             standing = wait.min(standing * compute_growth((now - self.started_at).as_secs_f32()));

@@ -1,6 +1,7 @@
 //! A non-blocking socket under edge-triggered readiness, with optional TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use mio::event::Event;
@@ -8,6 +9,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use porthold_net::{ConnectionPermit, TrafficGuard};
 use rustls::ServerConnection;
+use socket2::SockRef;
 
 /// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
 #[derive(Debug)]
@@ -19,17 +21,22 @@ struct TrackedStream {
     read_bytes: u64,
 }
 
+impl TrackedStream {
+    fn record_read(&mut self, length: usize, buffer_length: usize) {
+        // A short read has drained the socket (epoll(7)), which saves the read that would return
+        // EAGAIN. An end of file that is already signalled has no further event.
+        self.is_readable = length == buffer_length || self.has_peer_closed;
+        self.read_bytes += length as u64;
+    }
+}
+
 impl Read for TrackedStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if !self.is_readable {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let result = self.stream.read(buffer);
-        // A short read has drained the socket (epoll(7)), which saves the read that would return
-        // EAGAIN. An end of file that is already signalled has no further event.
-        self.is_readable =
-            result.as_ref().is_ok_and(|&length| length == buffer.len() || self.has_peer_closed);
-        result.inspect(|&length| self.read_bytes += length as u64)
+        let result = self.stream.read(buffer).inspect_err(|_| self.is_readable = false);
+        result.inspect(|&length| self.record_read(length, buffer.len()))
     }
 }
 
@@ -109,6 +116,21 @@ impl Socket {
     /// Returns how long ago the newest input arrived, or zero on a Unix socket. It is a system call.
     pub(crate) fn measure_input_age(&self) -> Duration {
         self.traffic.measure_input_age()
+    }
+
+    /// Returns the CPU that delivered the last packet. It is a system call.
+    pub(crate) fn read_incoming_cpu(&self) -> u16 {
+        SockRef::from(&self.tcp.stream).cpu_affinity().map_or(0, |cpu| cpu as u16)
+    }
+
+    /// Returns the descriptor, unless the bytes on it are encrypted.
+    pub(crate) fn get_plain_descriptor(&self) -> Option<RawFd> {
+        self.tls.is_none().then(|| self.tcp.stream.as_raw_fd())
+    }
+
+    /// Records a read of that descriptor.
+    pub(crate) fn record_read(&mut self, length: usize, buffer_length: usize) {
+        self.tcp.record_read(length, buffer_length);
     }
 
     /// Fills `buffer` with what has arrived. Returns `Some(0)` at the end of the stream, and `None`

@@ -14,7 +14,7 @@ use crate::Workers;
 /// Standard streams, listeners, locks, the cache's file, the main runtime, and short-lived files.
 const FIXED_COUNT: usize = 32;
 /// A worker's runtime and event loop.
-const COUNT_PER_WORKER: usize = 4;
+const COUNT_PER_WORKER: usize = 5;
 /// The status, subscription, write, bulk and Raft streams to one log node, and their replacements.
 const COUNT_PER_LOG_NODE: usize = 8;
 /// A compute's connections to its parent relay, and to the replacements that it tries.

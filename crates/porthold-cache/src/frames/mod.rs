@@ -37,7 +37,7 @@ mod writer;
 
 pub(crate) use pool::FramePool;
 pub use prefaulted_array::PrefaultedArray;
-pub(crate) use region::prefetch_line;
+pub use region::prefetch_line;
 pub(crate) use reservation::ReservedFrame;
 pub use table::PageGuard;
 pub(crate) use table::{FrameId, FrameTable};

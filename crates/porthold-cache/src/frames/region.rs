@@ -219,7 +219,7 @@ impl Region {
 
 /// Starts loading the cache line at `address`, on processors with a stable intrinsic for it.
 #[inline(always)]
-pub(crate) fn prefetch_line<T>(address: *const T) {
+pub fn prefetch_line<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch has no observable effect, whatever the address, and x86-64 includes SSE.
     unsafe {
