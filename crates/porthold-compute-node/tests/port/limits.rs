@@ -140,7 +140,8 @@ async fn defers_a_pipeline_behind_a_waiting_read_when_the_waiting_budget_is_full
         let mut client = server.connect().await;
         client.send(&format!("PAGE.READ MIN 0 TIMEOUT 60000 1 0 8\n{}", command.repeat(100))).await;
         wait_until(|| requests.get_held_count() == 1).await;
-        // As many as fit in the connection's own 16 KiB.
+        // As many as fit in the connection's own 16 KiB. The fetch starts before any is counted.
+        wait_until(|| server.get_metric("port_commands_total") >= 7).await;
         assert_eq!(server.get_metric("port_commands_total"), 7);
         requests.open();
         client.receive().await.into_read();
