@@ -16,7 +16,7 @@ use porthold_net::{ConnectionLimits, ConnectionTable, FramedService, Listener, T
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time for the tree to form.
@@ -51,7 +51,10 @@ async fn run_subscriber(
     let (end, mut latencies) = (Instant::now() + duration, Vec::new());
     while let Some(sent_at) = Some(Instant::now()).filter(|now| *now < end) {
         let end_lsn = log.read_status(sent_at + STATUS_TIMEOUT).await?.end_lsn;
-        received_lsn.wait_for(|lsn| *lsn >= end_lsn).await.expect("the subscription failed");
+        // A subscriber that is still behind at the end reports its wait so far.
+        if let Ok(result) = timeout_at(end, received_lsn.wait_for(|lsn| *lsn >= end_lsn)).await {
+            result.expect("the subscription failed");
+        }
         latencies.push(sent_at.elapsed());
         sleep_until(sent_at + interval).await;
     }
