@@ -43,7 +43,7 @@ The first series had huge pages for the tail, the index and the undo log (`exper
 The descriptor table's gain is within the noise, apart from that 2%. The last row is far more than 3 s of CPU can explain, so it was probably disturbed.
 
 Committing ahead has a cost: from 6 to 10 s after the restart p99 was 28 to 42 ms, against 15 ms without it. The threads compete with the workers for the 11 cores.
-Keeping these tables in the shared memory too would remove that, and was not built.
+Keeping these tables in the shared memory too would remove that, and was built later: see `restart-outage.md`.
 
 ## What remained: refusals
 

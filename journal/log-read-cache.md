@@ -104,3 +104,20 @@ reads as failed. The benchmark appends by itself, so its commit latency has no f
 rerouted reads and entries that were too new, in unknown shares.
 
 At 9 log cores and 200,000 offered, routing by page took the served rate from 66,000 to 183,000 a second. The first of those runs got only 3 of its cores, so that overstates the gain.
+
+## On reserved cores
+
+At eb2df45, with 30 reserved cores, one full-size run verified 500,000 reads a second in every second, with no failure. Read p99 was 25 ms, and the log used 9.7 cores.
+**Append p99 went from 1.1 to 5.3 ms, so the target of twice is missed.** p50 went from 0.56 to 0.69 ms.
+
+Two scaled runs (`--node-cores 4 --replicas 120 --reads-per-second 300000 --lag 1GiB`) gave 0.84 to 5.6 ms and 1.5 to 5.1 ms. The first changed the threads' CPUs every second:
+
+| Threads other than the workers | Append p99 of five seconds, ms |
+|---|---|
+| On any CPU, as built | 1.7 to 10 |
+| The writer on the first worker's CPU, and the others elsewhere | 1.0 to 12 |
+| All on the first worker's CPU | 2.0 to 19 |
+
+In the second, a timer sampled each CPU at 1 kHz. It had 28 gaps of 4 to 40 ms, in unrelated functions and in idle CPUs, so the host had stopped those vCPUs. The three worst
+seconds for appends each had one on a first worker's CPU. The best second was 1.8 ms. The reads' tail is the load threads': one was busy for 400 ms without a pause.
+They used glibc's allocator, and now use the replicas', whose gain was not measured.
