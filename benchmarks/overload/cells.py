@@ -70,7 +70,9 @@ del LONG_STALL_PATTERNS["log"]
 CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
-    "primary-link": Cell([limit_link("primary", 3)]),
+    "primary-link": Cell([limit_link("primary", 3.7)]),
+    # The requests alone need more than this, whether or not they are refused.
+    "primary-link-tight": Cell([limit_link("primary", 2.5)]),
     "primary-cpu": Cell([limit_cpu("primary", 0.25)], rates=Rates(10_000, 450, 300)),
     "log-link": Cell([limit_link("log-*", 2)]),
     "log-cpu": Cell([limit_cpu("log-*", 0.04)], rates=Rates(8000, 450, 300)),
@@ -83,7 +85,7 @@ CELLS = {
         Rates(2000, 3000, 2000),
         min_commit_share=0.99,
     ),
-    # The kernel enforces a quota once a tick, so these are stalls of about 100 ms in a row.
+    # These run for about 1 ms at a time. Committing one huge page stalls them for 100 ms.
     "primary-cpu-tight": Cell([limit_cpu("primary", 0.12)]),
     "page-cpu-tight": Cell([limit_cpu("page-*", 0.05)]),
     "replica-cpu-tight": Cell([limit_cpu("replica-*", 0.06)], min_commit_share=0.99),

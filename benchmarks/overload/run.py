@@ -16,6 +16,7 @@ from system import sleep_until, wait_until
 
 # Seconds of the scenario's clock.
 LAG_START, DEMAND_START, FAULT_START = 1, 2, 4
+FAULT_SECONDS = 10
 
 
 @dataclass(frozen=True)
