@@ -64,7 +64,7 @@ class ViolationError(Exception):
     """The checker found a broken promise."""
 
 
-def format_scenario(cell: Cell, schedule: Schedule) -> str:
+def format_scenario(cell: Cell, schedule: Schedule, uses_library: bool) -> str:
     def format_rates(rates: Rates) -> str:
         replica_count = cell.topology.replica_count
         return f"""commits_per_second = {rates.commits:.0f}
@@ -74,7 +74,7 @@ def format_scenario(cell: Cell, schedule: Schedule) -> str:
     text = f"""[workload]
         generator = "payments"
         connections = {768 // cell.topology.replica_count}
-        primary_connections = 256
+        {"" if uses_library else "primary_connections = 256"}
         load_threads = 2
         warmup = "{DEMAND_START}s"
         duration = "{schedule.fault_end + schedule.recovery_seconds - DEMAND_START}s"
@@ -114,7 +114,8 @@ class Runner:
     def run_load(self, cluster: Cluster, cell: Cell, schedule: Schedule) -> Run:
         scenario_path = cluster.directory / "scenario.toml"
         report_path = cluster.directory / "report.json"
-        scenario_path.write_text(format_scenario(cell, schedule))
+        uses_library = "--set=interface=client" in self.bench_options
+        scenario_path.write_text(format_scenario(cell, schedule, uses_library))
         arguments = ["bench", scenario_path, "--json", report_path, *self.bench_options]
         bench = cluster.start_process(HUB, *arguments)
         # The scenario's clock stops while filler is written.
