@@ -4,6 +4,7 @@
 //! that would spend over half of its remaining time in their queues, and bounds what waiting misses
 //! hold. See `journal/load-state-machine.md` and `journal/waiting-memory.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, PageId, Priority, Result};
@@ -36,8 +37,10 @@ const MIN_RECORD_LIMIT_BYTES: usize = 4 << 20;
 /// A read may queue for its remaining time over this. The rest covers the request itself and the
 /// error of the estimate.
 const WAIT_DIVISOR: u32 = 2;
-/// The same for a query's first miss, for this time after a refusal. See `journal/admission.md`.
-const NEW_QUERY_WAIT_DIVISOR: u32 = 8;
+/// The same for a commit or a query's first miss in a standing overload. See `journal/admission.md`.
+const NEW_WORK_WAIT_DIVISOR: u32 = 8;
+/// An overload is standing once refusals have recurred for this time, with no longer gap than this.
+const MAX_BURST_TIME: Duration = Duration::from_secs(2);
 const REFUSAL_MEMORY: Duration = Duration::from_millis(500);
 /// A prime, because records of equal length make LSNs multiples of it.
 const ADMITTED_LSN_COUNT: usize = 4093;
@@ -84,9 +87,7 @@ pub(super) fn admit_read(
                 _ => is_image_late,
             }
         });
-    if priority == Priority::Demand {
-        state.loads.usage.record_admission(lsn, is_refused, now);
-    }
+    state.loads.usage.record_admission(lsn, priority, is_refused, now);
     refuse_if(shared, is_refused)
 }
 
@@ -98,7 +99,8 @@ pub(super) struct Usage {
     /// The misses that wait for the page service to catch up.
     pub(super) wait_count: usize,
     last_wait_progress: Option<Instant>,
-    refused_at: Option<Instant>,
+    /// By priority, when the current run of refusals counts as a standing overload.
+    overloads: [Option<Range<Instant>>; 3],
     /// The LSNs of recently admitted reads, each at its remainder.
     admitted_lsns: Box<[Lsn]>,
     record_bytes: usize,
@@ -124,16 +126,19 @@ impl Usage {
     /// A query's later reads have less time left than its first, so with one divisor a standing
     /// queue would serve first reads and refuse the rest. The reads of a query share an LSN.
     fn get_wait_divisor(&self, lsn: Lsn, priority: Priority, now: Instant) -> u32 {
-        let is_yielding = priority == Priority::Demand
-            && self.refused_at.is_some_and(|time| now < time + REFUSAL_MEMORY)
-            && self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] != lsn;
-        if is_yielding { NEW_QUERY_WAIT_DIVISOR } else { WAIT_DIVISOR }
+        let is_started = priority == Priority::Demand
+            && self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] == lsn;
+        let is_standing = self.overloads[priority as usize].iter().any(|it| it.contains(&now));
+        if is_standing && !is_started { NEW_WORK_WAIT_DIVISOR } else { WAIT_DIVISOR }
     }
 
-    fn record_admission(&mut self, lsn: Lsn, is_refused: bool, now: Instant) {
-        match is_refused {
-            true => self.refused_at = Some(now),
-            false => self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] = lsn,
+    fn record_admission(&mut self, lsn: Lsn, priority: Priority, is_refused: bool, now: Instant) {
+        let overload = &mut self.overloads[priority as usize];
+        if is_refused {
+            overload.take_if(|it| it.end < now);
+            overload.get_or_insert(now + MAX_BURST_TIME..now).end = now + REFUSAL_MEMORY;
+        } else if priority == Priority::Demand {
+            self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] = lsn;
         }
     }
 
