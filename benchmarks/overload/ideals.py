@@ -39,7 +39,9 @@ def sweep_load(runner: Runner, label: str, cell: Cell, steps: list[Rates]) -> li
     ]
 
 
-def repeat_load(runner: Runner, label: str, cell: Cell, run_count: int, rates: Rates) -> list[Rates]:
+def repeat_load(
+    runner: Runner, label: str, cell: Cell, run_count: int, rates: Rates
+) -> list[Rates]:
     """Returns what is sustained of `rates` in each of `run_count` runs as long as a cell's.
 
     What a CPU quota buys varies from second to second, so a sweep's best step overstates it.

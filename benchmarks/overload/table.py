@@ -14,7 +14,7 @@ def format_result(cell: Cell, result: Result) -> tuple[int, str]:
         row += f"{goodput / offered:8.0%} " + (f"({goodput / ideal:4.0%})" if ideal else " " * 6)
         lacks_ideal |= ideal is None and goodput < MIN_GOODPUT * offered
     if not result.is_valid:
-        exit_code, verdict = 3, "INVALID: requests failed before the fault"
+        exit_code, verdict = 3, "INVALID: requests were sent late, or failed before the fault"
     elif result.missed_targets:
         exit_code, verdict = 1, f"FAIL: {', '.join(result.missed_targets)}"
     elif lacks_ideal and cell.grace_seconds is None:

@@ -11,6 +11,8 @@ from run import DEMAND_START, FAULT_SECONDS, FAULT_START, Run, Runner, Schedule
 RECOVERY_SECONDS = 4
 FAULT_END = FAULT_START + FAULT_SECONDS
 MIN_GOODPUT, MAX_RECOVERY_SECONDS, HEALTHY_SHARE = 0.8, 2, 0.99
+# A load generator that sends half of its requests later than this lacks cores.
+MAX_LATENESS_MS = 100
 COLUMNS = "commits", "all queries", "miss queries"
 
 
@@ -97,7 +99,8 @@ def judge_run(run: Run, cell: Cell, ideals: list[float | None], peaks: list[floa
     recovery_seconds = max(unhealthy, default=-1) + 1
     if recovery_seconds > MAX_RECOVERY_SECONDS:
         missed_targets.append("recovery")
-    is_valid = is_healthy(run, DEMAND_START)
+    lateness_ms = run.report["generator"]["lateness"]["p50_ms"]
+    is_valid = is_healthy(run, DEMAND_START) and lateness_ms <= MAX_LATENESS_MS
     return Result(run, offered, goodputs, ideals, peaks, recovery_seconds, missed_targets, is_valid)
 
 
