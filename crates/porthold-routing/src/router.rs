@@ -217,16 +217,19 @@ impl Router {
         if error == Some(ErrorClass::Overloaded) {
             window.record_refusal(sent_at, now);
         }
+        // A node with no spare capacity delays or refuses optional work, which does not make it slow.
+        let is_optional = priority == Priority::Prefetch;
         match error {
-            // A node refuses optional work as soon as it has no spare capacity.
-            Some(ErrorClass::Overloaded) if priority == Priority::Prefetch => {}
+            Some(ErrorClass::Overloaded | ErrorClass::Transient) if is_optional => {}
             Some(ErrorClass::Overloaded | ErrorClass::Transient) => {
                 self.raise_latency(endpoint, ERROR_LATENCY.max(now - sent_at), now);
             }
             _ => {
                 let seconds = (now - sent_at).as_secs_f64();
                 window.record_reply(sent_at, stall, now);
-                self.endpoints.record_reply_latency(endpoint, seconds, now);
+                if !is_optional {
+                    self.endpoints.record_reply_latency(endpoint, seconds, now);
+                }
             }
         }
     }

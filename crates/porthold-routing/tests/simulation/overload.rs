@@ -68,6 +68,17 @@ fn prefetches_yield_to_queries_of_any_client() {
 }
 
 #[test]
+fn prefetches_that_wait_for_spare_capacity_do_not_unbalance_queries() {
+    let [alone, beside_prefetches] = [0.0, 500.0].map(|prefetch_rate| {
+        let loads = [Load { rates: [0.0, 900.0, prefetch_rate], ..Load::new(Demand, 0.0) }; 10];
+        let history =
+            simulate(&loads, 2, 5.0, |_, _| Conditions { reads_per_second: 5000.0, ..HEALTHY });
+        history.measure_latency(0.5, |it| it.read.options.priority == Demand)
+    });
+    assert_within!(beside_prefetches / alone, ..1.4);
+}
+
+#[test]
 fn clients_share_a_link() {
     let history = simulate_limit(
         &[20_000.0, 4000.0, 4000.0, 4000.0].map(|rate| Load::new(Demand, rate)),
