@@ -34,8 +34,7 @@ impl Compute {
     /// [`Error::Unknown`] leaves the outcome open, and resending the same id settles it. After any
     /// other error, this attempt did not commit. After [`Error::Conflict`], no attempt does.
     pub async fn commit(&self, transaction: Transaction, deadline: Deadline) -> Result<Lsn> {
-        let is_admitted = self.shared.can_admit(deadline);
-        let queued = Attempt::prepare(&self.shared, transaction, None, is_admitted, deadline)
+        let queued = Attempt::prepare(&self.shared, transaction, Admission::Required, deadline)
             .await?
             .queue()?;
         queued.wait().await
@@ -56,8 +55,7 @@ impl Compute {
         transaction: Transaction,
         deadline: Deadline,
     ) -> Result<PendingCommit> {
-        let is_admitted = self.shared.can_admit(deadline);
-        Attempt::prepare(&self.shared, transaction, None, is_admitted, deadline).await?.sequence()
+        Attempt::prepare(&self.shared, transaction, Admission::Required, deadline).await?.sequence()
     }
 }
 
@@ -95,6 +93,15 @@ impl Drop for Readers<'_> {
     }
 }
 
+/// Whether a commit has passed the check of the log's queue.
+#[derive(Clone, Copy)]
+pub(crate) enum Admission {
+    Required,
+    Granted,
+    /// Granted by a chain of this epoch, which has waited for capacity.
+    Chained(Epoch),
+}
+
 /// A commit that has read its pages, or failed to. Dropping it changes nothing.
 pub(crate) struct Attempt<'a> {
     readers: Readers<'a>,
@@ -103,16 +110,20 @@ pub(crate) struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     /// Validates `transaction` and copies the slices that it reads. No lock is held during a miss,
-    /// and no page has to stay cached afterwards. A commit of a chain names the chain's epoch.
+    /// and no page has to stay cached afterwards.
     ///
-    /// Unless `is_admitted`, it fetches nothing, and only finds an earlier attempt (invariant 14).
+    /// A commit that is not admitted fetches nothing, and only finds an earlier attempt (invariant 14).
     pub async fn prepare(
         shared: &'a Arc<Shared>,
         transaction: Transaction,
-        chain_epoch: Option<Epoch>,
-        is_admitted: bool,
+        admission: Admission,
         deadline: Deadline,
     ) -> Result<Self> {
+        let (is_admitted, chain_epoch) = match admission {
+            Admission::Required => (shared.can_admit(deadline), None),
+            Admission::Granted => (true, None),
+            Admission::Chained(epoch) => (true, Some(epoch)),
+        };
         let transaction = CheckedTransaction::new(transaction, shared.config.page_count)?;
         let spans = transaction.operations.iter().filter_map(Operation::get_read_span);
         let mut slices: SmallVec<[_; 8]> =

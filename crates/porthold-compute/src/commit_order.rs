@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::append_queue::Unconfirmed;
-use crate::commit::Attempt;
+use crate::commit::{Admission, Attempt};
 use crate::shared::Shared;
 use crate::{Compute, PendingCommit, Transaction};
 
@@ -99,7 +99,8 @@ impl CommitChain {
             return Err(Error::Invalid("an earlier commit of the chain failed".into()));
         }
         self.wait_for_capacity(deadline).await?;
-        let attempt = Attempt::prepare(&self.shared, transaction, Some(self.epoch), true, deadline);
+        let attempt =
+            Attempt::prepare(&self.shared, transaction, Admission::Chained(self.epoch), deadline);
         let pending = attempt.await?.sequence()?;
         if pending.get_lsn().is_none() {
             return Err(pending.wait().await.expect_err("a rejected commit fails"));
@@ -161,11 +162,13 @@ impl Compute {
         let predecessor = order.last.replace(Predecessor(receiver));
         let mut turn = Turn { predecessor, successor: Some(sender) };
         let shared = self.shared.clone();
-        let is_admitted = std::mem::take(&mut order.is_next_admitted) || shared.can_admit(deadline);
+        let admission = match std::mem::take(&mut order.is_next_admitted) {
+            true => Admission::Granted,
+            false => Admission::Required,
+        };
         async move {
             let queued = {
-                let attempt =
-                    Attempt::prepare(&shared, transaction, None, is_admitted, deadline).await?;
+                let attempt = Attempt::prepare(&shared, transaction, admission, deadline).await?;
                 if timeout_at(deadline, turn.wait_for_predecessors()).await.is_err() {
                     return Err(shared.create_timeout_error("earlier-commit", Lsn(0)));
                 }
