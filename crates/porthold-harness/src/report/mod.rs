@@ -3,6 +3,7 @@
 mod chart;
 mod growth;
 mod html;
+mod overhead;
 mod resources;
 mod stalls;
 mod summary;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use growth::Growth;
+use overhead::Overhead;
 use resources::{Cpu, FetchDelay, Machine, Network};
 use stalls::Stalls;
 
@@ -59,6 +61,8 @@ pub struct Report {
     pub cpu: Cpu,
     /// Missing if no delay was injected.
     pub fetch_delay: Option<FetchDelay>,
+    /// Missing unless every query has the same number of dependent misses.
+    pub overhead: Option<Overhead>,
     /// By role.
     pub network: BTreeMap<String, Network>,
     pub machine: Machine,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use porthold_config::{ClusterConfig, Role};
 
 use super::growth::summarize_growth;
+use super::overhead::{QueryProfile, compute_overhead};
 use super::resources::{
     summarize_cpu, summarize_fetch_delay, summarize_machine, summarize_network,
 };
@@ -46,6 +47,20 @@ impl Report {
             summarize_queries(config, &statistics, measured_s * replica_count.max(1) as f64);
         let get_cache_counter =
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
+        let get_query_mean =
+            |name| compute_ratio(get_cache_counter(name), queries.measured.scheduled as f64);
+        let deferred_step_count = get_query_mean("port_deferred_reads_total");
+        let profile = QueryProfile {
+            step_count: deferred_step_count + get_query_mean("port_immediate_reads_total"),
+            deferred_step_count,
+            miss_count: get_query_mean("cache_misses_total"),
+            p50_ms: queries.p50_ms,
+            p99_ms: queries.p99_ms,
+        };
+        let fetch_delay = summarize_fetch_delay(&observations.metrics);
+        let overhead = (fetch_delay.as_ref()).and_then(|delay| {
+            compute_overhead(profile, scenario.cluster.fetch_delay, delay.p50_ms)
+        });
         let commits = summarize_commits(&statistics, measured_s);
         let restarts = list_restarts(config, &statistics, &observations);
         let timeline = list_seconds(statistics.seconds, &observations);
@@ -74,7 +89,8 @@ impl Report {
                 max_rss_bytes: observations.metrics.replica_max_rss_bytes,
             },
             cpu: summarize_cpu(&observations, queries.measured.scheduled),
-            fetch_delay: summarize_fetch_delay(&observations.metrics),
+            fetch_delay,
+            overhead,
             network: summarize_network(&observations.metrics, measured_s),
             machine: summarize_machine(&observations.metrics, measured_s),
             queries,

@@ -9,7 +9,7 @@ use porthold_config::Role;
 
 use super::stalls::{STALL_FACTOR, StallSummary, StalledSecond};
 use super::summary::get_counter;
-use super::{Cpu, FetchDelay, Report, Second, compute_ratio};
+use super::{Cpu, FetchDelay, Overhead, Report, Second, compute_ratio};
 use crate::check::{Tally, Violations};
 use crate::metrics::Resource;
 
@@ -131,15 +131,21 @@ impl Report {
             );
         }
         write_row(formatter, "fetches", text)?;
+        if let Some(Overhead { round_trip_count, p50_us, p99_us }) = self.overhead {
+            let text = format!(
+                "each of a query's {round_trip_count:.0} steps and misses adds {p50_us:.0} us at p50, \
+                 {p99_us:.0} us at p99"
+            );
+            write_row(formatter, "overhead", text)?;
+        }
         self.write_miss_sources(formatter)?;
         for interval in self.intervals.iter().filter(|_| self.intervals.len() > 1) {
             let seconds = interval.until_s - interval.from_s;
             let label = format!("{:.1}-{:.1} s", interval.from_s, interval.until_s);
-            write_row(
-                formatter,
-                &label,
-                format!("queries {}", describe_tally(&interval.queries, seconds)),
-            )?;
+            let tally = &interval.queries;
+            write_row(formatter, &label, format!("queries {}", describe_tally(tally, seconds)))?;
+            let share = 100.0 * compute_ratio(tally.over_limit as f64, tally.scheduled as f64);
+            write_row(formatter, "", format!("  {share:.2}% over the limit"))?;
             for (class, tally) in &interval.classes {
                 write_row(
                     formatter,
