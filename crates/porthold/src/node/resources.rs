@@ -62,7 +62,8 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
         Role::Primary => 8,
         // The runtime cannot grow at a takeover. See `journal/chaos.md`.
         Role::Replica if node.candidate => 8,
-        Role::Replica => 4,
+        // The other roles and the clients need half of the CPUs. See `journal/other-workloads.md`.
+        Role::Replica => ((cpu_count / 2).max(4) / peer_count).clamp(1, 4),
         Role::Page => (8 / peer_count).max(2),
         // The first serves only appends and Raft.
         Role::Log => 3,
@@ -108,6 +109,17 @@ mod tests {
         assert_eq!(choose("primary", 32), 8);
         assert_eq!(choose("log-0", 32), 3);
         assert_eq!(choose("log-0", 1), 1);
+    }
+
+    #[test]
+    fn replicas_divide_half_of_the_shared_cpus() {
+        for (replica_count, cpu_count, expected) in [(1, 4, 4), (4, 32, 4), (8, 32, 2), (12, 32, 1)]
+        {
+            let spec = ClusterSpec { replica_count, ..ClusterSpec::default() };
+            let cluster = spec.build_placeholder_config(Default::default()).unwrap();
+            let replica = cluster.find_node("replica-0").unwrap();
+            assert_eq!(choose_thread_count(&cluster, replica, cpu_count), expected);
+        }
     }
 
     #[test]
