@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::config::check_memory_size;
+use crate::dense_extents::ExtentDetector;
 use crate::frames::{FramePool, FrameTable};
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
@@ -53,7 +54,7 @@ pub(crate) struct Shared {
     pub(crate) state: CachePadded<Mutex<State>>,
     pub(crate) sources: Sources,
     pub(crate) prefetcher: Prefetcher,
-    pub(crate) scans: CachePadded<Mutex<ScanDetector>>,
+    pub(crate) detectors: CachePadded<Mutex<(ScanDetector, ExtentDetector)>>,
     pub(crate) config: CacheConfig,
     /// Cleared when the log turns out to have no per-page reads.
     pub(crate) has_page_reads: AtomicBool,
@@ -127,7 +128,10 @@ impl Cache {
                 })),
                 sources: Sources::new(&config, &services, ReplySink(weak_shared.clone())),
                 prefetcher: Prefetcher::new(weak_shared.clone()),
-                scans: CachePadded::new(Mutex::new(ScanDetector::new())),
+                detectors: CachePadded::new(Mutex::new((
+                    ScanDetector::new(),
+                    ExtentDetector::new(),
+                ))),
                 has_page_reads: AtomicBool::new(services.log.is_some()),
                 divergence: Arc::default(),
                 metrics: Metrics::new(),

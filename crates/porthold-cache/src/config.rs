@@ -41,7 +41,7 @@ pub struct CacheConfig {
     /// Whether a miss may be served from an older image and the page's later records. Otherwise it
     /// waits for the page service.
     pub roll_forward: bool,
-    /// Whether sequential scans are read ahead.
+    /// Whether sequential scans, and extents with many random misses, are read ahead.
     pub readahead: bool,
     /// How many pages a second the misses of commits may fetch whole before the pages have shown
     /// reuse. Past that they fetch only the bytes that they read, and cache nothing, if the page

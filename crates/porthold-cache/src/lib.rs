@@ -16,6 +16,7 @@
 mod cache;
 mod catch_up;
 mod config;
+mod dense_extents;
 mod discard;
 mod eviction;
 mod explain;

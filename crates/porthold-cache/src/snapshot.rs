@@ -210,14 +210,14 @@ impl<'a> Snapshot<'a> {
             return Ok(None);
         }
         let pages = misses.iter().map(|miss| miss.slice.page.0);
-        let is_scan = options.priority == Priority::Demand && self.track_scan(pages);
+        let is_scan = options.priority == Priority::Demand && self.track_misses(pages);
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
         PendingRead::start(self, misses, placement, options, (output, page_lsns)).map(Some)
     }
 
-    /// Reports the `pages` of one read that left the hit path. If they continue a scan, reads ahead
-    /// and returns true.
-    fn track_scan(self, pages: impl Iterator<Item = u64> + Clone) -> bool {
+    /// Reports the `pages` of one read that left the hit path. It reads ahead in a scan or a dense
+    /// extent, and returns whether they continue a scan.
+    fn track_misses(self, pages: impl Iterator<Item = u64> + Clone) -> bool {
         let shared = &self.cache.0;
         let (first, last) = pages
             .clone()
@@ -225,17 +225,25 @@ impl<'a> Snapshot<'a> {
         if last - first >= 2 * pages.count() as u64 {
             return false;
         }
-        // Pages read ahead must stay resident until the scan reaches them.
-        let window_limit = (shared.frames.get_frame_limit() / 32).into();
+        let capacity_pages = u64::from(shared.frames.get_frame_limit());
         let is_hit = |page| shared.frames.is_hit(page);
-        let Some(requested) = shared.scans.lock().observe_read(first..=last, window_limit, is_hit)
-        else {
-            return false;
+        let refresh_page = |page| shared.frames.read(page, self.lsn, 0, &mut []).is_some();
+        let (scan_pages, extent_pages) = {
+            let (scans, extents) = &mut *shared.detectors.lock();
+            // Pages read ahead must stay resident until the scan reaches them.
+            match scans.observe_read(first..=last, capacity_pages / 32, is_hit) {
+                None => (None, extents.observe_miss(first..=last, capacity_pages, refresh_page)),
+                scan_pages => (scan_pages, Vec::new()),
+            }
         };
-        if shared.config.readahead && !requested.is_empty() {
-            shared.prefetcher.enqueue(requested.map(PageId), Placement::Scan);
+        let is_scan = scan_pages.is_some();
+        if shared.config.readahead {
+            shared.prefetcher.enqueue(scan_pages.unwrap_or_default().map(PageId), Placement::Scan);
+            if !extent_pages.is_empty() && !self.cache.get_status().is_overloaded {
+                self.cache.prefetch(extent_pages);
+            }
         }
-        true
+        is_scan
     }
 
     fn check_batch(self, slices: &[Slice], output_length: usize, lsn_count: usize) -> Result<()> {

@@ -35,7 +35,7 @@ pub struct Settings {
     pub warm_restart: bool,
     /// Whether a cold compute loads a list of hot pages, and a candidate the primary's.
     pub prewarm: bool,
-    /// Whether sequential scans are read ahead.
+    /// Whether sequential scans, and extents with many random misses, are read ahead.
     pub readahead: bool,
     /// The last-written structure.
     pub last_written: LastWritten,

@@ -59,6 +59,50 @@ async fn random_reads_cause_few_extra_fetches() {
     }
 }
 
+/// Runs `query_count` queries that read one of `leaf_count` adjacent pages, and then five scattered
+/// pages. Returns how many missed the first.
+async fn count_leaf_misses(fixture: &Fixture, leaf_count: u64, query_count: usize) -> usize {
+    let (mut random, mut miss_count) = (SmallRng::seed_from_u64(1), 0);
+    for _ in 0..query_count {
+        let initial_count = fixture.get_metric("cache_misses_total");
+        read_pages(fixture, [random.random_range(0..leaf_count)]).await;
+        miss_count += usize::from(fixture.get_metric("cache_misses_total") > initial_count);
+        read_pages(fixture, (0..5).map(|_| random.random_range(1 << 20..1 << 30))).await;
+        wait_until_idle().await;
+    }
+    miss_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn dense_extents_are_loaded_and_reloaded_after_eviction() {
+    let mut miss_counts = Vec::new();
+    for readahead in [false, true] {
+        let fixture = Fixture::new(CacheConfig { readahead, ..create_config(8192) });
+        miss_counts.push(count_leaf_misses(&fixture, 2048, 2000).await);
+        assert!(fixture.get_metric("cache_evictions_total") > 2048);
+    }
+    assert!(miss_counts[0] > 1000 && miss_counts[1] < 100, "{miss_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn dense_extents_add_at_most_three_quarters_of_the_capacity() {
+    let fixture = Fixture::new(create_config(4096));
+    count_leaf_misses(&fixture, 4096, 3000).await;
+    let load_count = fixture.get_metric("cache_prefetch_loads_total");
+    assert!((2048..=3072).contains(&load_count), "{load_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_or_repeated_misses_load_no_extent() {
+    let fixture = Fixture::new(create_config(4096));
+    count_leaf_misses(&fixture, 1 << 20, 1000).await;
+    fixture.pages.gates().replies.set_delay(Duration::from_millis(3));
+    futures::future::join_all((0..100).map(|_| read_pages(&fixture, [7]))).await;
+    wait_until_idle().await;
+    assert_eq!(fixture.get_metric("cache_shared_misses_total"), 99);
+    assert_eq!(fixture.get_metric("cache_prefetch_loads_total"), 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn prefetched_pages_are_hits() {
     let fixture = Fixture::new(create_config(64));

@@ -1,0 +1,105 @@
+//! Detects extents in which random misses are dense, such as those of one level of an index.
+//!
+//! A cold cache would need minutes to collect such pages one miss at a time, and until then each miss
+//! precedes another in its query. Later the eviction policy keeps them by their frequency, so the pages
+//! requested here have a fixed total. See `journal/dense-extents.md`.
+
+use std::ops::RangeInclusive;
+
+use porthold_core::PageId;
+
+use crate::hash::hash_to_index;
+
+const EXTENT_PAGES: u64 = 512;
+const SLOT_COUNT: usize = 4096;
+/// An extent is dense once separate reads have missed this many of its pages within one window.
+const DENSE_MISS_COUNT: u32 = 8;
+/// A window lasts for this share of the cache's capacity in loaded pages, up to a limit.
+const WINDOWS_PER_TURNOVER: u64 = 16;
+const MAX_WINDOW_PAGES: u64 = 4096;
+/// After this many misses, a loaded extent's evicted pages are loaded again, unless there are so many
+/// that few of its pages can have been read.
+const RELOAD_MISS_COUNT: u32 = 2;
+const MAX_RELOAD_PAGES: u64 = EXTENT_PAGES * 3 / 4;
+/// All requests together are at most this, and three quarters of the cache's capacity.
+const MAX_REQUESTED_PAGES: u64 = 65_536;
+/// The least that a request counts toward that total, which thus bounds the lookups too.
+const MIN_REQUEST_COST: u64 = 16;
+
+#[derive(Clone, Copy, Default)]
+struct Extent {
+    index: u64,
+    /// Excludes a miss that repeats or continues the one before.
+    miss_count: u32,
+    /// False while the misses ascend, as those of a scan with gaps do.
+    is_unordered: bool,
+    /// The first page of the latest miss.
+    missed_page: u64,
+    /// The value of `loaded_pages` at which the window ends.
+    window_end: u64,
+    was_loaded: bool,
+}
+
+/// The extents with recent misses, direct-mapped.
+pub(crate) struct ExtentDetector {
+    extents: Vec<Extent>,
+    /// The clock: the pages missed or requested so far.
+    loaded_pages: u64,
+    requested_pages: u64,
+}
+
+impl ExtentDetector {
+    pub(crate) fn new() -> Self {
+        Self { extents: vec![Extent::default(); SLOT_COUNT], loaded_pages: 0, requested_pages: 0 }
+    }
+
+    /// Records one read that missed `pages` and is not part of a scan. If that makes its extent dense,
+    /// returns the extent's other pages that are not resident. `refresh_page` returns whether a page is
+    /// resident and marks it as read, so that the extent's pages are next evicted together.
+    pub(crate) fn observe_miss(
+        &mut self,
+        pages: RangeInclusive<u64>,
+        capacity_pages: u64,
+        mut refresh_page: impl FnMut(PageId) -> bool,
+    ) -> Vec<PageId> {
+        if self.requested_pages + EXTENT_PAGES > MAX_REQUESTED_PAGES.min(capacity_pages / 4 * 3) {
+            return Vec::new();
+        }
+        let (missed_page, page_count) = (*pages.start(), pages.end() - pages.start() + 1);
+        self.loaded_pages += page_count;
+        let index = missed_page / EXTENT_PAGES;
+        let extent = &mut self.extents[hash_to_index(PageId(index), SLOT_COUNT)];
+        let is_replaceable = !extent.was_loaded && extent.miss_count == 1;
+        if self.loaded_pages >= extent.window_end || (extent.index != index && is_replaceable) {
+            let window_pages = MAX_WINDOW_PAGES.min(capacity_pages / WINDOWS_PER_TURNOVER);
+            let window_end = self.loaded_pages + window_pages;
+            *extent = Extent { index, miss_count: 1, missed_page, window_end, ..Extent::default() };
+        } else if extent.index != index {
+            return Vec::new();
+        }
+        let previous_page = std::mem::replace(&mut extent.missed_page, missed_page);
+        extent.miss_count += u32::from(previous_page.abs_diff(missed_page) > page_count);
+        extent.is_unordered |= missed_page < previous_page;
+        let (min_miss_count, max_pages) = match extent.was_loaded {
+            false => (DENSE_MISS_COUNT, EXTENT_PAGES),
+            true => (RELOAD_MISS_COUNT, MAX_RELOAD_PAGES),
+        };
+        if extent.miss_count < min_miss_count || !extent.is_unordered {
+            return Vec::new();
+        }
+        let requested: Vec<_> = (0..EXTENT_PAGES)
+            .map(|offset| PageId(index * EXTENT_PAGES + offset))
+            .filter(|&page| !pages.contains(&page.0) && !refresh_page(page))
+            .collect();
+        if requested.len() as u64 > max_pages {
+            *extent = Extent::default();
+            return Vec::new();
+        }
+        self.requested_pages += MIN_REQUEST_COST.max(requested.len() as u64);
+        self.loaded_pages += requested.len() as u64;
+        // Its unread pages are evicted after one turnover.
+        let window_end = self.loaded_pages + 2 * capacity_pages;
+        *extent = Extent { index, missed_page, window_end, was_loaded: true, ..Extent::default() };
+        requested
+    }
+}
