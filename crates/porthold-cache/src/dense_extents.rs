@@ -11,16 +11,15 @@ use porthold_core::PageId;
 use crate::hash::hash_to_index;
 
 const EXTENT_PAGES: u64 = 512;
+const GROUP_PAGES: u64 = EXTENT_PAGES / u64::BITS as u64;
 const SLOT_COUNT: usize = 4096;
-/// An extent is dense once separate reads have missed this many of its pages within one window.
-const DENSE_MISS_COUNT: u32 = 8;
+/// An extent is dense once separate reads have missed in this many of its groups within one window.
+const DENSE_GROUP_COUNT: u32 = 8;
 /// A window lasts for this share of the cache's capacity in loaded pages, up to a limit.
 const WINDOWS_PER_TURNOVER: u64 = 16;
 const MAX_WINDOW_PAGES: u64 = 4096;
-/// After this many misses, a loaded extent's evicted pages are loaded again, unless there are so many
-/// that few of its pages can have been read.
-const RELOAD_MISS_COUNT: u32 = 2;
-const MAX_RELOAD_PAGES: u64 = EXTENT_PAGES * 3 / 4;
+/// After misses in this many groups, a loaded extent's evicted pages are loaded again.
+const RELOAD_GROUP_COUNT: u32 = 2;
 /// All requests together are at most this, and three quarters of the cache's capacity.
 const MAX_REQUESTED_PAGES: u64 = 65_536;
 /// The least that a request counts toward that total, which thus bounds the lookups too.
@@ -29,8 +28,8 @@ const MIN_REQUEST_COST: u64 = 16;
 #[derive(Clone, Copy, Default)]
 struct Extent {
     index: u64,
-    /// Excludes a miss that repeats or continues the one before.
-    miss_count: u32,
+    /// One bit for each group, so that a few adjacent hot pages do not count as many misses.
+    missed_groups: u64,
     /// False while the misses ascend, as those of a scan with gaps do.
     is_unordered: bool,
     /// The first page of the latest miss.
@@ -53,53 +52,49 @@ impl ExtentDetector {
         Self { extents: vec![Extent::default(); SLOT_COUNT], loaded_pages: 0, requested_pages: 0 }
     }
 
-    /// Records one read that missed `pages` and is not part of a scan. If that makes its extent dense,
-    /// returns the extent's other pages that are not resident. `refresh_page` returns whether a page is
-    /// resident and marks it as read, so that the extent's pages are next evicted together.
+    /// Records one read that missed `pages` and is not part of a scan. If its extent is dense, returns
+    /// the extent's other pages that are not resident, unless the page service `is_overloaded`.
+    /// `refresh_page` returns whether a page is resident and marks it as read, so that the extent's
+    /// pages are next evicted together.
     pub(crate) fn observe_miss(
         &mut self,
         pages: RangeInclusive<u64>,
         capacity_pages: u64,
+        is_overloaded: impl FnOnce() -> bool,
         mut refresh_page: impl FnMut(PageId) -> bool,
     ) -> Vec<PageId> {
         if self.requested_pages + EXTENT_PAGES > MAX_REQUESTED_PAGES.min(capacity_pages / 4 * 3) {
             return Vec::new();
         }
-        let (missed_page, page_count) = (*pages.start(), pages.end() - pages.start() + 1);
-        self.loaded_pages += page_count;
-        let index = missed_page / EXTENT_PAGES;
+        let (missed_page, index) = (*pages.start(), pages.start() / EXTENT_PAGES);
+        self.loaded_pages += pages.end() - missed_page + 1;
         let extent = &mut self.extents[hash_to_index(PageId(index), SLOT_COUNT)];
-        let is_replaceable = !extent.was_loaded && extent.miss_count == 1;
+        let is_replaceable = !extent.was_loaded && extent.missed_groups.count_ones() == 1;
         if self.loaded_pages >= extent.window_end || (extent.index != index && is_replaceable) {
             let window_pages = MAX_WINDOW_PAGES.min(capacity_pages / WINDOWS_PER_TURNOVER);
             let window_end = self.loaded_pages + window_pages;
-            *extent = Extent { index, miss_count: 1, missed_page, window_end, ..Extent::default() };
+            *extent = Extent { index, window_end, ..Extent::default() };
         } else if extent.index != index {
             return Vec::new();
         }
-        let previous_page = std::mem::replace(&mut extent.missed_page, missed_page);
-        extent.miss_count += u32::from(previous_page.abs_diff(missed_page) > page_count);
-        extent.is_unordered |= missed_page < previous_page;
-        let (min_miss_count, max_pages) = match extent.was_loaded {
-            false => (DENSE_MISS_COUNT, EXTENT_PAGES),
-            true => (RELOAD_MISS_COUNT, MAX_RELOAD_PAGES),
-        };
-        if extent.miss_count < min_miss_count || !extent.is_unordered {
+        extent.missed_groups |= 1 << (missed_page % EXTENT_PAGES / GROUP_PAGES);
+        extent.is_unordered |=
+            missed_page < std::mem::replace(&mut extent.missed_page, missed_page);
+        let min_group_count =
+            if extent.was_loaded { RELOAD_GROUP_COUNT } else { DENSE_GROUP_COUNT };
+        let is_dense = extent.is_unordered && extent.missed_groups.count_ones() >= min_group_count;
+        if !is_dense || is_overloaded() {
             return Vec::new();
         }
         let requested: Vec<_> = (0..EXTENT_PAGES)
             .map(|offset| PageId(index * EXTENT_PAGES + offset))
             .filter(|&page| !pages.contains(&page.0) && !refresh_page(page))
             .collect();
-        if requested.len() as u64 > max_pages {
-            *extent = Extent::default();
-            return Vec::new();
-        }
         self.requested_pages += MIN_REQUEST_COST.max(requested.len() as u64);
         self.loaded_pages += requested.len() as u64;
         // Its unread pages are evicted after one turnover.
         let window_end = self.loaded_pages + 2 * capacity_pages;
-        *extent = Extent { index, missed_page, window_end, was_loaded: true, ..Extent::default() };
+        *extent = Extent { missed_groups: 0, window_end, was_loaded: true, ..*extent };
         requested
     }
 }

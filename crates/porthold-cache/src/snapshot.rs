@@ -225,23 +225,22 @@ impl<'a> Snapshot<'a> {
         if last - first >= 2 * pages.count() as u64 {
             return false;
         }
-        let capacity_pages = u64::from(shared.frames.get_frame_limit());
+        let capacity = u64::from(shared.frames.get_frame_limit());
         let is_hit = |page| shared.frames.is_hit(page);
         let refresh_page = |page| shared.frames.read(page, self.lsn, 0, &mut []).is_some();
+        let is_overloaded = || self.cache.get_status().is_overloaded;
         let (scan_pages, extent_pages) = {
-            let (scans, extents) = &mut *shared.detectors.lock();
+            let ((scans, extents), pages) = (&mut *shared.detectors.lock(), first..=last);
             // Pages read ahead must stay resident until the scan reaches them.
-            match scans.observe_read(first..=last, capacity_pages / 32, is_hit) {
-                None => (None, extents.observe_miss(first..=last, capacity_pages, refresh_page)),
+            match scans.observe_read(pages.clone(), capacity / 32, is_hit) {
+                None => (None, extents.observe_miss(pages, capacity, is_overloaded, refresh_page)),
                 scan_pages => (scan_pages, Vec::new()),
             }
         };
         let is_scan = scan_pages.is_some();
         if shared.config.readahead {
             shared.prefetcher.enqueue(scan_pages.unwrap_or_default().map(PageId), Placement::Scan);
-            if !extent_pages.is_empty() && !self.cache.get_status().is_overloaded {
-                self.cache.prefetch(extent_pages);
-            }
+            shared.prefetcher.enqueue(extent_pages, Placement::Ordinary);
         }
         is_scan
     }
