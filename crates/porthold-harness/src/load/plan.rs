@@ -21,7 +21,9 @@ use crate::trace::Trace;
 const COMMANDS_PER_THREAD: u64 = 24_000;
 /// The same through the client library. See `journal/client-library.md`.
 const CLIENT_COMMANDS_PER_THREAD: u64 = 85_000;
-const MAX_UNBATCHED_THREADS: u64 = 3;
+/// The same for the first threads. At low rates nearly every command is a write that wakes a worker.
+const UNBATCHED_COMMANDS_PER_THREAD: u64 = 14_000;
+const MAX_UNBATCHED_THREADS: u64 = 4;
 const MIN_SLEEP_US: u64 = 50;
 /// A thread above this many commands a second sleeps longer, which saves 15% of its CPU time.
 const BUSY_COMMANDS_PER_THREAD: u64 = 60_000;
@@ -166,8 +168,8 @@ impl LoadPlan {
         let max_threads = (std::thread::available_parallelism()?.get() / 2)
             .min(session_count / share.count)
             .min(connection_count / if is_split_by_replica { 1 } else { share.count });
-        // At low rates the client library batches little, so its first threads send no more.
-        let min_threads = peak_rate.div_ceil(COMMANDS_PER_THREAD).min(MAX_UNBATCHED_THREADS);
+        let min_threads =
+            peak_rate.div_ceil(UNBATCHED_COMMANDS_PER_THREAD).min(MAX_UNBATCHED_THREADS);
         let required_threads = peak_rate.div_ceil(commands_per_thread).max(min_threads);
         let thread_count = workload
             .load_threads
