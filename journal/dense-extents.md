@@ -32,14 +32,15 @@ and the fetches a query, with 61,440 frames (512 MiB). The periods are queries 7
 - **Credit lost.** Where the leaves do not fit, it added 30% to the fetches for ever. Where they fit, the eviction policy keeps them once it has learned to favor frequency. My first model was
   plain LRU, which made continuous reloading look necessary.
 - **Reloading is needed.** A new cache evicts as LRU does, and about half of the leaves are unread after one turnover. Under LRU, detecting an extent again by 8 misses left 3.0% in the second period, and reloading after 2 left 1.0%.
-  A reload needs a quarter of the extent to be still resident. Without that test, uniform reads of 32 times the capacity cost 7% more fetches, and with it 1%.
+  At first a reload needed a quarter of the extent to be still resident. A prewarmed cache is full at once, and evicts the leaves before that many are read, so that test went.
 - **Ascending and repeated misses do not count.** The existing tests of scans caught both: a scan with gaps loaded the gaps, and a scan that reads each page twice slowed from 66 to 108 ms.
+  Misses count by groups of 8 pages, since the root and 16 inner pages made their extent dense in the first milliseconds of every start.
 
 | Other workloads, not tuned on | Without, cold | With | Steady fetches |
 |---|---|---|---|
 | Zipf 0.99; 1.25 | 35.8%; 13.7% | 0.3%; 0.1% | Unchanged |
-| 4,000 leaves; 64,000, which do not fit | 11.6%; 34.7% | 0.1%; 24.1% | Unchanged |
-| Uniform reads of 2 to 64 times the capacity | | Up to the fixed total in useless fetches | Up to 2.6% more, until that total is spent |
+| 4,000 leaves; 64,000, which do not fit | 11.6%; 34.7% | 0.1%; 24.3% | Unchanged |
+| Uniform reads of 2 to 64 times the capacity | | Up to the fixed total in useless fetches | Up to 3.3% more, until that total is spent |
 
 ## The mass restart found a defect in routing
 
@@ -48,7 +49,10 @@ Few prefetches were served: a busy page node holds them, for up to their timeout
 read to the other copy. Prewarm had the same effect.
 
 In the routing simulation, at 90% utilization, demand reads took 3.6 ms at p50 and 27 ms at p99 alone, 9.0 and 73 ms beside prefetches, and 4.2 and 23 ms once prefetches no longer
-count toward an endpoint's latency. An extent is also skipped while fetches are late.
+count toward an endpoint's latency. An extent also waits while fetches are late.
+
+Forty replicas now start 1,200 to 1,800 prefetches a second while queries fail, and 10,000 afterwards. The last pair of runs failed 13,518 queries with the detector and 11,939 without,
+but the host withheld 4.2 and 2.9 cores. So a cost to the mass restart is neither shown nor excluded.
 
 ## Limits
 
