@@ -121,3 +121,6 @@ Two scaled runs (`--node-cores 4 --replicas 120 --reads-per-second 300000 --lag 
 In the second, a timer sampled each CPU at 1 kHz. It had 28 gaps of 4 to 40 ms, in unrelated functions and in idle CPUs, so the host had stopped those vCPUs. The three worst
 seconds for appends each had one on a first worker's CPU. The best second was 1.8 ms. The reads' tail is the load threads': one was busy for 400 ms without a pause.
 They used glibc's allocator, and now use the replicas', whose gain was not measured.
+
+A third scaled run, on a shared disk, gave 1.7 to 5.6 ms. **It failed 3.6% of its reads,** all in the last three seconds and up to 50,000 in one. That is the share of one
+load thread, which probably fell behind and never caught up.

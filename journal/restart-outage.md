@@ -64,7 +64,7 @@ Alternating runs with LTO and a real disk, on a 32-vCPU VM that ran nothing else
 - Page sets of 16 MB saturate the replicas' cores from 0.8 to 1.6 s, so the port refuses new queries: up to 4,000. Verifying the sets takes 0.8 core-seconds, and page faults 1.4.
   Summing a word's fields in pairs (`experiments/prototypes/page-set-pairwise-sums.diff`) took a set only from 22 to 19 ms.
 - The load threads are 80 to 100% busy before the restart, and up to 200 ms late in it. That is the harness, which was left unchanged.
-- 7ef576f made new queries yield after a single refusal, which sheds a backlog that would drain in time. With a grace of 2 s, which the table's build lacks, the warm-up failed 239 instead of 1,618,
+- 7ef576f made new queries yield after a single refusal, which sheds a backlog that would drain in time. The table's build lacks its fix, 7beae4d. With a prototype of that, the warm-up failed 239 instead of 1,618,
   and a whole run 10,153 instead of 16,258, although its host withheld 4 cores.
 
 ## Spikes after the drain
