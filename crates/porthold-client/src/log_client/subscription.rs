@@ -115,9 +115,6 @@ impl Sources for LogNodes {
                 }
                 count_bytes(&nodes.counters.subscription_bytes_total, &bytes);
                 nodes.observe_leader(leader_id);
-                if nodes.is_leader(index) && nodes.is_congested() && Instant::now() > kept_until {
-                    Err(Error::Unavailable("the leader is congested".into()))?;
-                }
                 // A heartbeat does not show that its position is committed.
                 let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
                 busy_lsn.store(end_lsn.0, Ordering::Relaxed);
@@ -130,6 +127,9 @@ impl Sources for LogNodes {
                     position = end_lsn;
                 }
                 yield (position, is_new.then_some((interval, bytes)));
+                if nodes.is_leader(index) && nodes.is_congested() && Instant::now() > kept_until {
+                    Err(Error::Unavailable("the leader is congested".into()))?;
+                }
             }
         };
         Ok(((), stream.boxed()))

@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, StreamExt};
 use porthold_client::LogClient;
-use porthold_core::{CommitId, Deadline, LogBatch, LogService, Lsn, Result};
+use porthold_core::{CommitId, Deadline, LogBatch, LogService, Lsn, PageId, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline};
-use crate::history::History;
+use crate::history::{History, create_patch};
 
 /// A cluster, its writer, and one other client.
 struct Fixture {
@@ -178,6 +178,30 @@ async fn subscriber_leaves_a_congested_leader_for_a_slower_follower() {
         write_late_commit(&fixture.cluster, &mut fixture.history).await;
         fixture.log.read_status(deadline).await.unwrap();
         fixture.history.check_stream(&mut fixture.batches, position).await;
+    }
+}
+
+#[tokio::test]
+async fn subscriber_with_no_follower_receives_a_slow_record_from_a_congested_leader() {
+    let Fixture { cluster, mut history, log, mut batches } = Fixture::start().await;
+    let ([leader, followers @ ..], deadline) = (cluster.list_roles().await, create_deadline());
+    for follower in followers {
+        cluster.client_link.node_delay_ms[follower].store(3_600_000, Relaxed);
+    }
+    let pages = Vec::from_iter((0..200).map(|page| (PageId(page), create_patch(0, &[7; 8000]))));
+    let record_lsn = history.add_commit(&[], &pages);
+    history.commit_batch().await;
+    // The record takes at least 1.6 s.
+    cluster.client_link.nanoseconds_per_byte[leader].store(1000, Relaxed);
+    let mut congest_leader = async || {
+        assert!(Instant::now() < deadline, "the subscriber has received nothing");
+        write_late_commit(&cluster, &mut history).await;
+        log.read_status(create_deadline()).await.unwrap();
+    };
+    congest_leader().await;
+    tokio::select! {
+        batch = batches.next() => assert!(batch.unwrap().unwrap().end_lsn() >= record_lsn),
+        _ = async { loop { congest_leader().await } } => {}
     }
 }
 
