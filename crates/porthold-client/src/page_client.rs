@@ -10,7 +10,7 @@ use porthold_core::{
     Error, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
     Result,
 };
-use porthold_net::{Transport, Workers};
+use porthold_net::Transport;
 use porthold_routing::Driver;
 
 use crate::page_reads::{HistoryCheck, ReadClient};
@@ -47,20 +47,9 @@ impl PageClient {
         check_history: HistoryCheck,
     ) -> Result<Self> {
         let _span = tracing::warn_span!("page_client", client = client_name).entered();
-        let worker_count = transport.workers().list_runtimes().len();
-        let lane_count = Workers::count_shard_connections(worker_count, cluster.shard_count);
         let shards = (0..cluster.shard_count).map(|shard| {
             let copies = cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
-            let (check_history, index) = (check_history.clone(), shard as usize);
-            ReadClient::new(
-                cluster.database,
-                copies,
-                transport,
-                check_history,
-                lane_count,
-                index,
-                1,
-            )
+            ReadClient::new(&cluster, copies, transport, check_history.clone())
         });
         Ok(Self { shards: shards.collect::<Result<_>>()?, cluster })
     }

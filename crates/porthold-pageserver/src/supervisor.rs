@@ -153,9 +153,10 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
             let is_own = own_store.find_epoch_id(lsn)? == epoch_id;
             is_own.then_some(true).ok_or(Error::Diverged(format!("a copy differs at lsn={lsn}")))
         });
-        let (database, nodes) = (shared.cluster.database, shared.list_peers());
+        let transport = shared.transport.clone().with_workers(Default::default());
         // The only copy of a shard has no client.
-        let Ok(peers) = ReadClient::new(database, nodes, &shared.transport, check_history, 1, 1, 1)
+        let Ok(peers) =
+            ReadClient::new(&shared.cluster, shared.list_peers(), &transport, check_history)
         else {
             return std::future::pending().await;
         };

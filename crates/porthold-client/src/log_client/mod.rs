@@ -28,7 +28,7 @@ use tokio::task::JoinSet;
 use self::nodes::Nodes;
 use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
-use porthold_net::{Transport, Workers};
+use porthold_net::Transport;
 use porthold_protocol::wire::LogMethod;
 use porthold_routing::Driver;
 
@@ -141,14 +141,8 @@ impl LogClient {
         }
         let page_reads = self.page_reads.get_or_init(|| {
             let _runtime = self.runtime.enter();
-            let (nodes, check_history) =
-                (cluster.list_nodes(Role::Log), self.create_history_check());
-            let transport = &self.nodes.transport;
-            let worker_count = transport.workers().list_runtimes().len();
-            let lane_count = Workers::count_log_connections(worker_count, cluster.shard_count);
-            let count = cluster.list_nodes(Role::Replica).count() as u32;
-            // A single lane avoids the first worker, which runs replay.
-            ReadClient::new(cluster.database, nodes, transport, check_history, lane_count, 1, count)
+            let nodes = cluster.list_nodes(Role::Log);
+            ReadClient::new(cluster, nodes, &self.nodes.transport, self.create_history_check())
         });
         page_reads.as_ref().map(ReadClient::get_driver).map_err(Error::clone)
     }

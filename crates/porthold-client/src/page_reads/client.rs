@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::atomic::AtomicCell;
-use porthold_config::NodeConfig;
+use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{DatabaseId, Error, LogPosition, Result};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
@@ -45,16 +45,12 @@ pub(super) struct Lane<R: WireRequest> {
 }
 
 impl<R: WireRequest> ReadClient<R> {
-    /// Starts connecting `lane_count` lanes to `nodes`. `client_index` selects among the workers that
-    /// share a lane, so that several clients spread over them. Must be called inside a Tokio runtime.
+    /// Starts connecting to `nodes`: copies of one shard, or log nodes. Must be called inside a Tokio runtime.
     pub fn new<'a>(
-        database: DatabaseId,
+        cluster: &ClusterConfig,
         nodes: impl Iterator<Item = &'a NodeConfig>,
         transport: &Transport,
         check_history: HistoryCheck,
-        lane_count: usize,
-        client_index: usize,
-        compute_count: u32,
     ) -> Result<Self> {
         let nodes: Vec<_> = nodes.collect();
         if nodes.is_empty() {
@@ -64,20 +60,27 @@ impl<R: WireRequest> ReadClient<R> {
         nodes.iter().try_for_each(|node| transport.connect(&node.address).map(drop))?;
         let (mut lanes, mut tasks) = (Vec::new(), JoinSet::new());
         let runtimes = transport.workers().list_runtimes();
-        let first_worker = client_index % (runtimes.len() / lane_count) * lane_count;
+        let (worker_count, shard_count, shard) =
+            (runtimes.len(), cluster.shard_count, nodes[0].shard);
+        let replica_count = cluster.list_nodes(Role::Replica).count() as u32;
+        let (lane_count, compute_count) = match shard {
+            Some(_) => (Workers::count_shard_connections(worker_count, shard_count), 1),
+            None => (Workers::count_log_connections(worker_count, shard_count), replica_count),
+        };
+        // Shards spread over the workers, and the log's single lane avoids the first, which runs replay.
+        let client_index = shard.unwrap_or(1) as usize;
+        let first_worker = client_index % (worker_count / lane_count) * lane_count;
         for lane_index in 0..lane_count {
             let runtime = &runtimes[first_worker + lane_index];
             let mut endpoints =
                 EndpointSet::new(nodes.iter().map(|node| &node.name), rand::random());
             // If the lanes divide evenly among the nodes, each keeps to one, for fewer and larger frames.
             for index in (0..nodes.len()).filter(|_| lane_count.is_multiple_of(nodes.len())) {
-                endpoints.set_preference(
-                    index,
-                    ((lane_index + client_index + index) % nodes.len()) as u32,
-                );
+                let preference = (lane_index + client_index + index) % nodes.len();
+                endpoints.set_preference(index, preference as u32);
             }
             let lane = Arc::new(Lane {
-                database,
+                database: cluster.database,
                 check_history: check_history.clone(),
                 compute_count,
                 driver: Driver::new(endpoints),
