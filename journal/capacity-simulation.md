@@ -33,3 +33,29 @@ A stall was already covered by the grace, and each acknowledged batch is an aver
 | The last acknowledged batch's rate (chosen) | 23.9%, 0 | 49.9%, 0 |
 
 The second (dc5fd7c) also refuses a lone commit behind a long stall, such as a change of leader, which two tests caught.
+
+## Deliberate breaks
+
+After the window was rewritten, each rule of fetches and admission was broken alone. One build held all the breaks, and a variable chose among them.
+They ran against this simulation, the routing simulation, the compute's `admission` tests and the model of a worker's rounds in `queue_delay.rs`, all in virtual time.
+
+| Rule | Caught breaks. Those marked † first survived, and got a scenario |
+|---|---|
+| Window | None; commits or prefetches with the reads' target; no share of the base in the target; no hold; no drain; no resumption; a rate from the count alone; no doubling; no square root; a refusal cuts nothing, or stops no doubling |
+| Base latency | It never falls; no steps; steps without a jump, without stability or after a drain; a drain adopts nothing, or its last reply; reordering, overtaken replies or the client's own stall † count as a queue |
+| Choice | Nothing is slow; errors or overdue requests are no samples; no probes; always or never spill; no affinity; no turns; lag ignored in the rank, or altogether |
+| Attempts | No hedges; unbounded hedges or retries; no validation; `OVERLOADED` is final; silence moves nothing; a disconnect frees no slot; a wait for an LSN takes one |
+| Queue | No priority; late requests are sent; the estimate is zero, starts at once, or counts a stall |
+| The cache's admission | None; any queue refuses; the log's queue is ignored; no overload is standing, or every one †; later misses yield too |
+| Whole pages for commits | Congestion is ignored, or only for reused pages †; a fetch in flight does not count |
+| The log's queue | It never refuses; no grace, or a fixed one; no bound from the shortest timeout, or a fixed one; the rate ignores preceding bytes; subscribers are ignored; their lag alone † or slow appends alone suffice |
+| A worker's processor | It never refuses; no standing wait; a constant one |
+
+Two breaks are not caught. The estimate of reordering did not fall during a drain: without that rule 16 seeds gave the same results, so it was deleted.
+And a new request may take a free slot while a higher priority queues, which matters only until its own queue forms.
+
+## Not solved
+
+- A light client is cut too deeply. At 50 requests a second, when both copies suddenly take up to 250 ms with jitter, five of twelve runs failed 5 to 42 requests.
+  The tests go down to 200 a second. A floor on the rate would let a large fleet fill a link.
+- A link with 90% of the demand for 2 s refused 3% of the queries, although their queue was short on average. The test of a short overload asserts a share, not that none fails.

@@ -154,8 +154,13 @@ async fn commits_slow_down_only_while_a_subscriber_lags_and_appends_are_slow() {
         }
     });
     let timeout = Duration::from_secs(1);
-    let phases =
-        [(true, 1, 100..=100), (false, 200, 100..=100), (true, 200, 5..=50), (true, 1, 95..=100)];
+    let phases = [
+        (true, 1, 100..=100),
+        (true, 40, 100..=100),
+        (false, 200, 100..=100),
+        (true, 200, 5..=50),
+        (true, 1, 95..=100),
+    ];
     for (is_behind, append_ms, expected) in phases {
         primary.log.set_subscriber_behind(is_behind);
         delay_ms.store(append_ms, Ordering::Relaxed);

@@ -88,6 +88,19 @@ async fn full_page_link_carries_fragments_of_pages_that_commits_reuse_a_few_time
     assert_goodput(&offer_limited_load(&mut fleet, &link, 2 * FRAGMENT_DEMAND).await, 0.99, 1.0);
 }
 
+/// The link serves half of the first second's queries, and the queue holds some of the others.
+#[tokio::test(start_paused = true)]
+async fn short_overload_keeps_the_queries_that_can_still_meet_their_deadline() {
+    let mut fleet = start_warm_fleet().await;
+    let link = fleet.page_link.clone();
+    let overload = async {
+        link.set_rate(PAGE_DEMAND / 2);
+        sleep(Duration::from_secs(1)).await;
+        link.set_rate(UNLIMITED_RATE);
+    };
+    assert_goodput(&tokio::join!(fleet.offer_load(1), overload).0, 1.0, 0.65);
+}
+
 #[tokio::test(start_paused = true)]
 async fn replay_keeps_up_on_a_link_that_fetches_fill() {
     for percent in [10, 30, 80] {
