@@ -69,6 +69,7 @@ None had a violation or an overdue request, and `fleet.py` found no leak.
 | `aaf6001` | `chaos-relays --seed 206`, `resp` | 349,727 | 303,116 |
 | `834a0f7` | `chaos-relays --seed 202 --set shared_connections=false`, `client` | 651,181 | 321,420 |
 | `834a0f7` | `chaos --seed 101`, `client` | 2,122,675 | 362,437 |
+| `834a0f7` | `fleet.py --seed 207 --seconds 70` | 54,370 | 301,525 |
 
 A temporary script ran the recorder for 60 s on `834a0f7` with a private `/dev/shm` of 200 MiB. It filled that 12 times, resized caches 153 times, restarted computes
 28 times, and overwrote a dead compute's tables with random bytes 7 times. All 76,707 commits and 370,636 reads were exact, and no node crashed.
