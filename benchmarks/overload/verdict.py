@@ -13,6 +13,7 @@ FAULT_END = FAULT_START + FAULT_SECONDS
 MIN_GOODPUT, MAX_RECOVERY_SECONDS, HEALTHY_SHARE = 0.8, 2, 0.99
 # A load generator that sends half of its requests later than this lacks cores.
 MAX_LATENESS_MS = 100
+RETEST_FACTOR = 0.85
 COLUMNS = "commits", "all queries", "miss queries"
 
 
@@ -77,7 +78,12 @@ def measure_ideals(
             rate, step = max((select_columns(it)[column], it) for it in [Rates(0, 0, 0), *steps])
             peaks[column] = max(peaks[column], rate)
             if goodputs[column] < MIN_GOODPUT * rate:
-                rate = median(select_columns(rates)[column] for rates in repeat_step(step))
+                rate = 0
+                # A rate that is not sustained may collapse, so lower ones are tried too.
+                while select_columns(step)[column] > max(rate, goodputs[column]):
+                    rate = max(rate, median(select_columns(it)[column] for it in repeat_step(step)))
+                    lower = step.scale_by(RETEST_FACTOR)
+                    step = lower._replace(commits=step.commits) if column else lower
             ideals[column] = min(max(rate, ideals[column] or goodputs[column]), offered[column])
     return ideals, peaks
 
