@@ -139,9 +139,4 @@ With `--shards 2 --replicas 4 --rate-factor 0.75 --limit-factor 0.6`, on which n
 Bounds of 15%, 35% and 60% of the mean wait gave 55, 46 and 45% of the commits in `log-link`, and 47, 52 and 54% in `load-3x-link`: no clear winner.
 In a loop by itself, the processor rule's arithmetic takes 5 ns a turn and 16 ns a round. The hit path was not compared end to end.
 
-## Not solved
-
-- A primary's link that the clients' requests nearly fill by themselves. A refused request has already used it.
-- A quota of 0.06 core. The process then stalls for about 100 ms again and again, and it seems that both the processor rule and the fetch windows take that for a queue.
-- Untagged clients that overload a compute through a few deep pipelines. By design they are not shed.
-- Added delay to one node is not in the matrix, because the kernel had no `netem`.
+[overload-matrix.md](overload-matrix.md) continues from here, with the causes of these failures and what is not solved.

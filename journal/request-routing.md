@@ -117,8 +117,29 @@ Each of 39 breaks was made alone, and each fails the simulation.
 Five first survived. Four got scenarios. The fifth, no hedging while requests queue, was deleted, because a hedge needs a free slot anyway.
 The 5 s timeout of a drain has no scenario.
 
+## The window, over 24 seeds
+
+With `PORTHOLD_SEED` from 1 to 24, the rule above missed a bound in 19 seeds at 7ef576f, and 999dcaf in 4. Counts below are failing seeds.
+
+Eight of those failures were a runaway. With 48 clients, windows of one request already queue for longer than the reads' target. A drain that reached its 5 s timeout
+adopted the current latency, which lengthened the queue for the next, and after 8 s commits were refused. I first blamed false steps, and three restrictions of steps changed nothing.
+
+| Change | Result |
+|---|---|
+| The first late reply holds the limit at what is in flight | Commits' p90: 4 of 8, then none |
+| The rate at a drain is at most what is in flight over the latency | The runaway: 7 of 8, then 2. Over 24 seeds, still 12 |
+| A late run adopts its lowest latency after 1 s, in place of a stability test and a timeout | The runaway: none of 16. The heavy tail: 13 |
+| One gain for reordering, and twice the additive increase | The heavy tail and equal shares: none of 24. Jitter at 200 requests/s: 11 |
+| Five late replies for a drain, not three (eight brought the runaway's test back) | 6 of 24 in all |
+| A reply that was overtaken by 20 ms does not count as late | 4 of 24 |
+| Commits adopt after 5 s | Rejected: 12 of 12, since the reads' bases then outgrow theirs |
+
+The cost: with 32 to 56 clients at ten times a link's capacity, commits' median is about 100 ms, where it was 37 ms without the runaway. It stayed there for 40 s.
+
+A client's own stall is no queue. The dispatcher sees it as an overdue check, and the window treats it as reordering. On a replica with 0.06 core, one run each,
+drains fell from 87 to 19, and queries that miss rose from 22 to 43% of those offered.
+
 ## Not solved
 
-With `PORTHOLD_SEED` from 1 to 24 at dedb0b0, 11 seeds miss one bound each. In 8, requests fail when both servers get a large jitter with a delay (mostly 50 to 250 ms), which is
-taken for a queue. Three miss a share or a latency narrowly. A delay that grows gradually to under 150 ms is learned by reads and not by commits, so reads may then outlast commits; that was not run.
-The bound on commits' p90 over a whole run, which includes the overload's first second, was not in that sweep. In an earlier one, 5 of 12 seeds missed its 150 ms, at up to 191 ms.
+In two of 24 seeds requests fail when both servers get a delay with jitter at 200 requests/s. In two, commits' p90 beside a heavy tail is 164 ms, for a bound of 150.
+A delay that grows gradually to under 150 ms is learned by reads and not by commits, so reads may then outlast commits; that was not run.
