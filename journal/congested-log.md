@@ -35,6 +35,20 @@ The signal is the leader's own: an append that takes over 100 ms from arrival to
 rejected by reasoning. A leader that refuses subscriptions would starve a client that reaches no follower. A client's own round trip to the leader
 cannot tell a distant log from a queue of 50 ms.
 
+## At full size
+
+| Build | Commits in time at 100 Mbit/s, % | At 128 Mbit/s |
+|---|---|---|
+| fa517c0 | 15 | Not run |
+| B and C | 35 | 55 |
+| And a subscriber leaves a congested leader after 1 s (9d4ee02) | 42, 39 | 54, 55 |
+
+In the second row one relay reached the leader while a follower was behind the quorum. It stayed, since no follower can win a trial against it.
+The first version of the last rule dropped the batch that it had just received, so a batch of over 1 s never arrived.
+
 ## Left
+
+At 100 Mbit/s the target of 45% is missed, and equals the followers' limit. Only the variant that lets snapshots age without bound exceeds it.
+At either cap snapshots become up to 4.4 s old, and a lagging follower's page nodes reconnect about 100 times a second.
 
 A log whose appends always take over 100 ms counts as congested. Children then leave three relays that all lag only if those also refuse connections.

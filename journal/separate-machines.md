@@ -1,8 +1,132 @@
-# Forty replicas on separate machines
+# Forty and 200 replicas on separate machines
 
-The aim is 30,000 commits/s, and 10,000 queries/s on each of 40 replicas. The third attempt carries both rates at full size, and misses
-its latency and recovery targets. The first two did not carry them and blamed the network, wrongly: the causes were whole-page fetches on
-the primary, the log's fan-out, and appends that moved in convoys. No run of any attempt had a wrong answer. Each figure is from one run.
+The aim is 30,000 commits/s, and 10,000 queries/s on each of 40 replicas. In the fourth attempt the mass restart ends within 5 s. The latency
+targets, the loss of the primary and 200 replicas are still missed, and **every run of 40 was void** by the rule for steal time. The third
+attempt first carried both rates. The first two did not and blamed the network, wrongly: the causes were whole-page fetches on
+the primary, the log's fan-out, and appends that moved in convoys. No checked run of any attempt had a wrong answer. Each figure is from one run.
+
+## Fourth attempt
+
+### Method
+
+The machines and commands are the [third attempt's](#third-attempt), with `commit_batch_interval = "10ms"` and `replica-1` as the candidate.
+A run takes new machines and one database through all of this: five minutes caught up, four caps, a lag of 2 GiB, five minutes behind, the restarts,
+and the destroyed machines, still under lag. The destroyed relay's load machine takes its history with it, so the query figures cover 39 replicas.
+
+| Run | Build | Lag | Queries checked | Starved seconds | Primary's steal time, cores |
+|---|---|---|---|---|---|
+| 0, a short trial | fa517c0, no LTO | Payments | 184 million | 6.5% | 0.5 |
+| 1 | 1e3cebb with the change of fe34f0e | Payments | 402 million | 5.1% | 0.9 |
+| 2 | 9d4ee02 | Filler | 343 million | 4.2% | 0.3 |
+| 3, at the same time as 2 | 9d4ee02 | Filler | 343 million | 7.6% | 0.8 |
+
+A held lag moves with the log, so 196 s after the filler it consists of payments alone. All restarts but one were therefore under natural lag.
+
+A replica's second is **starved** if its machine had over 1.5 cores of steal time and a real-time timer thread, in a plain program, woke over 5 ms late.
+A run is void with over 2.5% of those, or with over 0.5 core of steal time on the primary. Figures in parentheses leave starved seconds out.
+
+We started 15 to 35% more large machines than needed and kept the best. That did not prevent void runs. A busy loop shows almost no steal time on a machine that
+later loses three cores, so from run 1 on the test was 20,000 loopback requests a second on every second core. Even so, steal time moves within a minute:
+run 3's primary had none in the test, and 1.2 cores under lag. **A mistake:** page machines were assigned in the order of that test, so
+the most starved ones were copies of the same shard.
+
+### Five minutes
+
+| | Run | Failed queries | Query p99, ms | Over 25 ms, % | Commit p50, p99, ms | Primary's steal time | Busiest log node, MB/s | Bytes a commit |
+|---|---|---|---|---|---|---|---|---|
+| Target | | 0 | 25 | 1 | p99 75 | 0.5 | 60 | 1,600 |
+| Caught up | 1 | 183 (0) | 22.6 | 0.83 (0.13) | 32, **96** | 1.35 | 32 | 964 |
+| | 2 | 0 | 19.6 | 0.54 (0.13) | 23, 52 | 0.04 | 32 | 979 |
+| | 3 | 682 (**564**) | 28.0 | 1.26 (0.25) | 29, **90** | 0.55 | 32 | 972 |
+| Behind | 1 | 77,865 (0) | 27.7 | 1.18 (0.18) | 35, **76** | 0.79 | 32 | 1,014 |
+| | 2 | 515 (0) | 24.3 | 0.93 (0.29) | 36, **80** | 0.67 | 35 | 1,004 |
+| | 3 | 52 (0) | 38.0 | 2.33 (0.74) | 46, **82** | 1.16 | 36 | 1,002 |
+
+No commit failed. Commit p99 follows the primary's steal time: a second's median p99 is 37 to 62 ms below 0.5 core, and 66 to 99 ms above 1.5.
+Run 3's 564 failed within 3 s, while both copies of one shard lost 1.5 to 2 of their 3 cores. Run 0, in intervals of 25 s, had commit p99 57 and 68 ms and no failure.
+
+| Caught up, before run 1, for 12 to 20 s | Commit p50, p99, ms | Failed commits |
+|---|---|---|
+| 40 connections, unbatched | 62, 200 | 0 |
+| 512, batched | 60, 159 | 0 |
+| 512, unbatched | 68, 180 | 0 |
+
+### The mass restart
+
+Every replica gets `SIGKILL` at the same instant and starts with `--cold`. No commit was refused in any restart. Queries of the last second before the next
+fault count only in the total.
+
+| Failed queries: in all; from 5 s on | Run 0 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| One restart | 15,625; 1,654 (0) | 3,229; 0 | 73; 0 | 7,017; 24 (0) |
+| Two, 5 s apart | 35,702; 2,021 (0) | 4,255; 0 | 627; 0 | 96,064; 19,477 (0) |
+| One, 3 s after the filler, for 29 s | | | 2,374; 169 (0) | 10,056; 0 |
+
+In each cell, the late failures are on one machine. In runs 0 and 3 it lost over 4 cores. On faf9f36, 30% of all queries kept failing.
+
+### Capped links and disks
+
+Each for 15 s, on every node of the role. From 4 s after a cap, no commit failed in any run.
+
+| Cap | Commits in time, %: runs 0; 1, 2, 3 | Failed queries, %, runs 1 to 3 |
+|---|---|---|
+| Log links, 128 Mbit/s: half of the busiest link's demand | not run; 55, 54, 55 | 6 to 10 |
+| Log links, 100 Mbit/s: half of the mean demand, as in the third attempt | **15; 35, 42, 39** | 5 to 12 |
+| Page links, 410 Mbit/s | 100; 100, 99, 100 | 7 |
+| Page disks, 1 MiB/s | not run; 100, 100, 100 | 0 |
+
+The target is 45%. [congested-log.md](congested-log.md) has the cause of run 0's collapse, the designs tried and the limit.
+
+### Destroyed machines
+
+Runs 1, 2 and 3, until the next fault about 10 s later.
+
+| Fault | Failed queries | Query p99.9 in the worst second, ms | Failed commits |
+|---|---|---|---|
+| A page node | 0; 0; 11,132 (0) | 41; 77; 1,212 | 0 |
+| The log leader | 0; 0; 5,449 (0) | 268; 69; 1,130 | 10,303; 16,212; 16,961, with a gap of 0.6 to 0.7 s |
+| The primary, paused for 3 s | 0; **928**; 159 (**121**) | 209; 1,004; 324 | 30,342; 102,888; 56,329, with a gap of 1.6 to 1.7 s |
+| A relay of level 0 | 0; **31**; 3 (0) | 102; 164; 147 | 0; 77,419; 0 |
+| The primary | 3 (0); 3,004 (**2,741**); 51 (**40**) | 500; 1,004; 216 | 29,908; 94,066; 66,266 |
+
+Every bold failure is an `OVERLOADED` on the candidate, as were two in run 0. It has four cores, keeps its 10,000 queries/s, and takes 30,000 commits/s and their backlog.
+
+**Not solved.** In run 2, 30% of the commits were answered about 2.3 s late for 17 s, until the primary was moved back. That also explains the relay's row.
+The candidate acknowledged 31,000 a second and refused almost none, so the backlog barely drained. 30% is 12 of the 40 connections, presumably those of one worker.
+Admission does not count a wait behind a connection's own untagged commands, so it never sheds such a backlog.
+
+### 200 replicas
+
+`examples/scenarios/fleet-200.toml`: each replica shares a machine of 2 cores with its load and its tunnel, and has 2 GiB and 1.25 fetches a query.
+The coordinator's has 6. There were 64 page machines in the first run and 56 in the second. Neither run was void, but 2 cores can hardly have 1.5 of steal time.
+
+| 2 GiB behind, for 23 s | ee3f46f | 4799d26 | Target |
+|---|---|---|---|
+| Commits that succeed | **60%** | 100%, at p99 155 ms | 100% |
+| Snapshot age p99 | **1,158 ms** | **118 ms** | 100 ms |
+| Failed queries | 1.1% | 0.45%, on 14 replicas | |
+| Busiest log node | 26 MB/s | 44 MB/s | 60 |
+| Frames a second to one log node | 25,000 to 31,000 | 14,000 to 15,000 | |
+| A plain round trip from a log node | 18 ms | 5 ms, sampled at 70 s | |
+| After the restart: failed commits | 53%, with no recovery | 21,049, within 3 s | |
+| Subscribers on the log, after 2 s and after 11 s | 53, 36 | 14, 7 | |
+| Failed queries from 10 s on | **1.1%** | **0.74%** | 0 |
+
+The first run collapsed 10 s after the lag began, as soon as replicas read the log. 200 connections with two reads in a frame saturated each log node's tunnel
+with 75,000 packets a second. One connection moves about 100 kB in a round trip, so replication fell with it. The reads' window tolerates 25 ms and did not
+react. Frames were meant to be half a round trip apart, but a limit of 4 ms stopped that feedback. Two changes followed, in fe34f0e:
+
+- A fleet shares 80 frames to a log node in a round trip, at most 16 ms apart. Up to 40 replicas nothing changes. This alone accounts for the rows before the restart,
+  since both runs had three subscribers then. A fixed interval for each replica was rejected, because it would cost latency on a fast network.
+- A child leaves a congested log without a trial. A relay is never as fresh as the log, so 33 had stayed, with over 200 MB/s out of one follower.
+
+What remains is mostly the replicas' machines. They average 1.4 of 2 cores, of which the replica has 0.5 to 0.6, and nearly all failures are refusals for lack of processor time.
+Three machines with 0.7 core of steal time had 87% of them. Machines of 3 cores were not tried, and no second run of this kind was made.
+The design's own limits are the log nodes' packet rate under lag, and the start: all 200 subscribe to the log before their parents serve, which took 500 MB/s from one node for 2 s.
+
+**A run with `interface = "client"` collapsed**, and was ended before its check. It opened 1,400 connections to the primary, whose tunnel saturated in the first second. Refused commits were
+then sent again up to 386,000 times a second, and 4,000 to 14,000 a second were applied, until a minute after the load had ended.
+Whether the library's retry budget or the benchmark's resending of open commits allows that was not determined.
 
 ## Third attempt
 
