@@ -107,3 +107,24 @@ They show that the scenarios run and that no answer was wrong, and are no measur
 | `commit-bursts` | 0.6, 8.2 | 16.3 | None |
 | `wide-commits` | 0.7, 6.4 | 11.3, and 11.2 for the small ones | None |
 | `restarts-under-lag` (20 processes) | p99 31, 49 and 216 from 5 s after each restart | 1,053 | 1,911 queries, 28,436 commits |
+
+## Polling the sockets (3b2515d)
+
+At 150,000 queries/s, waking the client's threads took 12% of the replica's time, and 40% of its sends carried only the replies of misses. A busy link holds its next
+steps until a timer anyway, so it now reads on that timer too, and `SO_RCVLOWAT` keeps a reply from waking it. The method is that of
+[port-batches.md](port-batches.md), with 2,048 sessions and medians of four seconds.
+
+| Replica us a query; p50 in ms | Zen 5, 170,000/s | Zen 3, 150,000/s |
+|---|---|---|
+| Woken by each reply | 19.0; 1.29 | 23.3; 1.97 |
+| **Polling every 100 us** | 16.5; 1.32 | 22.7; 2.04 |
+| Every 50 us | 17.6; 0.99 | 23.2; 1.85 |
+| Every 150 us | 15.7; 1.57 | |
+| Woken, and holding for 22 requests or 300 us | 17.6; 1.19 | |
+
+On Zen 3, polling costs the load generator 4% more CPU, and 19% at 50 us. A remote replica gains nothing from it.
+Fewer packets were the wrong guess. On Zen 5, holding the replies of misses and the fetches for 500 us cut the replica's packets by 20%, and took its 17.2 us to 17.4.
+
+Full-size runs at 150,000/s on Zen 3 then had a p99 of 8.04, 7.78 and 8.11 ms, at 22.2, 21.7 and 22.0 us. With the page service 2 GiB behind (834a0f7), on a slower host,
+p99 was **392, 21.7 and 503 ms** at 23.0 to 23.4 us, and the last run failed 28,688 queries. In the first and the last, a backlog from the warm-up took 6 and 15 s to drain: with every session in use, throughput
+is only a few percent above 150,000/s. 6cd04ea had 8.2 to 16.2 ms on another host. The two did not alternate, so **a regression is not excluded**, and polling is one suspect.
