@@ -124,3 +124,14 @@ They used glibc's allocator, and now use the replicas', whose gain was not measu
 
 A third scaled run, on a shared disk, gave 1.7 to 5.6 ms. **It failed 3.6% of its reads,** all in the last three seconds and up to 50,000 in one. That is the share of one
 load thread, which probably fell behind and never caught up.
+
+Three full-size runs of 834a0f7, with LTO, a real disk and seeds 1 to 3, each verified 500,000 reads a second and failed none.
+
+| Append p99 without reads, and with them, ms | Ratio | Read p99, ms | Log cores |
+|---|---|---|---|
+| 6.6, 12.5 | 1.9 | 270 | 10.7 |
+| 1.7, 2.1 | 1.2 | 14 | 7.8 |
+| 11.4, 7.3 | 0.6 | 60 | 10.2 |
+
+So the target holds, but the tail without reads varies more than the reads change it. In a scaled run's context switches, the writers and first workers waited 1 to 2 ms
+in all, of 4 s, in preemptions of over 0.5 ms.

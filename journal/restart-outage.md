@@ -67,6 +67,17 @@ Alternating runs with LTO and a real disk, on a 32-vCPU VM that ran nothing else
 - 7ef576f made new queries yield after a single refusal, which sheds a backlog that would drain in time. The table's build lacks its fix, 7beae4d. With a prototype of that, the warm-up failed 239 instead of 1,618,
   and a whole run 10,153 instead of 16,258, although its host withheld 4 cores.
 
+With that fix, at 834a0f7, the target holds. These runs alternated on 30 reserved Zen 5 cores, with LTO and a real disk.
+
+| | Failed queries | From 5 s on: failed; p99 | Slowest first answer |
+|---|---|---|---|
+| 23d1ca3 | 27,430, 25,027, 22,324 | 0, 483, 74; 24, 26, 37 ms | 1.5, 1.9, 1.6 s |
+| 834a0f7 | 9,930, 7,294, 7,660 | 0, 0, 0; 18, 18, 18 ms | 1.1, 0.8, 0.8 s |
+| The same with `readahead=false`, once | 7,440 | 0; 15 ms | |
+
+Each build ran its own harness, and the newer has a fourth load thread, whose share was not measured. The prefetch of [dense extents](dense-extents.md) costs no more than the runs' spread.
+In the first run, 8,000 of the failures were on two replicas, which got the queries that the outage had delayed.
+
 ## Spikes after the drain
 
 Single seconds had a p99 of 30 to 90 ms while commits were unaffected. I guessed that the clients oscillate between two copies. **That was wrong.** In the routing simulation,
