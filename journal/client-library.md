@@ -128,3 +128,6 @@ Fewer packets were the wrong guess. On Zen 5, holding the replies of misses and 
 Full-size runs at 150,000/s on Zen 3 then had a p99 of 8.04, 7.78 and 8.11 ms, at 22.2, 21.7 and 22.0 us. With the page service 2 GiB behind (834a0f7), on a slower host,
 p99 was **392, 21.7 and 503 ms** at 23.0 to 23.4 us, and the last run failed 28,688 queries. In the first and the last, a backlog from the warm-up took 6 and 15 s to drain: with every session in use, throughput
 is only a few percent above 150,000/s. 6cd04ea had 8.2 to 16.2 ms on another host. The two did not alternate, so **a regression is not excluded**, and polling is one suspect.
+
+Single runs of eac9a7e on a third host: 135,000/s under that lag had a p99 of 8.68 ms, but a commit p99 of 33 ms that I did not explain.
+`payments-natural-lag` had 8.01 ms at 120,000/s and 27.5 us a query, and 7.57 ms at 40,000/s through `resp`.
