@@ -87,8 +87,9 @@ impl Workers {
     }
 
     /// Returns how many they keep to each log node for per-page reads, which are fewer than fetches.
+    /// Over four workers share one, which leaves their descriptors to clients.
     pub fn count_log_connections(worker_count: usize, shard_count: u32) -> usize {
-        Self::count_shard_connections(worker_count.min(4), shard_count)
+        if worker_count > 4 { 1 } else { Self::count_shard_connections(worker_count, shard_count) }
     }
 
     /// Returns whether the threads have CPUs reserved for them.
