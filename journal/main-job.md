@@ -61,3 +61,13 @@ A replica spends about 150 us of CPU on a query with 1.4 fetches, against a floo
 wake-ups between Tokio workers and cache lines that move between cores: a fetch crosses the port's loop,
 the HTTP/2 task, the stream task and three locks. The next design to try is a thread for each core that
 owns its connections and its own fetch streams, with plain framing in place of HTTP/2. [thread-per-core.md](thread-per-core.md) has the result.
+
+## Under lag, against fa517c0
+
+`payments-lag` at 150,000 queries/s through `client`, in three alternating pairs on a Zen 3 machine with a busy host. Query p99 in ms, and the cores withheld:
+
+| fa517c0 | 295ec68 |
+|---|---|
+| 1,000 (2.9); 13 (0.08); 502 (0.26) | 1,000 (4.7); 488 (0.25); 1,000 (9.3) |
+
+Both builds saturate once the lag begins, and the two runs with equal steal time are alike. That shows no regression, and is too noisy to exclude a small one.
