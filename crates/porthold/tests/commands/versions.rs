@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::fixture::{Workspace, retry_until_ok, send_http_get};
 
-const OWN_VERSIONS: &str = "this build speaks 4-4";
+const OWN_VERSIONS: &str = "this build speaks 5-5";
 const OWN_PREFACE: &[u8] = b"\xffPHD\x04\0\0\0\x04\0\0\0";
 const NEWER_PREFACE: &[u8] = b"\xffPHD\x08\0\0\0\x09\0\0\0";
 const NEWER_VERSIONS: &str = "speaks protocol versions 8-9";
@@ -51,7 +51,7 @@ fn shows_the_protocol_and_file_versions() {
     let version = env!("CARGO_PKG_VERSION");
     assert_eq!(
         workspace.run("--version"),
-        format!("porthold {version}\nprotocol versions 4-4\nfile versions 1-3\n")
+        format!("porthold {version}\nprotocol versions 5-5\nfile versions 1-3\n")
     );
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
@@ -59,7 +59,7 @@ fn shows_the_protocol_and_file_versions() {
         assert_eq!(node["file_versions"], json!({"min": 1, "max": 3}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
-    assert!(table.ends_with(&format!("{version} 4-4 1-3")), "{table}");
+    assert!(table.ends_with(&format!("{version} 5-5 1-3")), "{table}");
 }
 
 #[test]

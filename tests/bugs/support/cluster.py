@@ -1,0 +1,342 @@
+"""A RESP client and a process manager for Porthold clusters on loopback or in private namespaces. Standard library only."""
+
+import collections
+import glob
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import tempfile
+import threading
+import time
+import tomllib
+import urllib.request
+import uuid
+from network import Network, get_host
+
+BINARY = os.environ["PORTHOLD_BIN"]
+PAGE_SIZE = 8192
+Endpoint = collections.namedtuple("Endpoint", "host port token tls_context")
+
+
+class ReplyError(str):
+    """A RESP error reply."""
+
+    @property
+    def kind(self):
+        return self.split(" ", 1)[0]
+
+
+def encode_command(arguments):
+    parts = [b"*%d\r\n" % len(arguments)]
+    for argument in arguments:
+        if not isinstance(argument, bytes):
+            argument = str(argument).encode()
+        parts.append(b"$%d\r\n%b\r\n" % (len(argument), argument))
+    return b"".join(parts)
+
+
+def create_uuid7(generator, unix_seconds=None):
+    unix_ms = int((time.time() if unix_seconds is None else unix_seconds) * 1000)
+    return str(
+        uuid.UUID(
+            int=unix_ms << 80
+            | 7 << 76
+            | generator.getrandbits(12) << 64
+            | 2 << 62
+            | generator.getrandbits(62)
+        )
+    )
+
+
+class Connection:
+    def __init__(self, endpoint, timeout=15):
+        self.socket = socket.create_connection(endpoint[:2], timeout)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if endpoint.tls_context:
+            self.socket = endpoint.tls_context.wrap_socket(
+                self.socket, server_hostname=endpoint.host
+            )
+        self.input = self.socket.makefile("rb", 1 << 16)
+        if endpoint.token and (reply := self.call("AUTH", endpoint.token)) != "OK":
+            raise ConnectionError(f"AUTH failed: reply={reply}")
+
+    def send_commands(self, commands):
+        self.socket.sendall(b"".join(map(encode_command, commands)))
+
+    def read_reply(self):
+        line = self.input.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("connection closed")
+        marker, body = line[0], line[1:-2]
+        if marker == 58:
+            return int(body)
+        if marker == 36:
+            data = self.input.read(int(body) + 2)
+            if len(data) != int(body) + 2:
+                raise ConnectionError("connection closed inside a bulk string")
+            return data[:-2]
+        if marker == 42:
+            return [self.read_reply() for _ in range(int(body))]
+        if marker == 45:
+            return ReplyError(body.decode(errors="replace"))
+        assert marker == 43, f"malformed reply line={line[:80]!r}"
+        return body.decode()
+
+    def call(self, *arguments):
+        self.send_commands([arguments])
+        return self.read_reply()
+
+    def close(self):
+        self.input.close()
+        self.socket.close()
+
+
+def find_base_port():
+    """Returns the first of 100 free ports below the range that `porthold up` allocates from."""
+    generator = random.SystemRandom()
+    while True:
+        base_port = generator.randrange(2200, 6900, 100)
+        try:
+            for port in range(base_port, base_port + 100):
+                with socket.socket() as probe:
+                    probe.bind(("127.0.0.1", port))
+            return base_port
+        except OSError:
+            pass
+
+
+def wait_until(predicate, timeout, interval=0.05):
+    """Returns the seconds until `predicate` held, or None after `timeout` seconds."""
+    start = time.monotonic()
+    while time.monotonic() - start < timeout:
+        if predicate():
+            return time.monotonic() - start
+        time.sleep(interval)
+    return None
+
+
+class Cluster:
+    def __init__(self, *options, all_candidates=False, keep_logs=None, has_network=False):
+        """With `has_network`, each node runs in its own namespace, and `options` must include --replicas and --shards."""
+        self.directory = tempfile.mkdtemp(prefix="cluster-", dir=os.environ.get("STRESS_DIRECTORY"))
+        self.file = f"{self.directory}/cluster.toml"
+        self.keep_logs = keep_logs
+        if has_network:
+            replica_count, shard_count = (
+                options[options.index(name) + 1] for name in ("--replicas", "--shards")
+            )
+            hosts = map(get_host, range(250))
+            for name, count in (
+                ("--primary-host", 1),
+                ("--replica-hosts", replica_count),
+                ("--log-hosts", 3),
+                ("--page-hosts", 2 * shard_count),
+            ):
+                options += (name, ",".join(next(hosts) for _ in range(count))) if count else ()
+        subprocess.run(
+            [
+                BINARY,
+                "init",
+                "--cluster",
+                self.file,
+                "--base-port",
+                str(find_base_port()),
+                *map(str, options),
+            ],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
+        if all_candidates:
+            text = (
+                open(self.file)
+                .read()
+                .replace('role = "primary"', 'role = "primary"\ncandidate = true')
+            )
+            open(self.file, "w").write(text)
+        self.config = tomllib.load(open(self.file, "rb"))
+        self.nodes = {node["name"]: node for node in self.config["node"]}
+        self.ports = {
+            name: int(node["address"].rsplit(":")[1]) for name, node in self.nodes.items()
+        }
+        self.computes = [name for name in self.nodes if name[:3] in ("pri", "rep")]
+        self.logs = [name for name in self.nodes if name.startswith("log")]
+        self.pages = [name for name in self.nodes if name.startswith("page")]
+        self.processes = {}
+        self.prefixes, self.network, self.token = {}, None, None
+        self.full_text, self.members, self.membership_lock = (
+            open(self.file).read(),
+            list(self.nodes),
+            threading.Lock(),
+        )
+        hosts = {name: node["address"].rsplit(":")[0] for name, node in self.nodes.items()}
+        if has_network:
+            self.network = Network(hosts)
+            self.prefixes = self.network.prefixes
+            self.run_command("credentials")
+            self.token = open(f"{self.directory}/credentials/read-write.token").read().strip()
+        self.tls_context = (
+            ssl.create_default_context(cafile=f"{self.directory}/credentials/ca.crt")
+            if has_network and self.config.get("tls", True)
+            else None
+        )
+        self.http = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            *[urllib.request.HTTPSHandler(context=self.tls_context)] * bool(self.tls_context),
+        )
+        self.endpoints = {
+            name: Endpoint(hosts[name], port, self.token, self.tls_context)
+            for name, port in self.ports.items()
+        }
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.destroy()
+
+    def create(self):
+        for name in self.nodes:
+            self.start_node(name, "--create")
+        assert self.wait_ready(60) is not None, f"nodes not ready: {self.list_unready()}"
+        assert wait_until(self.find_primary, 30) is not None, "no primary"
+        return self
+
+    def set_membership(self, name, is_member):
+        """Deletes the table of node `name` from the cluster file, or appends it."""
+        with self.membership_lock:
+            self.members = [member for member in self.members if member != name] + [
+                name
+            ] * is_member
+            header, *tables = self.full_text.split("[[node]]")
+            tables = dict(zip(self.nodes, tables))
+            with open(f"{self.file}.new", "w") as file:
+                file.write(
+                    "[[node]]".join([header] + [tables[member] + "\n" for member in self.members])
+                )
+            os.rename(f"{self.file}.new", self.file)
+
+    def compute_parents(self):
+        """Returns the parent of each compute below level 0 of the relay tree, for the current cluster file."""
+        order = sorted(
+            (name for name in self.members if name in self.computes),
+            key=lambda name: (name == "primary", self.nodes[name].get("candidate", False)),
+        )
+        parents, level, order = {}, order[:3], order[3:]
+        while order:
+            children, order = order[: 4 * len(level)], order[4 * len(level) :]
+            parents.update(
+                (child, level[index % len(level)]) for index, child in enumerate(children)
+            )
+            level = children
+        return parents
+
+    def start_node(self, name, *options):
+        with open(f"{self.directory}/{name}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(
+                [
+                    *self.prefixes.get(name, []),
+                    BINARY,
+                    "node",
+                    "--cluster",
+                    self.file,
+                    name,
+                    "--allow-faults",
+                    *options,
+                ],
+                stdout=log,
+                stderr=log,
+                stdin=subprocess.DEVNULL,
+            )
+
+    def kill_node(self, name, signal_number=signal.SIGKILL):
+        process = self.processes.pop(name, None)
+        if process:
+            process.send_signal(signal_number)
+            process.send_signal(signal.SIGCONT)
+            return process.wait()
+
+    def signal_node(self, name, signal_number):
+        if name in self.processes:
+            self.processes[name].send_signal(signal_number)
+
+    def get_admin(self, name, path, timeout=1):
+        try:
+            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+            request = urllib.request.Request(
+                f"{'https' if self.tls_context else 'http'}://{self.nodes[name]['admin_address']}{path}",
+                headers=headers,
+            )
+            with self.http.open(request, timeout=timeout) as reply:
+                return reply.read().decode() or "ok"
+        except Exception:
+            return None
+
+    def get_metrics(self, name, timeout=3):
+        lines = (self.get_admin(name, "/metrics", timeout) or "").splitlines()
+        pairs = [line.rsplit(" ", 1) for line in lines if line.startswith("porthold_")]
+        return {re.sub(r"\{.*", "", key[9:]): float(value) for key, value in pairs}
+
+    def get_memory_mib(self, name):
+        text = open(f"/proc/{self.processes[name].pid}/status").read()
+        return {
+            key: int(value) >> 10
+            for key, value in re.findall(r"(VmRSS|VmHWM|RssAnon|RssShmem):\s+(\d+)", text)
+        }
+
+    def list_unready(self):
+        return [name for name in self.nodes if not self.get_admin(name, "/ready")]
+
+    def wait_ready(self, timeout):
+        return wait_until(lambda: not self.list_unready(), timeout)
+
+    def find_primary(self):
+        return next((name for name in self.computes if self.get_admin(name, "/primary", 0.3)), None)
+
+    def find_log_leader(self):
+        return next(
+            (name for name in self.logs if self.get_metrics(name, 0.3).get("log_is_leader")), None
+        )
+
+    def connect(self, name, timeout=15):
+        return Connection(self.endpoints[name], timeout)
+
+    def run_command(self, *arguments, timeout=30):
+        try:
+            result = subprocess.run(
+                [BINARY, *map(str, arguments), "--cluster", self.file],
+                capture_output=True,
+                text=True,
+                timeout=timeout,
+            )
+            return result.returncode, (result.stdout + result.stderr).strip()
+        except subprocess.TimeoutExpired:
+            return None, f"no exit after timeout={timeout}"
+
+    def list_shared_files(self, name="*"):
+        return glob.glob(f"/dev/shm/porthold-{self.config['database']}-*-{name}")
+
+    def search_logs(self, pattern):
+        return [
+            f"{os.path.basename(path)}: {line.strip()[:300]}"
+            for path in sorted(glob.glob(f"{self.directory}/*.log"))
+            for line in open(path, errors="replace")
+            if re.search(pattern, line)
+        ]
+
+    def destroy(self):
+        for name in list(self.processes):
+            self.kill_node(name)
+        for path in self.list_shared_files():
+            os.unlink(path)
+        if self.network:
+            self.network.destroy()
+        if self.keep_logs:
+            os.makedirs(self.keep_logs, exist_ok=True)
+            for path in glob.glob(f"{self.directory}/*.log") + [self.file]:
+                shutil.copy(path, self.keep_logs)
+        shutil.rmtree(self.directory, ignore_errors=True)

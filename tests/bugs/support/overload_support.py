@@ -1,0 +1,184 @@
+"""An open-loop RESP load, link faults, and the build of overload_driver.rs."""
+
+import collections
+import os
+import random
+import shutil
+import subprocess
+import sys
+import threading
+import time
+
+from cluster import ReplyError, create_uuid7
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def get_option(name, default):
+    """Returns the value of `--name=VALUE`, with the type of `default`."""
+    return next(
+        (
+            type(default)(text.split("=", 1)[1])
+            for text in sys.argv
+            if text.startswith(f"--{name}=")
+        ),
+        default,
+    )
+
+
+def build_driver(directory, name="overload_driver"):
+    """Returns the program's path. Set CARGO_TARGET_DIR to reuse an earlier build."""
+    source, package = os.path.abspath(os.environ["PORTHOLD_SOURCE"]), os.path.join(directory, name)
+    os.makedirs(f"{package}/src")
+    shutil.copy(
+        os.path.join(os.path.dirname(os.path.abspath(__file__)), f"{name}.rs"),
+        f"{package}/src/main.rs",
+    )
+    shutil.copy(f"{source}/Cargo.lock", package)
+    with open(f"{package}/Cargo.toml", "w") as file:
+        file.write(
+            f'[package]\nname = "{name}"\nversion = "0.0.0"\nedition = "2024"\n[workspace]\n[dependencies]\n'
+            f'porthold-client = {{ path = "{source}/crates/porthold-client" }}\n'
+            'tokio = { version = "1", features = ["macros", "rt", "time"] }\n'
+        )
+    target = os.environ.get("CARGO_TARGET_DIR", f"{package}/target")
+    subprocess.run(
+        ["cargo", "build", "--quiet", "--release", "-j", "4", "--target-dir", target],
+        cwd=package,
+        check=True,
+    )
+    return shutil.copy(f"{target}/release/{name}", f"{package}/program")
+
+
+def set_ingress_rate(nodes, name, kilobits_per_second, queue_ms=50):
+    """Limits what node `name` receives. None removes the limit."""
+    device = f"veth{list(nodes.nodes).index(name)}"
+    arguments = (
+        ["del", "dev", device, "root"]
+        if kilobits_per_second is None
+        else [
+            "replace",
+            "dev",
+            device,
+            "root",
+            "tbf",
+            "rate",
+            f"{kilobits_per_second}kbit",
+            "burst",
+            "64kb",
+            "latency",
+            f"{queue_ms}ms",
+        ]
+    )
+    subprocess.run(["tc", "qdisc", *arguments], check=True)
+
+
+def get_received_bytes(nodes, name):
+    """Returns the bytes that the link of node `name` has delivered to it."""
+    line = next(
+        line for line in open(f"/proc/{nodes.processes[name].pid}/net/dev") if "eth0" in line
+    )
+    return int(line.split(":")[1].split()[0])
+
+
+def set_packet_loss(nodes, name, percent):
+    """Drops `percent` of the packets to and from node `name`, at their receivers."""
+    for other in nodes.nodes:
+        match = "iifname eth0" if other == name else f"ip saddr {nodes.network.hosts[name]}"
+        rules = "flush ruleset\n" + bool(percent) * (
+            f"table ip loss {{\nchain input {{\ntype filter hook input priority 0;\n{match} numgen random mod 100 < {percent} drop\n}}\n}}\n"
+        )
+        subprocess.run(
+            [*nodes.network.prefixes[other], "nft", "-f", "-"], input=rules, text=True, check=True
+        )
+
+
+def create_payment(page_count):
+    return ["TXN.COMMIT", create_uuid7(random), "ADD", random.randrange(page_count), 0, 1]
+
+
+class Load:
+    """Sends `rate` tagged commands a second to the node that `get_target` names, whatever the replies are.
+
+    Two threads share each socket, so the cluster must not use TLS."""
+
+    def __init__(self, nodes, get_target, rate, create_command):
+        self.nodes, self.get_target, self.rate, self.create_command = (
+            nodes,
+            get_target,
+            rate,
+            create_command,
+        )
+        self.start, self.send_times, self.replies, self.is_running = time.monotonic(), [], {}, True
+        threading.Thread(target=self.send_commands, daemon=True).start()
+
+    def get_time(self):
+        return time.monotonic() - self.start
+
+    def send_commands(self):
+        connections = {}
+        while self.is_running:
+            name = self.get_target()
+            if name not in connections:
+                connections[name] = self.nodes.connect(name, 600)
+                threading.Thread(
+                    target=self.read_replies, args=(connections[name],), daemon=True
+                ).start()
+            tags = range(len(self.send_times), int(self.get_time() * self.rate))
+            self.send_times += [self.get_time()] * len(tags)
+            connections[name].send_commands([["TAG", tag, *self.create_command()] for tag in tags])
+            time.sleep(0.002)
+
+    def read_replies(self, connection):
+        try:
+            while True:
+                tag, reply = connection.read_reply()
+                self.replies[tag] = (reply, self.get_time() - self.send_times[tag])
+        except OSError:
+            pass
+
+    def stop_sending(self):
+        self.is_running = False
+        time.sleep(1.2)
+
+    def count_results(self, start, end):
+        """Counts the results of the commands sent from second `start` to `end`."""
+        counts = collections.Counter()
+        for tag, send_time in enumerate(self.send_times):
+            if start <= send_time < end:
+                reply, _ = self.replies.get(tag, (ReplyError("UNANSWERED"), 0))
+                counts[reply.kind if isinstance(reply, ReplyError) else "OK"] += 1
+        return counts
+
+    def print_timeline(self, label):
+        print(
+            label,
+            "successes by second:",
+            *(
+                self.count_results(second, second + 1)["OK"]
+                for second in range(int(self.send_times[-1]))
+            ),
+        )
+        for error in {
+            reply.kind: reply
+            for reply, _ in list(self.replies.values())
+            if isinstance(reply, ReplyError)
+        }.values():
+            print(label, "last error:", error[:250])
+
+
+def track_primary(nodes):
+    """Returns a function that gives the compute that most recently became the primary."""
+    state = {"name": nodes.find_primary()}
+
+    def poll_roles():
+        previous = {state["name"]}
+        while True:
+            current = {name for name in nodes.computes if nodes.get_admin(name, "/primary", 0.3)}
+            if len(current) == 1 or current - previous:
+                state["name"] = min(current - previous or current)
+            previous = current
+            time.sleep(0.1)
+
+    threading.Thread(target=poll_roles, daemon=True).start()
+    return lambda: state["name"]

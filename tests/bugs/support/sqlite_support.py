@@ -1,0 +1,87 @@
+"""Shared by the SQLite repros. PYTHONPATH must contain the directory of cluster.py."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+import traceback
+
+import cluster
+import support
+
+IS_CONTROL = "--control" in sys.argv
+
+
+@contextlib.contextmanager
+def start_services(*options):
+    """Yields a cluster of three log nodes and two page nodes, with no compute."""
+    with cluster.Cluster("--replicas", 0, "--no-primary", *options) as nodes:
+        for name in nodes.nodes:
+            nodes.start_node(name, "--create")
+        assert nodes.wait_ready(60) is not None, f"nodes not ready: {nodes.list_unready()}"
+        yield nodes
+
+
+def connect_database(cluster_file, parameters="role=primary", **options):
+    uri = f"file:bank?vfs=porthold&cluster={cluster_file}&{parameters}"
+    return sqlite3.connect(
+        uri, uri=True, **{"isolation_level": None, "check_same_thread": False, **options}
+    )
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes, names):
+    for name in names:
+        nodes.signal_node(name, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for name in names:
+            nodes.signal_node(name, signal.SIGCONT)
+
+
+def run_main(main):
+    """Exits with the result of `main`, or with 2 if it raises."""
+    try:
+        support.load_extension()
+        status = main()
+    except Exception:
+        traceback.print_exc()
+        print("expected: the set-up reaches the trigger; actual: it raised an exception")
+        status = 2
+    sys.stdout.flush()
+    os._exit(status)
+
+
+def build_embedded_program(source_name, directory):
+    """Builds the Rust file `source_name` against PORTHOLD_SOURCE, and returns the program's path."""
+    checkout = os.path.abspath(os.environ["PORTHOLD_SOURCE"])
+    source = os.path.join(os.path.dirname(os.path.abspath(__file__)), source_name)
+    name = os.path.basename(source).removesuffix(".rs")
+    with open(os.path.join(directory, "Cargo.toml"), "w") as manifest:
+        manifest.write(
+            f'[package]\nname = "{name}"\nedition = "2024"\n[workspace]\n'
+            f'[[bin]]\nname = "{name}"\npath = "{source}"\n[profile.dev]\ndebug = false\n'
+            f'[dependencies]\nporthold-embed = {{ path = "{checkout}/crates/porthold-embed" }}\n'
+        )
+    shutil.copy(os.path.join(checkout, "Cargo.lock"), directory)
+    target = os.environ.get("CARGO_TARGET_DIR", os.path.join(directory, "target"))
+    subprocess.run(
+        [
+            "cargo",
+            "build",
+            "--quiet",
+            "-j",
+            "4",
+            "--target-dir",
+            target,
+            "--manifest-path",
+            os.path.join(directory, "Cargo.toml"),
+        ],
+        check=True,
+        cwd=checkout,
+    )
+    return os.path.join(target, "debug", name)

@@ -1,0 +1,25 @@
+"""Functions that the scripts in this directory share."""
+
+import sys
+from cluster import wait_until
+
+
+def require(condition, message):
+    """Exits with status 2 if the set-up `condition` is false."""
+    if not condition:
+        print(f"set-up failed: {message}")
+        sys.exit(2)
+
+
+def read_balance(cluster, name, page, timeout=15):
+    """Returns the first i64 of `page` on compute `name`, or the last error after `timeout` seconds."""
+    replies = []
+
+    def try_read():
+        try:
+            replies.append(cluster.connect(name).call("PAGE.READ", "FORMAT", "I64", page, 0, 8))
+        except OSError as error:
+            replies.append(str(error))
+        return isinstance(replies[-1], list)
+
+    return replies[-1] if wait_until(try_read, timeout, 0.2) is None else int(replies[-1][1][1])
