@@ -16,7 +16,7 @@ use serde_json::json;
 use crate::backup::{assert_error, create_uuid_v7, settle_command};
 use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
 
-const DIRECTORIES: [&str; 3] = ["version-1", "version-1/dated-ids", "version-2"];
+const DIRECTORIES: [&str; 4] = ["version-1", "version-1/dated-ids", "version-2", "version-3"];
 const PAGES_PER_READ: u64 = 128;
 
 /// Each changed page's LSN, and the offset and hexadecimal text of its nonzero part.
@@ -193,8 +193,23 @@ fn a_stored_uuid_is_recognized_in_either_letter_case() {
 }
 
 #[test]
+fn restores_a_backup_with_its_ids() {
+    let (workspace, mut expected) = extract_archive("version-3/crashed.tar.xz");
+    fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
+    workspace.run("import backup");
+    workspace.run(&format!("up --detach --replicas 0 {SMALL_CACHE}"));
+    // The last of four rounds was committed after the backup.
+    let count = expected.commits.iter().position(|it| it.command.contains("fourth")).unwrap();
+    expected.commits.truncate(count);
+    expected.conflicts.truncate(expected.conflicts.len() * 3 / 4);
+    let address = workspace.get_address("primary", "address");
+    assert_outcomes(&address, &expected);
+    assert_images(&address, "LATEST", expected.page_count, &expected.backup_pages.unwrap());
+}
+
+#[test]
 fn restores_a_backup() {
-    for directory in DIRECTORIES {
+    for directory in &DIRECTORIES[..3] {
         assert_restores_backup(&format!("{directory}/crashed.tar.xz"));
     }
 }
@@ -247,6 +262,8 @@ fn runs_the_cluster_files_that_init_wrote() {
         ("version-1/init-no-tls.toml", "tls = false", false),
         ("version-2/init-tls.toml", "", true),
         ("version-2/init-no-tls.toml", "", false),
+        ("version-3/init-tls.toml", "", true),
+        ("version-3/init-no-tls.toml", "", false),
     ] {
         let workspace = Workspace::new();
         let cluster_file = workspace.locate("cluster.toml");
