@@ -117,7 +117,8 @@ impl ClusterHandle {
         uses_tls: bool,
     ) -> Result<Self> {
         let credentials = match credentials_directory {
-            Some(directory) => load_credentials(directory, uses_tls)?,
+            Some(directory) if uses_tls => Credentials::load_from_directory(directory)?,
+            Some(directory) => Credentials::load_without_tls(directory)?,
             None => Credentials::default(),
         };
         match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
@@ -176,21 +177,5 @@ impl ClusterHandle {
     /// As for [`Self::open`] and [`BlockingCompute::start`].
     pub fn open_blocking(self, mode: OpenMode) -> Result<BlockingCompute> {
         BlockingCompute::start(self.timeout, self.open(mode))
-    }
-}
-
-/// A missing file never turns TLS off: the caller must ask for that.
-fn load_credentials(directory: &Path, uses_tls: bool) -> Result<Credentials> {
-    let credentials = Credentials::load_from_directory(directory)?;
-    let (name, file) = (directory.display(), Credentials::AUTHORITY_FILE);
-    match (uses_tls, credentials.uses_tls()) {
-        (true, false) => Err(Error::Invalid(format!(
-            "{name} has no {file}, so the token would be sent in clear; copy the cluster's {file} \
-             there or, for a cluster without TLS, use tls=0 in a SQLite URI or discover_without_tls"
-        ))),
-        (false, true) => {
-            Err(Error::Invalid(format!("TLS is turned off, but {name} has {file}; remove either")))
-        }
-        _ => Ok(credentials),
     }
 }

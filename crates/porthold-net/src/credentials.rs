@@ -75,14 +75,35 @@ impl Credentials {
         Self::load(cluster, cluster_file, true)
     }
 
-    /// Loads a client's credentials without a cluster file. TLS is used if `directory` has the
-    /// authority's certificate.
+    /// Loads a client's credentials without a cluster file: a token, and the authority's certificate.
     ///
     /// # Errors
     ///
     /// [`Error::Invalid`] if a file is missing or malformed.
     pub fn load_from_directory(directory: &Path) -> Result<Self> {
-        Self::load_files(directory.into(), directory.join(Self::AUTHORITY_FILE).exists(), false)
+        let (name, file) = (directory.display(), Self::AUTHORITY_FILE);
+        if directory.is_dir() && !directory.join(file).exists() {
+            return Err(Error::Invalid(format!(
+                "{name} has no {file}, so the token would be sent in clear; copy the cluster's {file} \
+                 there or, for a cluster without TLS, use tls=0 in a SQLite URI, \
+                 discover_without_tls or Credentials::load_without_tls"
+            )));
+        }
+        Self::load_files(directory.into(), true, false)
+    }
+
+    /// As [`Self::load_from_directory`], for a cluster with `tls = false`. The token is sent in clear.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if the token is missing or malformed, or `directory` has an authority.
+    pub fn load_without_tls(directory: &Path) -> Result<Self> {
+        let (name, file) = (directory.display(), Self::AUTHORITY_FILE);
+        if directory.join(file).exists() {
+            let text = format!("TLS is turned off, but {name} has {file}; remove either");
+            return Err(Error::Invalid(text));
+        }
+        Self::load_files(directory.into(), false, false)
     }
 
     fn load(cluster: &ClusterConfig, cluster_file: &Path, is_node: bool) -> Result<Self> {
@@ -226,4 +247,19 @@ fn load_acceptor(directory: &Path) -> Result<TlsAcceptor> {
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(|error| describe_file_error(&path, error))?;
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_authority_does_not_turn_tls_off() {
+        let (directory, token) = (tempfile::tempdir().unwrap(), "0123456789abcdef");
+        std::fs::write(directory.path().join(Credentials::READ_WRITE_TOKEN_FILE), token).unwrap();
+        let error = Credentials::load_from_directory(directory.path()).unwrap_err();
+        assert!(error.to_string().contains("has no ca.crt"), "{error}");
+        let credentials = Credentials::load_without_tls(directory.path()).unwrap();
+        assert_eq!((credentials.get_token(), credentials.uses_tls()), (Some(token), false));
+    }
 }
