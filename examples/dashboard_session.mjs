@@ -29,7 +29,7 @@ class Session {
 const [token, directory, ...addresses] = process.argv.slice(2);
 const session = new Session(Number(token));
 for (const address of addresses) {
-  const replica = new Redis(`redis://${address}`);
+  const replica = new Redis(`redis://${address}`, { commandTimeout: 5000 });
   try {
     const balances = await session.readBalances(replica, directory);
     console.log(`{"token": ${session.token}, "balances": [${balances.join(", ")}]}`);

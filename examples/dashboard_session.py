@@ -32,6 +32,6 @@ class Session:
 if __name__ == "__main__":
     session = Session(int(sys.argv[1]))
     for address in sys.argv[3:]:
-        with redis.Redis.from_url(f"redis://{address}") as replica:
+        with redis.Redis.from_url(f"redis://{address}", socket_timeout=5) as replica:
             balances = session.read_balances(replica, int(sys.argv[2]))
         print(json.dumps({"token": session.token, "balances": balances}))

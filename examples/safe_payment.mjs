@@ -37,6 +37,8 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
     // With one retry of its own, the client returns in time to look for a new primary.
     const client = new Redis(`redis://${target}`, { maxRetriesPerRequest: 1, commandTimeout: 5000 });
     client.on("error", () => {}); // The pending command fails too, and is handled below.
+    // A redirect serves one attempt: a primary that is cut off never names its successor.
+    target = address;
     try {
       return await client.call(
         "TXN.COMMIT", paymentId,
@@ -47,10 +49,9 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
     } catch (error) {
       const primary = /^READONLY primary=(\S+)/.exec(error.message)?.[1];
       if (primary) target = primary === "none" ? address : primary;
-      else if (error.name !== "ReplyError") target = address;
       else if (error.message.startsWith("CONFLICT operation=0 ")) throw new InsufficientFunds();
       else if (error.message.startsWith("EXPIRED ")) throw new PaymentExpired();
-      else if (!/^(UNKNOWN|TIMEOUT|OVERLOADED|LOADING) /.test(error.message)) throw error;
+      else if (error.name === "ReplyError" && !/^(UNKNOWN|TIMEOUT|OVERLOADED|LOADING) /.test(error.message)) throw error;
     } finally {
       client.disconnect();
     }

@@ -15,6 +15,7 @@ import uuid
 import redis
 
 RETRY_SECONDS = 30
+ATTEMPT_SECONDS = 5
 
 
 class InsufficientFunds(Exception):
@@ -43,8 +44,10 @@ def transfer_funds(address, payment_id, payer, payee, amount):
     deadline = time.monotonic() + RETRY_SECONDS
     target = address
     while True:
+        # A redirect serves one attempt: a primary that is cut off never names its successor.
+        url, target = f"redis://{target}", address
         try:
-            with redis.Redis.from_url(f"redis://{target}") as client:
+            with redis.Redis.from_url(url, socket_timeout=ATTEMPT_SECONDS) as client:
                 return client.execute_command(
                     "TXN.COMMIT", payment_id,
                     "CHECKMIN", payer, 0, amount,
@@ -58,7 +61,7 @@ def transfer_funds(address, payment_id, payer, payee, amount):
             target = address if primary == "none" else primary
         except (redis.ConnectionError, redis.TimeoutError):
             # redis-py also raises ConnectionError for LOADING.
-            target = address
+            pass
         except redis.ResponseError as error:
             if str(error).startswith("CONFLICT operation=0 "):
                 raise InsufficientFunds(payment_id) from error

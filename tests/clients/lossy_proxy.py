@@ -26,6 +26,18 @@ class LossyProxy(socketserver.ThreadingTCPServer):
         self.server_close()
 
 
+class RedirectingProxy(LossyProxy):
+    """A replica that redirects its first commit to `old_address`, and later ones to the primary."""
+
+    def __init__(self, upstream_address, old_address):
+        super().__init__(upstream_address, f"-READONLY primary={old_address}\r\n".encode())
+
+    def process_request(self, request, client_address):
+        if self.commit_count:
+            self.commit_reply = None
+        super().process_request(request, client_address)
+
+
 class ProxyHandler(socketserver.BaseRequestHandler):
     def handle(self):
         proxy, client = self.server, self.request

@@ -5,6 +5,7 @@ import json
 import os
 import pathlib
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -13,7 +14,7 @@ import unittest
 import uuid
 
 import redis
-from lossy_proxy import LossyProxy
+from lossy_proxy import LossyProxy, RedirectingProxy
 
 EXAMPLES = pathlib.Path(__file__).parents[2] / "examples"
 NODE_DIRECTORY = pathlib.Path(os.environ["NODE_DIRECTORY"])
@@ -165,6 +166,23 @@ class ExampleTest(AccountTest):
         for language in ("python", "node"):
             with LossyProxy(addresses["primary"]) as proxy:
                 self.assert_resent(proxy, int(self.run_payment(language, proxy.address, 50).stdout))
+        self.assert_balances([0, 100])
+
+    def test_payment_leaves_an_isolated_primary(self):
+        for language in ("python", "node"):
+            with (
+                LossyProxy(addresses["primary"], commit_reply=b"-UNKNOWN no log node answered\r\n") as isolated,
+                RedirectingProxy(addresses["replica-0"], isolated.address) as replica,
+            ):
+                self.run_payment(language, replica.address, 50)
+            self.assertEqual(isolated.commit_count, 1)
+        self.assert_balances([0, 100])
+
+    def test_payment_leaves_a_paused_primary(self):
+        with socket.create_server(("127.0.0.1", 0)) as paused:
+            for language in ("python", "node"):
+                with RedirectingProxy(addresses["replica-0"], f"127.0.0.1:{paused.getsockname()[1]}") as replica:
+                    self.run_payment(language, replica.address, 50)
         self.assert_balances([0, 100])
 
     def test_payment_refuses_an_overdraft(self):
