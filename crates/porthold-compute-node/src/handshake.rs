@@ -191,14 +191,22 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
         .ok_or_else(|| Error::Unauthorized("the token is wrong".into()))
 }
 
-/// Lists the cluster's computes. The primary is the log's writer as this compute last heard.
+/// Lists the cluster's computes. The primary is the log's writer as this compute last heard. It is
+/// listed at its own address, even if the cluster file has another or none.
 fn put_computes(port: &PortState, output: &mut Vec<u8>) {
-    let writer_name = port.compute.get_status().log.writer.map(|writer| writer.name);
-    output.put_array_header(port.computes.len());
-    for node in &port.computes {
-        let role = if writer_name.as_ref() == Some(&node.name) { "primary" } else { "replica" };
+    let writer = port.compute.get_status().log.writer.unwrap_or_default();
+    let mut members = Vec::from_iter(port.computes.iter().map(|node| (&node.name, &node.address)));
+    if let Some(address) = &writer.address {
+        match members.iter_mut().find(|(name, _)| **name == writer.name) {
+            Some(member) => member.1 = address,
+            None => members.push((&writer.name, address)),
+        }
+    }
+    output.put_array_header(members.len());
+    for (name, address) in members {
+        let role = if *name == writer.name { "primary" } else { "replica" };
         output.put_array_header(3);
-        for text in [&node.name, &node.address, role] {
+        for text in [name, address, role] {
             output.put_bulk(text.as_bytes());
         }
     }
@@ -232,6 +240,7 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
             ("redis_version", &REDIS_VERSION),
             ("redis_mode", &"standalone"),
             ("porthold_version", &VERSION),
+            ("database", &port.database),
             ("node", &config.identity.name),
             ("process_id", &std::process::id()),
             ("workers", &(port.loops.len() - port.find_first_accepting_loop())),
@@ -253,6 +262,7 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
             ("role", &get_redis_role(health.is_primary, "slave")),
             ("master_link_status", &if reaches_log { "up" } else { "down" }),
             ("primary", &primary.unwrap_or("none")),
+            ("epoch", &status.log.epoch.0),
             ("lsn", &status.visible_lsn),
             ("horizon", &status.log.retention.horizon),
         ],

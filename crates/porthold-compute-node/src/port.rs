@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_config::{NodeConfig, Role};
+use porthold_core::DatabaseId;
 use porthold_core::Deadline;
 use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
 use tokio::net::{TcpListener, UnixListener};
@@ -38,6 +39,8 @@ pub(crate) struct LoopState {
 pub(crate) struct PortState {
     pub(crate) compute: Compute,
     pub(crate) credentials: Credentials,
+    /// Zero for a port that belongs to no cluster.
+    pub(crate) database: DatabaseId,
     pub(crate) health: Arc<HealthMonitor>,
     /// The computes of the cluster file, or else only this one, for clients to discover.
     pub(crate) computes: Vec<NodeConfig>,
@@ -83,6 +86,7 @@ impl PortState {
 /// What a port has only as part of a cluster's node.
 #[derive(Default)]
 pub(crate) struct NodeOptions {
+    pub(crate) database: DatabaseId,
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) computes: Vec<NodeConfig>,
     pub(crate) unix_listener: Option<UnixListener>,
@@ -116,7 +120,7 @@ impl ClientPort {
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        NodeOptions { health, mut computes, unix_listener }: NodeOptions,
+        NodeOptions { database, health, mut computes, unix_listener }: NodeOptions,
     ) -> io::Result<Self> {
         if computes.is_empty() {
             let identity = compute.config().identity.clone();
@@ -142,6 +146,7 @@ impl ClientPort {
             runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
         let state = Arc::new(PortState {
             compute,
+            database,
             health,
             computes,
             credentials: transport.credentials().clone(),

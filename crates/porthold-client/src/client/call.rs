@@ -22,6 +22,7 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy)]
 pub(super) enum Route {
     Primary,
+    Node(usize),
     /// `preferred_index` if it is ready. Otherwise a ready replica, a ready primary or any reachable
     /// node, in this order. `failed_index` is in the last group.
     Any {
@@ -33,13 +34,14 @@ pub(super) enum Route {
 impl State {
     #[inline]
     fn choose_node(&mut self, route: Route) -> Option<usize> {
-        let Route::Any { preferred_index, failed_index } = route else {
-            return self.find_reachable_primary();
+        let (preferred_index, failed_index) = match route {
+            Route::Primary => return self.find_reachable_primary(),
+            Route::Node(index) => return Some(index),
+            Route::Any { preferred_index, failed_index } => (preferred_index, failed_index),
         };
         let Self { nodes, endpoints, primary_index, .. } = self;
         let is_usable = |index: usize| {
-            Some(index) != failed_index
-                && nodes.get(index).is_some_and(|node| node.is_reachable && node.is_ready)
+            Some(index) != failed_index && nodes.get(index).is_some_and(|node| node.is_usable())
         };
         preferred_index.filter(|&index| is_usable(index)).or_else(|| {
             let now = Instant::now();
@@ -67,7 +69,7 @@ impl Shared {
                 && let Ok(permits) = state.nodes[node_index].window.try_acquire_many(permit_count)
             {
                 permits.forget();
-                return Ok(Reservation { shared: self, node_index, permit_count });
+                return Ok(Reservation { shared: self, route, node_index, permit_count });
             }
         }
         // The box keeps the future of every call small.
@@ -105,7 +107,7 @@ impl Shared {
                 let permits = timeout_at(wait_end, window.acquire_many(permit_count)).await;
                 let Ok(Ok(permits)) = permits else { return Some(Err(WINDOW_FULL)) };
                 permits.forget();
-                Some(Ok(Reservation { shared: self, node_index, permit_count }))
+                Some(Ok(Reservation { shared: self, route, node_index, permit_count }))
             };
             tokio::select! {
                 biased;
@@ -166,6 +168,7 @@ pub(super) fn compute_timeout_ms(deadline: Instant) -> Result<u64> {
 /// Room for one request in a node's window.
 pub(super) struct Reservation<'a> {
     shared: &'a Shared,
+    route: Route,
     pub node_index: usize,
     permit_count: u32,
 }
@@ -184,7 +187,9 @@ impl<'a> Reservation<'a> {
         let State { nodes, endpoints, statistics, .. } = &mut *guard;
         statistics.request_count += 1;
         let (node, tag) = (&mut nodes[node_index], statistics.request_count);
-        let mut request = Request { deadline, permit_count: 0, caller: Caller::Waiting(None) };
+        let is_commit = matches!(self.route, Route::Primary);
+        let mut request =
+            Request { deadline, permit_count: 0, is_commit, caller: Caller::Waiting(None) };
         let mut link_waker = None;
         if node.is_reachable {
             request.permit_count = std::mem::take(&mut self.permit_count);

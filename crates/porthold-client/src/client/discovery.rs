@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use porthold_core::{Error, Result};
+use porthold_core::{DatabaseId, Error, Result};
 use porthold_protocol::resp::{Reply, RespBuffer, parse_reply};
 use porthold_routing::{EndpointSet, ErrorClass};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::call::Route;
-use super::handshake::{Handshake, convert_error};
+use super::handshake::{Handshake, convert_error, parse_info_field};
 use super::state::{Response, Shared};
 use super::{ClientOptions, NodeAddress, compute_deadline};
 
@@ -43,11 +43,11 @@ fn is_unix_socket(address: &str) -> bool {
     address.starts_with(['/', '@'])
 }
 
-/// Returns the computes that the first seed to answer lists.
+/// Returns the database of the first seed to answer, and the computes that it lists.
 pub(super) async fn ask_seeds(
     addresses: &[impl AsRef<str> + Sync],
     options: &ClientOptions,
-) -> Result<Vec<NodeAddress>> {
+) -> Result<(DatabaseId, Vec<NodeAddress>)> {
     let deadline = compute_deadline(options.connect_timeout);
     let mut seeds = EndpointSet::new(addresses.iter().map(AsRef::as_ref), rand::random());
     let start_attempt = async |index: usize, delay| {
@@ -60,7 +60,7 @@ pub(super) async fn ask_seeds(
     while let Ok(attempt) = timeout_at(deadline, attempts.next()).await {
         let (index, error) = match attempt {
             None => return Err(rejection),
-            Some((_, Ok(nodes))) => return Ok(nodes),
+            Some((_, Ok(cluster))) => return Ok(cluster),
             Some((index, Err(error))) => (index, error),
         };
         let now = Instant::now();
@@ -76,8 +76,11 @@ pub(super) async fn ask_seeds(
     )))
 }
 
-async fn ask_seed(address: &str, options: &ClientOptions) -> Result<Vec<NodeAddress>> {
-    let Handshake { mut connection, node_name, .. } =
+async fn ask_seed(
+    address: &str,
+    options: &ClientOptions,
+) -> Result<(DatabaseId, Vec<NodeAddress>)> {
+    let Handshake { mut connection, database, node_name, .. } =
         Handshake::perform(address, &options.credentials).await?;
     let reply = connection.call(&["CLUSTER.NODES"]).await.map_err(convert_error)?;
     let members = parse_members(reply).ok_or_else(|| convert_error(reply.into_error()))?;
@@ -86,15 +89,15 @@ async fn ask_seed(address: &str, options: &ClientOptions) -> Result<Vec<NodeAddr
     if nodes.iter().all(|node| node.name != node_name) {
         nodes.push(NodeAddress { name: node_name, address: address.into() });
     }
-    Ok(nodes)
+    Ok((database, nodes))
 }
 
 /// Refreshes the members periodically, and looks for the primary whenever a commit asks for that.
 pub(super) async fn run_discovery(shared: Arc<Shared>) {
     loop {
         let _ = timeout(REFRESH_INTERVAL, shared.primary_requests.notified()).await;
-        if let Some(members) = fetch_members(&shared).await {
-            apply_members(&shared, members);
+        if let Some((epoch, members)) = fetch_members(&shared).await {
+            apply_members(&shared, epoch, members);
         }
         sleep(SEARCH_INTERVAL).await;
         let state = shared.state.lock();
@@ -104,20 +107,34 @@ pub(super) async fn run_discovery(shared: Arc<Shared>) {
     }
 }
 
-async fn fetch_members(shared: &Shared) -> Option<Vec<Member>> {
+/// Returns one node's epoch and then its members, whose primary is therefore at least that new.
+async fn fetch_members(shared: &Shared) -> Option<(u64, Vec<Member>)> {
     // A deposed primary may not know of its successor.
     let failed_index = shared.state.lock().primary_index;
     let route = Route::Any { preferred_index: None, failed_index };
     let deadline = Instant::now() + REQUEST_TIMEOUT;
-    let reservation = shared.reserve_node(route, 0, deadline).await.ok()?;
-    let response = reservation.send_command(deadline, 1, |it| it.put_bulk(b"CLUSTER.NODES")).await;
-    let Response::Encoded(bytes) = response else { return None };
-    let (Reply::Array(mut tag_and_body), _) = parse_reply(&bytes).ok()?? else { return None };
-    parse_members(tag_and_body.nth(1)?)
+    let call_node = async |route, words: &[&str]| {
+        let reservation = shared.reserve_node(route, 0, deadline).await.ok()?;
+        let node_index = reservation.node_index;
+        let response = reservation.send_command(deadline, words.len(), |output| {
+            words.iter().for_each(|word| output.put_bulk(word.as_bytes()));
+        });
+        Some((node_index, response.await))
+    };
+    let (node_index, response) = call_node(route, &["INFO", "replication"]).await?;
+    let Reply::Bulk(info) = parse_body(&response)? else { return None };
+    let epoch = parse_info_field(&String::from_utf8_lossy(info), "epoch:")?;
+    let (_, response) = call_node(Route::Node(node_index), &["CLUSTER.NODES"]).await?;
+    Some((epoch, parse_members(parse_body(&response)?)?))
 }
 
-/// A node's knowledge may be stale, so only a reachable node replaces a reachable primary.
-fn apply_members(shared: &Arc<Shared>, members: Vec<Member>) {
+fn parse_body(response: &Response) -> Option<Reply<'_>> {
+    let Response::Encoded(bytes) = response else { return None };
+    let (Reply::Array(mut tag_and_body), _) = parse_reply(bytes).ok()?? else { return None };
+    tag_and_body.nth(1)
+}
+
+fn apply_members(shared: &Arc<Shared>, epoch: u64, members: Vec<Member>) {
     let discovers_nodes = shared.options.discovers_nodes;
     let mut state = shared.state.lock();
     let earlier_primary_index = state.find_reachable_primary();
@@ -135,8 +152,8 @@ fn apply_members(shared: &Arc<Shared>, members: Vec<Member>) {
                 index
             }
         };
-        if is_primary && (earlier_primary_index.is_none() || state.nodes[index].is_reachable) {
-            state.primary_index = Some(index);
+        if is_primary {
+            state.record_primary(index, epoch);
         }
     }
     if state.find_reachable_primary() != earlier_primary_index {

@@ -1,8 +1,9 @@
 //! Opens a connection to a client port, and learns what is behind it.
 
+use std::str::FromStr;
 use std::time::Duration;
 
-use porthold_core::{Error, Result};
+use porthold_core::{DatabaseId, Error, Result};
 use porthold_net::Credentials;
 use porthold_protocol::CallError;
 use porthold_protocol::resp::{Reply, parse_error};
@@ -15,7 +16,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An authenticated connection with no command in flight.
 pub(super) struct Handshake {
     pub connection: Connection,
+    pub database: DatabaseId,
     pub node_name: String,
+    pub epoch: u64,
     pub worker_count: usize,
     pub is_primary: bool,
     pub is_ready: bool,
@@ -38,16 +41,26 @@ impl Handshake {
             Reply::Bulk(bytes) => String::from_utf8_lossy(bytes).into_owned(),
             reply => return Err(convert_error(reply.into_error())),
         };
-        let find_field = |key| info.lines().find_map(|line| line.strip_prefix(key));
-        let worker_count = find_field("workers:").and_then(|count| count.parse().ok());
-        let (Some(node_name), Some(worker_count)) = (find_field("node:"), worker_count) else {
-            return Err(Error::Invalid(format!(
-                "{address} is not a client port of Porthold 0.3.0 or later"
-            )));
+        let parse_info = || {
+            Some(Self {
+                connection,
+                database: parse_info_field::<String>(&info, "database:")?.try_into().ok()?,
+                node_name: parse_info_field(&info, "node:")?,
+                epoch: parse_info_field(&info, "epoch:")?,
+                worker_count: parse_info_field(&info, "workers:")?,
+                is_primary: parse_info_field::<String>(&info, "role:")? == "master",
+                is_ready,
+            })
         };
-        let is_primary = find_field("role:") == Some("master");
-        Ok(Self { connection, node_name: node_name.into(), worker_count, is_primary, is_ready })
+        parse_info().ok_or_else(|| {
+            Error::Invalid(format!("{address} is not a client port of Porthold 0.4.0 or later"))
+        })
     }
+}
+
+/// Returns the value of the line of `info` that starts with `prefix`.
+pub(super) fn parse_info_field<T: FromStr>(info: &str, prefix: &str) -> Option<T> {
+    info.lines().find_map(|line| line.strip_prefix(prefix))?.parse().ok()
 }
 
 pub(super) fn convert_error(error: CallError) -> Error {

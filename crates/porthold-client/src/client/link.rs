@@ -21,7 +21,7 @@ use super::call::{describe_no_reply, put_tag};
 use super::handshake::Handshake;
 use super::rotation::{MAX_CONNECTIONS, Rotation};
 use super::socket::{RETAINED_BYTES, Socket};
-use super::state::{Caller, Response, Shared, State};
+use super::state::{Caller, Node, Response, Shared, State};
 
 /// A batch of this many requests is never held.
 pub(super) const TARGET_BATCH_REQUESTS: usize = 32;
@@ -36,6 +36,11 @@ const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const REPLY_GRACE: Duration = Duration::from_millis(50);
 /// A node answers by the deadline, so a reply that is this late is lost, and its connection is broken.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
+/// A heartbeat cannot pass a commit on its connection. Silence may last this much longer for each
+/// 16 KiB of waiting commits.
+const UPLOAD_TIME_PER_PERMIT: Duration = Duration::from_millis(250);
+/// A commit that stays unanswered for a whole interval starts a search for a newer primary.
+const COMMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// For a node that owes replies or is not ready.
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
@@ -68,6 +73,13 @@ pub(super) async fn run_links(shared: Arc<Shared>, index: usize) {
 async fn connect_node(shared: &Shared, index: usize) -> Result<Handshake> {
     let node = shared.state.lock().nodes[index].identity.clone();
     let handshake = Handshake::perform(&node.address, &shared.options.credentials).await?;
+    let database = *shared.state.lock().database.get_or_insert(handshake.database);
+    if handshake.database != database {
+        return Err(Error::Invalid(format!(
+            "{} serves database={}, not {database}",
+            node.address, handshake.database
+        )));
+    }
     if handshake.node_name != node.name {
         return Err(Error::Invalid(format!(
             "{} is the address of {}, not of {}",
@@ -106,6 +118,10 @@ struct Link<'a> {
     tick: Pin<Box<Sleep>>,
     ping_sent_at: Instant,
     is_ping_unanswered: bool,
+    /// Since when the node has been [`Liveness::Lost`].
+    lost_at: Option<Instant>,
+    /// The time of the last check for unanswered commits, and the highest tag at that time.
+    commit_check: (Instant, u64),
     /// What the requests in flight fail with.
     failure: Error,
     /// Scratch space.
@@ -118,12 +134,12 @@ impl<'a> Link<'a> {
     fn new(shared: &'a Shared, index: usize, handshake: Handshake) -> Self {
         let (mut state, now) = (shared.state.lock(), Instant::now());
         state.endpoints.record_progress(index, now);
-        if handshake.is_primary && state.find_reachable_primary().is_none() {
-            state.primary_index = Some(index);
-        }
         let node = &mut state.nodes[index];
         (node.is_reachable, node.is_ready) = (true, handshake.is_ready);
         let window = node.window.clone();
+        if handshake.is_primary {
+            state.record_primary(index, handshake.epoch);
+        }
         drop(state);
         shared.route_changes.notify_waiters();
         Self {
@@ -143,6 +159,8 @@ impl<'a> Link<'a> {
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             ping_sent_at: now,
             is_ping_unanswered: false,
+            lost_at: None,
+            commit_check: (now, 0),
             failure: Error::Unavailable("the client's runtime has shut down".into()),
             spans: Vec::new(),
             responses: Vec::new(),
@@ -269,7 +287,7 @@ impl<'a> Link<'a> {
         }
     }
 
-    /// Ends the wait of calls that are overdue or whose node is silent, and sends heartbeats.
+    /// Ends the wait of calls that are overdue or that another node should take, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
         self.is_busy = std::mem::take(&mut self.tick_request_count) >= BUSY_TICK_REQUESTS;
         let is_polled = std::mem::take(&mut self.tick_small_batch_count) >= POLLING_TICK_BATCHES
@@ -277,20 +295,41 @@ impl<'a> Link<'a> {
         self.polled_at = is_polled.then(|| self.polled_at.unwrap_or(now));
         self.sockets.iter_mut().for_each(|socket| socket.set_polled(is_polled));
         let mut guard = self.shared.state.lock();
-        let State { nodes, endpoints, .. } = &mut *guard;
+        let is_deposed = guard.find_reachable_primary().is_some_and(|index| index != self.index);
+        let State { nodes, endpoints, statistics, .. } = &mut *guard;
+        let has_better_node = !nodes[self.index].is_ready && nodes.iter().any(Node::is_usable);
         let (node, attempt_count) = (&mut nodes[self.index], endpoints.count_attempts(self.index));
         let liveness = endpoints.check_silence(self.index, self.is_ping_unanswered, now);
         let is_silent = liveness != Liveness::Live;
         let has_become_silent = is_silent && std::mem::take(&mut node.is_reachable);
-        let mut is_broken = liveness == Liveness::Lost;
-        for request in node.requests.values_mut().filter(|request| request.permit_count > 0) {
+        let (mut is_broken, mut needs_search, mut upload_time) = (false, false, Duration::ZERO);
+        let mut checked_tag = 0;
+        if now >= self.commit_check.0 + COMMIT_CHECK_INTERVAL {
+            (_, checked_tag) =
+                std::mem::replace(&mut self.commit_check, (now, statistics.request_count));
+        }
+        for (&tag, request) in node.requests.iter_mut().filter(|(_, it)| it.permit_count > 0) {
             is_broken |= now >= request.deadline + MAX_REPLY_DELAY;
-            if matches!(request.caller, Caller::Waiting(_))
-                && (is_silent || now >= request.deadline + REPLY_GRACE)
-            {
+            if !matches!(request.caller, Caller::Waiting(_)) {
+                continue;
+            }
+            // Until there is a successor, a resend could only queue behind the same commit.
+            let should_move = if request.is_commit {
+                needs_search |= is_silent || tag <= checked_tag;
+                upload_time += UPLOAD_TIME_PER_PERMIT * (request.permit_count - 1);
+                is_deposed
+            } else {
+                is_silent || has_better_node
+            };
+            if should_move || now >= request.deadline + REPLY_GRACE {
                 let response = Response::Lost(describe_no_reply(&node.identity.name));
                 request.deliver_response(response, &mut self.wakers);
             }
+        }
+        self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
+        is_broken |= self.lost_at.is_some_and(|lost_at| now >= lost_at + upload_time);
+        if needs_search {
+            self.shared.primary_requests.notify_one();
         }
         let is_idle = attempt_count == 0 && node.is_ready && !self.is_ping_unanswered;
         let ping_interval = match (self.is_ping_unanswered, is_idle) {

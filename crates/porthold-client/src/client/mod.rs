@@ -21,7 +21,7 @@ use std::time::Duration;
 use porthold_config::ClusterConfig;
 #[cfg(doc)]
 use porthold_core::Error;
-use porthold_core::Result;
+use porthold_core::{DatabaseId, Result};
 use porthold_net::Credentials;
 use tokio::time::Instant;
 use tokio_util::sync::DropGuard;
@@ -127,7 +127,7 @@ impl Client {
         }
         let computes = config.nodes.into_iter().filter(|node| node.role.is_compute());
         let nodes = computes.map(|node| NodeAddress { name: node.name, address: node.address });
-        let client = Self::with_nodes(nodes, options);
+        let client = Self::with_database(Some(config.database), nodes, options);
         client.wait_until_connected().await.map(|()| client)
     }
 
@@ -140,12 +140,13 @@ impl Client {
         seed_addresses: &[impl AsRef<str> + Sync],
         options: ClientOptions,
     ) -> Result<Self> {
-        let nodes = discovery::ask_seeds(seed_addresses, &options).await?;
-        let client = Self::with_nodes(nodes, options);
+        let (database, nodes) = discovery::ask_seeds(seed_addresses, &options).await?;
+        let client = Self::with_database(Some(database), nodes, options);
         client.wait_until_connected().await.map(|()| client)
     }
 
-    /// Creates a client of `nodes`, which connects in the background. Calls wait for that.
+    /// Creates a client of `nodes`, which connects in the background. Calls wait for that. It uses
+    /// only the database of the first node that answers.
     ///
     /// # Panics
     ///
@@ -154,7 +155,15 @@ impl Client {
         nodes: impl IntoIterator<Item = NodeAddress>,
         options: ClientOptions,
     ) -> Self {
-        let shared = Arc::new(Shared::new(options));
+        Self::with_database(None, nodes, options)
+    }
+
+    fn with_database(
+        database: Option<DatabaseId>,
+        nodes: impl IntoIterator<Item = NodeAddress>,
+        options: ClientOptions,
+    ) -> Self {
+        let shared = Arc::new(Shared::new(database, options));
         for node in nodes {
             shared.add_node(&mut shared.state.lock(), node, true);
         }
@@ -186,7 +195,7 @@ impl Client {
         let describe_node = |(index, node): (usize, &state::Node)| NodeStatus {
             node: node.identity.clone(),
             is_primary: state.primary_index == Some(index),
-            is_ready: node.is_ready && node.is_reachable,
+            is_ready: node.is_usable(),
             request_count: node.sent_request_count,
             batch_count: node.sent_batch_count,
         };

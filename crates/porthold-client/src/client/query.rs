@@ -198,7 +198,7 @@ impl Query<'_> {
     /// | Error | Meaning |
     /// |---|---|
     /// | [`Error::Timeout`], [`Error::Unavailable`], [`Error::Overloaded`] | No node answered by the deadline. Try again later |
-    /// | [`Error::TooOld`] | The query's LSN is past retention. Start a new query |
+    /// | [`Error::TooOld`] | The query's LSN is past retention: start a new query. On a first read, a restore has lost commits that the session saw: start a new session |
     /// | [`Error::Invalid`], [`Error::Unauthorized`] | The request is wrong |
     /// | [`Error::Corrupt`] | The reply did not match the request, and was not used |
     pub async fn read(&mut self, slices: &[Slice]) -> Result<Pages> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::Mutex;
-use porthold_core::{Error, Result};
+use porthold_core::{DatabaseId, Error, Result};
 use porthold_routing::EndpointSet;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -33,7 +33,11 @@ pub(super) struct State {
     /// Has the same indexes as `nodes`.
     pub endpoints: EndpointSet,
     pub nodes: Vec<Node>,
+    /// The only database that is used: the cluster file's, or that of the first node to answer.
+    pub database: Option<DatabaseId>,
     pub primary_index: Option<usize>,
+    /// The epoch of the last accepted report of the primary.
+    primary_epoch: u64,
     /// The latest deadline of a commit that has waited for a primary.
     pub primary_deadline: Instant,
     pub statistics: ClientStatistics,
@@ -66,6 +70,7 @@ pub(super) struct Request {
     pub deadline: Instant,
     /// Its part of the node's window, or 0 once it is answered or its connection has ended.
     pub permit_count: u32,
+    pub is_commit: bool,
     pub caller: Caller,
 }
 
@@ -88,11 +93,13 @@ pub(super) enum Response {
 }
 
 impl Shared {
-    pub fn new(options: ClientOptions) -> Self {
+    pub fn new(database: Option<DatabaseId>, options: ClientOptions) -> Self {
         let state = State {
             endpoints: EndpointSet::new([""; 0], rand::random()),
             nodes: Vec::new(),
+            database,
             primary_index: None,
+            primary_epoch: 0,
             primary_deadline: Instant::now(),
             statistics: ClientStatistics::default(),
         };
@@ -159,6 +166,21 @@ impl State {
         self.primary_index.filter(|&index| self.nodes[index].is_reachable)
     }
 
+    /// Takes a node's report that node `index` is the primary in `epoch`. A deposed primary reports
+    /// itself, so a ready primary never yields to a lower epoch. Any other can, since a restore
+    /// lowers the epoch.
+    pub fn record_primary(&mut self, index: usize, epoch: u64) {
+        let node = &self.nodes[index];
+        let is_accepted = self.find_reachable_primary().is_none_or(|current_index| {
+            current_index == index
+                || (node.is_reachable && epoch >= self.primary_epoch)
+                || (node.is_usable() && !self.nodes[current_index].is_ready)
+        });
+        if is_accepted {
+            (self.primary_index, self.primary_epoch) = (Some(index), epoch);
+        }
+    }
+
     /// Ends the request with `tag` on node `index`, and returns the permits that it held.
     #[inline]
     pub fn finish_request(
@@ -182,6 +204,13 @@ impl State {
         }
         self.statistics.discarded_reply_count += u64::from(!is_delivered);
         permit_count
+    }
+}
+
+impl Node {
+    #[inline]
+    pub fn is_usable(&self) -> bool {
+        self.is_reachable && self.is_ready
     }
 }
 

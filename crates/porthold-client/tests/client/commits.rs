@@ -5,7 +5,7 @@ use std::time::Duration;
 use porthold_client::{Commit, Deadline, Error, Lsn, PageId, Session};
 use tokio::join;
 
-use crate::mock::MockCluster;
+use crate::mock::{MockCluster, wait_until};
 
 const COMMIT_TEXT: &str = "TXN.COMMIT payment-1 SINCE 9 ADD 7 0 -5";
 
@@ -115,4 +115,69 @@ async fn a_commit_that_is_never_sent_fails_plainly() {
     let mut oversized = Commit::new().write_bytes(PageId(7), 0, &vec![0; 64 << 20]);
     assert!(matches!(client.commit(&session, &mut oversized).await, Err(Error::Invalid(_))));
     assert!(!cluster.has_request());
+}
+
+#[tokio::test]
+async fn refuses_another_database_that_has_taken_the_address() {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let (mut commit, deadline) = (create_commit(), Deadline::now() + Duration::from_secs(3));
+    let (result, ()) = join!(client.commit_until(&session, &mut commit, deadline), async {
+        let request = cluster.receive_request().await;
+        cluster.lock_state().nodes[0].database = 0xbb;
+        request.close_connection();
+    });
+    assert!(!cluster.has_request());
+    let text = result.unwrap_err().to_string();
+    assert!(text.contains(&format!("database={:032x}, not {:032x}", 0xbb, 0)), "{text}");
+}
+
+#[tokio::test]
+async fn leaves_a_deposed_primary_that_still_answers_heartbeats() {
+    let mut cluster = MockCluster::start(2).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let mut commit = create_commit();
+    let (result, ()) = join!(client.commit(&session, &mut commit), async {
+        assert_eq!(cluster.receive_request().await.node_index, 0);
+        cluster.replace_isolated_primary(1);
+        let request = cluster.receive_request().await;
+        assert_eq!((request.node_index, &*request.text), (1, COMMIT_TEXT));
+        request.send_reply(":70");
+    });
+    assert_eq!(result, Ok(Lsn(70)));
+}
+
+#[tokio::test]
+async fn does_not_return_to_a_deposed_primary_that_lists_itself() {
+    let mut cluster = MockCluster::start(2).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    cluster.replace_isolated_primary(1);
+    wait_until(|| client.get_primary_index() == Some(1)).await;
+    let mut commit = create_commit();
+    let (result, ()) = join!(client.commit(&session, &mut commit), async {
+        loop {
+            let request = cluster.receive_request().await;
+            assert_eq!(request.node_index, 1);
+            if cluster.lock_state().nodes[0].listing_count >= 3 {
+                break request.send_reply(":70");
+            }
+            request.send_reply("-UNKNOWN starts a search");
+        }
+    });
+    assert_eq!(result, Ok(Lsn(70)));
+}
+
+#[tokio::test]
+async fn sends_a_large_commit_once_although_no_heartbeat_passes_it() {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let add_page = |commit: Commit, page| commit.write_bytes(PageId(page), 0, &[b'x'; 8192]);
+    let mut commit = (0..512).fold(Commit::new(), add_page);
+    let (result, ()) = join!(client.commit(&session, &mut commit), async {
+        let request = cluster.receive_request().await;
+        cluster.lock_state().nodes[0].is_paused = true;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        request.send_reply(":70");
+    });
+    assert_eq!((result, client.get_statistics().retry_count), (Ok(Lsn(70)), 0));
 }

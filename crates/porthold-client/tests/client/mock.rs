@@ -23,12 +23,18 @@ pub struct MockNode {
     pub is_paused: bool,
     pub is_unlisted: bool,
     pub connection_count: usize,
+    pub database: u128,
+    /// The index and epoch of the primary that it reports instead of the current one.
+    pub stale_primary: Option<(usize, u64)>,
+    /// The `CLUSTER.NODES` requests that it has received.
+    pub listing_count: usize,
 }
 
 #[derive(Default)]
 pub struct MockState {
     pub nodes: Vec<MockNode>,
     pub primary_index: usize,
+    pub epoch: u64,
 }
 
 pub struct MockCluster {
@@ -84,6 +90,13 @@ impl MockCluster {
 
     pub fn lock_state(&self) -> MutexGuard<'_, MockState> {
         self.state.lock()
+    }
+
+    /// Makes node `successor_index` the primary, which the old primary does not learn.
+    pub fn replace_isolated_primary(&self, successor_index: usize) {
+        let MockState { nodes, primary_index, epoch } = &mut *self.lock_state();
+        nodes[*primary_index].stale_primary = Some((*primary_index, *epoch));
+        (*primary_index, *epoch) = (successor_index, *epoch + 1);
     }
 
     /// Returns a client to which every node is ready.
@@ -148,7 +161,8 @@ async fn serve_connection(
             let (tag, _) = (take_option("TAG").unwrap_or_default(), take_option("TIMEOUT"));
             let request =
                 MockRequest { node_index, text: words.join(" "), tag, output: output.clone() };
-            let state = state.lock();
+            let mut state = state.lock();
+            state.nodes[node_index].listing_count += usize::from(words[0] == "CLUSTER.NODES");
             match answer_control_command(&state, node_index, &words[0]) {
                 _ if state.nodes[node_index].is_paused => {}
                 Some(line) if request.tag.is_empty() => request.send_raw(&format!("{line}\r\n")),
@@ -162,19 +176,25 @@ async fn serve_connection(
 
 fn answer_control_command(state: &MockState, index: usize, name: &str) -> Option<String> {
     let mut reply = Vec::new();
+    let (primary_index, epoch) =
+        state.nodes[index].stale_primary.unwrap_or((state.primary_index, state.epoch));
     match name {
         "PING" if state.nodes[index].is_loading => reply.put_line(b'-', "LOADING starting"),
         "PING" => reply.put_line(b'+', "PONG"),
         "INFO" => {
-            let role = if state.primary_index == index { "master" } else { "slave" };
-            let text = format!("node:node-{index}\r\nworkers:{WORKER_COUNT}\r\nrole:{role}");
+            let role = if primary_index == index { "master" } else { "slave" };
+            let text = format!(
+                "node:node-{index}\r\nworkers:{WORKER_COUNT}\r\nrole:{role}\r\n\
+                 database:{:032x}\r\nepoch:{epoch}",
+                state.nodes[index].database
+            );
             reply.put_bulk(text.as_bytes());
         }
         "CLUSTER.NODES" => {
             let members = state.nodes.iter().enumerate().filter(|(_, node)| !node.is_unlisted);
             reply.put_array_header(members.clone().count());
             for (index, node) in members {
-                let role = if state.primary_index == index { "primary" } else { "replica" };
+                let role = if primary_index == index { "primary" } else { "replica" };
                 reply.put_array_header(3);
                 for field in [&format!("node-{index}"), &node.address, role] {
                     reply.put_bulk(field.as_bytes());

@@ -178,3 +178,17 @@ async fn returns_an_error_that_no_retry_would_change() {
     }
     assert!(!cluster.has_request());
 }
+
+#[tokio::test]
+async fn moves_a_waiting_read_from_a_replica_that_becomes_unready() {
+    let mut cluster = MockCluster::start(2).await;
+    let client = cluster.connect_client().await;
+    let (result, ()) = join!(read_once(&client), async {
+        assert_eq!(cluster.receive_request().await.node_index, 1);
+        cluster.lock_state().nodes[1].is_loading = true;
+        let request = cluster.receive_request().await;
+        assert_eq!(request.node_index, 0);
+        request.send_slice(70, "a");
+    });
+    assert_eq!(result.unwrap().lsn(), Lsn(70));
+}

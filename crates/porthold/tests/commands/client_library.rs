@@ -82,3 +82,27 @@ async fn shared_sessions_count_each_commit_once_through_a_failover() {
     let primary = client.list_nodes().into_iter().find(|node| node.is_primary).unwrap();
     assert_eq!(primary.node.address, seeds[0]);
 }
+
+#[tokio::test]
+async fn refuses_the_nodes_of_another_database_than_the_cluster_file_names() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    let cluster_file = workspace.locate("porthold-data/cluster.toml");
+    let database =
+        porthold_config::ClusterConfig::load(&cluster_file).unwrap().database.to_string();
+    let text = std::fs::read_to_string(&cluster_file).unwrap().replace(&database, &"a".repeat(32));
+    let other_file = cluster_file.with_file_name("other.toml");
+    std::fs::write(&other_file, text).unwrap();
+    let error = Client::open(other_file, ClientOptions::default()).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("database={database}, not aaaa")), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_on_a_primary_that_was_added_after_the_client_started() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    let cluster_file = workspace.locate("porthold-data/cluster.toml");
+    let client = Client::open(cluster_file, create_options()).await.unwrap();
+    workspace.run("add-replica");
+    workspace.run("promote replica-0");
+    assert_eq!(payment::run_payment(&client).await, Ok(vec![70, 30]));
+    assert_eq!(client.list_nodes()[client.get_primary_index().unwrap()].node.name, "replica-0");
+}
