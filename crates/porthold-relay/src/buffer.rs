@@ -85,20 +85,46 @@ impl RecordBuffer {
     /// Returns whole records from `start_lsn`: one batch of any length, or several that fit a message.
     pub fn read_batch(&self, start_lsn: Lsn) -> Result<LogBatch> {
         let limit_lsn = Lsn(start_lsn.0.saturating_add(MAX_CHUNK_BYTES as u64));
-        let parts: Vec<Bytes> = self.access_records(start_lsn, |Records { batches, .. }| {
-            // A batch with a gap is never joined to another.
-            let mut has_gap = false;
-            (batches.range(batches.partition_point(|batch| batch.end_lsn() <= start_lsn)..))
-                .take_while(|batch| {
-                    has_gap |= count_skipped_lsns(&batch.bytes) > 0;
-                    batch.start_lsn <= start_lsn || (!has_gap && batch.end_lsn() <= limit_lsn)
-                })
-                .map(|batch| {
-                    batch.bytes.slice(start_lsn.0.saturating_sub(batch.start_lsn.0) as usize..)
-                })
-                .collect()
-        })?;
+        let parts: Vec<Bytes> =
+            self.access_records(start_lsn, |Records { batches, .. }| {
+                // A batch with a gap is never joined to another.
+                let mut has_gap = false;
+                (batches.range(batches.partition_point(|batch| batch.end_lsn() <= start_lsn)..))
+                    .take_while(|batch| {
+                        has_gap |= count_skipped_lsns(&batch.bytes) > 0;
+                        batch.start_lsn <= start_lsn || (!has_gap && batch.end_lsn() <= limit_lsn)
+                    })
+                    .map(|batch| {
+                        let offset = start_lsn.0.saturating_sub(batch.start_lsn.0);
+                        // Only a child that saw commits which a restore has lost is inside a gap.
+                        if offset > 0 && count_skipped_lsns(&batch.bytes) > 0 {
+                            return Err(Error::TooOld { lsn: start_lsn, horizon: batch.end_lsn() });
+                        }
+                        Ok(batch.bytes.slice(offset as usize..))
+                    })
+                    .collect::<Result<_>>()
+            })??;
         let bytes = if let [part] = &*parts { part.clone() } else { parts.concat().into() };
         Ok(LogBatch { start_lsn, bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_core::{Epoch, encode_epoch_after_gap};
+
+    use super::*;
+
+    #[test]
+    fn refuses_a_child_inside_a_gap() {
+        let (buffer, mut bytes) = (RecordBuffer::default(), Vec::new());
+        encode_epoch_after_gap(&mut bytes, Epoch(2), 1000);
+        let batch = LogBatch { start_lsn: Lsn(100), bytes: bytes.into() };
+        buffer.append_batch(batch.clone());
+        assert_eq!(buffer.read_batch(Lsn(100)).unwrap().bytes, batch.bytes);
+        for lsn in [101, 700, 1100].map(Lsn) {
+            let expected = Error::TooOld { lsn, horizon: batch.end_lsn() };
+            assert_eq!(buffer.read_batch(lsn).err(), Some(expected));
+        }
     }
 }
