@@ -291,6 +291,14 @@ impl Load {
                         self.log_records = Part::Ready(Box::new(changes));
                         return Ok(true);
                     }
+                    // The log may still have the records above the page service's image.
+                    Err(Error::TooOld { .. })
+                        if matches!(self.base_counter, Counter::SurvivingLoads) =>
+                    {
+                        shared.metrics.add(Counter::FailedLogReads, 1);
+                        (self.base, self.log_records) = (Part::Missing, Part::Missing);
+                        return Ok(true);
+                    }
                     Err(Error::Unsupported(_)) => shared.has_page_reads.store(false, Relaxed),
                     // A prefetch does not take a wait for the page service from reads.
                     Err(error) if request.priority == Priority::Prefetch => return Err(error),

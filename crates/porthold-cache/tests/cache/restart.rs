@@ -170,3 +170,18 @@ async fn corruption_gives_misses_and_never_wrong_bytes() {
     }
     assert!(fetch_count > 0, "the corruption never reached a frame");
 }
+
+#[tokio::test(start_paused = true)]
+async fn survivor_below_the_start_of_the_log_does_not_prevent_roll_forward() {
+    let services = Services::create_warm().await;
+    services.log.commit_writes(&[(0, 9, b"during downtime")]);
+    let fixture = services.start(1);
+    wait_until_idle().await;
+    let applied_lsn = fixture.write_value(1, 1);
+    services.log.truncate(applied_lsn);
+    services.pages.set_applied_limit(applied_lsn);
+    let page_lsn = fixture.write_value(0, 77);
+    // Pushes that write out of the log tail.
+    let lsn = (0..100_000).map(|value| fixture.write_value(1, value)).max().unwrap();
+    assert_eq!(fixture.read_value(0, lsn).await, Ok((77, page_lsn)));
+}
