@@ -1,54 +1,28 @@
-//! The checksum of a frame in shared memory: a sum of word hashes, so that a small change updates
-//! it in constant time, plus a hash of what the frame claims to hold.
-//!
-//! A word's hash is UMAC's NH step, which compiles to vector multiplications, plus the word. A change
-//! within 4 aligned bytes is always detected, and any other escapes about once in 2^32 or less.
-#![allow(unsafe_code)]
+//! The 64-bit checksum of a frame in shared memory: the sum of its blocks' XXH3 hashes, so that a
+//! small change updates it in constant time, plus a hash of what the frame claims to hold.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::stamp::get_generation;
 use super::table::FrameHeader;
 
-const WORD_BYTES: usize = 8;
-const KEY_COUNT: usize = 1024;
+/// The smallest page size.
+const BLOCK_BYTES: usize = 64;
 
-/// A key for each word of 8 KiB. No key may be a multiple of another, as some of SplitMix64's are.
-static KEYS: LazyLock<[u64; KEY_COUNT]> =
-    LazyLock::new(|| std::array::from_fn(|index| xxh3_64_with_seed(&[0; 64], index as u64)));
-
-/// Sums the hashes of the words of `image` that overlap `range`.
+/// Sums the hashes of the blocks of `image` that overlap `range`.
 #[inline(always)]
 pub(super) fn hash_range(image: &[u8], range: Range<usize>) -> u64 {
-    let words = &image.as_chunks::<WORD_BYTES>().0[..range.end.div_ceil(WORD_BYTES)];
-    let (mut index, mut sum) = (range.start / WORD_BYTES, 0_u64);
-    while index < words.len() {
-        let hashes = words[index..].iter().zip(&KEYS[index % KEY_COUNT..]).map(|(word, key)| {
-            let value = u64::from_le_bytes(*word) ^ key;
-            value.wrapping_add((value & 0xFFFF_FFFF) * (value >> 32))
-        });
-        // Each 8 KiB of a larger page has its own odd factor.
-        let factor = KEYS[index / KEY_COUNT] | 1;
-        sum = sum.wrapping_add(hashes.fold(0, u64::wrapping_add).wrapping_mul(factor));
-        index = (index + 1).next_multiple_of(KEY_COUNT);
-    }
-    sum
+    let blocks = image.as_chunks::<BLOCK_BYTES>().0;
+    let hash_block =
+        |index: usize| xxh3_64_with_seed(&blocks[index], xxh3_64(&(index as u64).to_le_bytes()));
+    let indexes = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
+    indexes.map(hash_block).fold(0, u64::wrapping_add)
 }
 
-/// Sums the hashes of all words.
+/// Sums the hashes of all blocks.
 pub(super) fn hash_image(image: &[u8]) -> u64 {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        #[target_feature(enable = "avx2")]
-        fn hash_with_avx2(image: &[u8]) -> u64 {
-            hash_range(image, 0..image.len())
-        }
-        // SAFETY: the processor has AVX2.
-        return unsafe { hash_with_avx2(image) };
-    }
     hash_range(image, 0..image.len())
 }
 
@@ -64,6 +38,17 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+
+    #[test]
+    fn two_flipped_bits_do_not_cancel() {
+        // These words zero both factors of a multiplicative hash that is keyed by them.
+        let words = (0..1024).map(|index| xxh3_64_with_seed(&[0; 64], index));
+        let mut image = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        let intact_sum = hash_image(&image);
+        image[7] ^= 0x80;
+        image[4007] ^= 0x80;
+        assert_ne!(hash_image(&image), intact_sum);
+    }
 
     #[test]
     fn each_bit_and_each_position_of_a_block_has_its_own_sum() {

@@ -28,9 +28,9 @@ use super::table::FrameHeader;
 use crate::sync::AtomicU64;
 use crate::{CacheConfig, SharedMemoryConfig};
 
-/// A file of another version is emptied. Version 1 had no proof of its history, and version 2
-/// another checksum.
-const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 3 };
+/// A file of another version is emptied. Version 1 had no proof of its history, and versions 2
+/// and 3 other checksums.
+const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 4 };
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;

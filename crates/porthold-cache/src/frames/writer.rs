@@ -331,7 +331,7 @@ pub(super) struct FrameEditor<'a> {
 
 struct RunningChecksum {
     seed: u64,
-    /// The sum of the hashes of the words outside `open_range`.
+    /// The sum of the hashes of the blocks outside `open_range`.
     word_sum: u64,
     open_range: Range<usize>,
 }

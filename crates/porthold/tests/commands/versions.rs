@@ -51,7 +51,7 @@ fn shows_the_protocol_and_file_versions() {
     let version = env!("CARGO_PKG_VERSION");
     assert_eq!(
         workspace.run("--version"),
-        format!("porthold {version}\nprotocol versions 5-5\nfile versions 1-3\n")
+        format!("porthold {version}\nprotocol versions 5-5\nfile versions 1-4\n")
     );
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
@@ -59,7 +59,7 @@ fn shows_the_protocol_and_file_versions() {
         assert_eq!(node["file_versions"], json!({"min": 1, "max": 3}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
-    assert!(table.ends_with(&format!("{version} 5-5 1-3")), "{table}");
+    assert!(table.ends_with(&format!("{version} 5-5 1-4")), "{table}");
 }
 
 #[test]
