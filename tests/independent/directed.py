@@ -159,6 +159,7 @@ def check_disk_restores(context):
             expected = ["TOOOLD"] if lsn < new_lsns[-1] else ["TIMEOUT", "ERR"]
             for words in (
                 ("PAGE.READ", "AT", lsn, 2, 0, 8),
+                ("PAGE.READ", "MIN", lsn, 2, 0, 8),
                 ("TXN.COMMIT", f"since-{lsn}", "SINCE", lsn, "ADD", 3, 0, 1),
                 ("TXN.COMMIT", f"check-{lsn}", "CHECKLSN", 4, lsn, "ADD", 3, 0, 1),
             ):
@@ -242,6 +243,8 @@ def check_backup_ids(context):
     context.require_value("MIN accepts a kept LSN", second.read_balance(2, "MIN", reply), 1)
     reply = second.send_command("primary", "PAGE.READ", "AT", lost_lsn, 2, 0, 8)
     context.require_value("AT refuses a lost LSN", reply, "TOOOLD")
+    reply = second.send_command("primary", "PAGE.READ", "MIN", lost_lsn, 2, 0, 8)
+    context.require_value("MIN refuses a lost LSN", reply, "TOOOLD")
     reply = second.read_balance(2, "AT", backup_lsn)
     context.require_value("the backup's LSN keeps its meaning", reply, 1, "TOOOLD")
     second.settle_commit("lost", "ADD", 2, 0, 10)

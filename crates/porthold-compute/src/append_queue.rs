@@ -60,7 +60,7 @@ pub(crate) enum Unconfirmed {
 /// The acknowledgement of one writer's records through `lsn`.
 ///
 /// The visible LSN is no substitute: after a failover it passes `lsn` with other records.
-#[derive(Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Durability {
     pub lsn: Lsn,
     /// `None` if `lsn` was durable already.

@@ -137,7 +137,7 @@ impl<'a> Attempt<'a> {
             has_capacity: chain_epoch.is_some(),
             is_id_ahead: age.has_time() && age.is_ahead_of(shared.get_unix_ms() / 1000),
             read_error: None,
-            search: CommitIdSearch::default(),
+            search: Some(CommitIdSearch::default()),
             pages: PageList::new(),
             bytes: smallvec![0; slices.iter().map(|slice| slice.length).sum()],
             page_lsns: smallvec![Lsn(0); slices.len()],
@@ -151,8 +151,8 @@ impl<'a> Attempt<'a> {
             let search = search_log(shared, &ids, search_lsn, deadline);
             let (search, read) =
                 Box::pin(join(search, attempt.read_slices(&slices, is_admitted))).await;
-            attempt.commit.read_error =
-                search.map(|search| attempt.commit.search = search).and(read).err();
+            attempt.commit.read_error = search.clone().and(read).err();
+            attempt.commit.search = search.ok();
         } else {
             attempt.commit.read_error = attempt.read_slices(&slices, is_admitted).await.err();
         }
@@ -258,6 +258,8 @@ impl From<Unconfirmed> for Error {
 /// Dropping it does not withdraw the commit.
 #[must_use = "the commit is not durable until `wait` returns"]
 pub struct PendingCommit {
+    lsn: Lsn,
+    /// Reaches past `lsn` only for a resend in a chain.
     durability: Durability,
     deadline: Deadline,
     failure: Option<Failure>,
@@ -294,14 +296,22 @@ impl PendingCommit {
             }
             Verdict::Rejected(error) => Some(Failure::Rejection(error, shared.clone(), epoch)),
         };
-        Self { durability: decision.durability, deadline, failure }
+        Self { lsn: decision.durability.lsn, durability: decision.durability, deadline, failure }
+    }
+
+    /// Makes [`Self::wait`] confirm `earlier` too, and returns everything that it then confirms.
+    pub(crate) fn extend_durability(&mut self, earlier: &Durability) -> Durability {
+        if earlier.lsn > self.durability.lsn {
+            self.durability = earlier.clone();
+        }
+        self.durability.clone()
     }
 
     /// Returns the LSN that [`Self::wait`] returns if it succeeds, or `None` if it will fail.
     ///
     /// The LSN is not a token until then: after a failover, it may belong to another commit.
     pub fn get_lsn(&self) -> Option<Lsn> {
-        self.failure.is_none().then_some(self.durability.lsn)
+        self.failure.is_none().then_some(self.lsn)
     }
 
     /// Waits until the commit is durable and visible, or until the deadline it was submitted with.
@@ -310,7 +320,7 @@ impl PendingCommit {
     ///
     /// As for [`Compute::commit`].
     pub async fn wait(self) -> Result<Lsn> {
-        let lsn = self.durability.lsn;
+        let lsn = self.lsn;
         let confirmation = self.durability.wait(self.deadline).await;
         let (rejection, shared, epoch) = match self.failure {
             None => return Ok(confirmation.map(|()| lsn)?),

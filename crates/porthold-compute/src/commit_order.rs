@@ -6,7 +6,7 @@ use porthold_core::{Deadline, Epoch, Error, Lsn, Result};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
-use crate::append_queue::Unconfirmed;
+use crate::append_queue::{Durability, Unconfirmed};
 use crate::commit::{Admission, Attempt};
 use crate::shared::Shared;
 use crate::{Compute, PendingCommit, Transaction};
@@ -64,6 +64,8 @@ pub struct CommitChain {
     shared: Arc<Shared>,
     epoch: Epoch,
     start_lsn: Lsn,
+    /// Confirms every commit submitted so far.
+    durability: Durability,
     is_broken: bool,
 }
 
@@ -84,7 +86,8 @@ impl CommitChain {
     /// and for the log while its queue is too long for the deadline.
     ///
     /// [`PendingCommit::get_lsn`] of the result is never `None`. If [`PendingCommit::wait`]
-    /// succeeds, every earlier commit of the chain is durable too.
+    /// succeeds, every earlier commit of the chain is durable and visible too. A resend returns its
+    /// original LSN, so the chain's token is the highest LSN, which need not be the last.
     ///
     /// # Errors
     ///
@@ -101,10 +104,11 @@ impl CommitChain {
         self.wait_for_capacity(deadline).await?;
         let attempt =
             Attempt::prepare(&self.shared, transaction, Admission::Chained(self.epoch), deadline);
-        let pending = attempt.await?.sequence()?;
+        let mut pending = attempt.await?.sequence()?;
         if pending.get_lsn().is_none() {
             return Err(pending.wait().await.expect_err("a rejected commit fails"));
         }
+        self.durability = pending.extend_durability(&self.durability);
         self.is_broken = false;
         Ok(pending)
     }
@@ -135,6 +139,7 @@ impl Compute {
                 shared: self.shared.clone(),
                 epoch: sequencer.epoch,
                 start_lsn: sequencer.queue.end_lsn,
+                durability: Durability::default(),
                 is_broken: false,
             })
         })

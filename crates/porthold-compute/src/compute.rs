@@ -9,13 +9,14 @@ use porthold_core::{
 };
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
 use crate::ComputeConfig;
 use crate::driver::{StopGuard, run_driver};
 use crate::election::RoleRequest;
 use crate::log_monitor::run_log_monitor;
 use crate::shared::Shared;
+use crate::uptime::UptimeClock;
 
 /// A primary or a replica. Clones share it, and dropping the last one stops it as a crash would.
 #[derive(Clone)]
@@ -191,7 +192,10 @@ pub(crate) fn create_shared(
         feed: Box::new(feed),
         monitor: Default::default(),
         latest_groups: Default::default(),
-        started_at: Instant::now(),
+        uptime: UptimeClock::start(),
+        lease: Default::default(),
+        gaps: Default::default(),
+        gaps_end_lsn: Default::default(),
         ready: Default::default(),
         driver_exit: Default::default(),
         is_stop_requested: Default::default(),

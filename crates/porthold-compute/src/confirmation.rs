@@ -35,7 +35,8 @@ impl Compute {
     pub fn get_log_confirmation(&self) -> Option<LogConfirmation> {
         let monitor = &self.shared.monitor;
         // The monitor stores the epoch first, so this order never pairs a time with an older epoch.
-        let requested_at = (*monitor.confirmed_at.lock())?;
+        let age = self.shared.uptime.measure_age((*monitor.confirmed_at.lock())?);
+        let requested_at = Instant::now().checked_sub(age)?;
         let own_epoch = lock_spinning(&self.shared.inbox).find_epoch(None);
         let is_writer = own_epoch.is_some_and(|epoch| monitor.get_last_epoch() <= epoch);
         Some(LogConfirmation { requested_at, is_writer })
@@ -47,7 +48,7 @@ impl Compute {
         let shared = &*self.shared;
         let limit = MIN_BEHIND_TIME.max(shared.config.max_staleness / 4);
         shared.monitor.oldest_unreached_end.lock().is_some_and(|(sent_at, end_lsn)| {
-            end_lsn > shared.cache.visible_lsn() && sent_at.elapsed() > limit
+            end_lsn > shared.cache.visible_lsn() && shared.uptime.measure_age(sent_at) > limit
         })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use porthold_core::{Deadline, Epoch, Error, LogStatus, LogWriter, Result};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::commit_ids::CommitIdTable;
 use crate::shared::{RETRY_DELAY, Shared};
@@ -52,7 +52,8 @@ impl RoleRequest {
 }
 
 impl Compute {
-    /// Makes this compute the primary, with its cache warm, and fences the current one.
+    /// Makes this compute the primary, with its cache warm, and fences the current one. If that is
+    /// an embedded primary, this takes [`LEASE_DURATION`](crate::LEASE_DURATION) longer.
     ///
     /// # Errors
     ///
@@ -90,21 +91,6 @@ impl Compute {
                 result => return result,
             }
         }
-    }
-
-    /// Asks the log whether this compute is still the primary. If it is, its visible LSN includes
-    /// every commit acknowledged before the call.
-    ///
-    /// # Errors
-    ///
-    /// [`Error::Timeout`] if the log does not answer by the deadline.
-    pub async fn confirm_primary(&self, deadline: Deadline) -> Result<bool> {
-        let shared = &self.shared;
-        shared.check_ready()?;
-        let is_writer =
-            |status: &LogStatus| status.writer.as_ref() == Some(&shared.config.identity);
-        Ok(shared.confirm_status(deadline, is_writer).await?
-            && shared.is_primary.load(Ordering::Relaxed))
     }
 
     /// Makes a primary a replica, with its cache warm: it refuses new commits, waits until the
@@ -282,12 +268,16 @@ impl Elector {
         shared.is_promoting.store(true, Ordering::Relaxed);
         let result = async {
             let writer = log.open_writer(status.epoch, identity.clone(), create_deadline()).await;
-            let writer = shared.divergence.check_result(writer)?;
+            let writer: Arc<dyn LogWriter> = shared.divergence.check_result(writer)?.into();
+            let lease_end = shared.start_lease_wait(&status, &writer);
             shared.is_replay_paused.store(false, Ordering::Relaxed);
             shared.driver_wakeup.notify_one();
             self.ids.load_from_log(&shared, writer.start_lsn(), create_deadline()).await?;
             shared.cache.wait_for_lsn(writer.start_lsn(), create_deadline()).await?;
-            Ok(writer.into())
+            if Instant::now() < lease_end {
+                sleep_until(lease_end).await;
+            }
+            Ok(writer)
         };
         match result.await {
             Err(Error::Fenced { .. }) => {
@@ -298,6 +288,8 @@ impl Elector {
                 // The old primary may be fenced already, and must not be left with no successor.
                 self.retry_condition = Some(Condition::LastWriter);
                 let _ = shared.confirm_status(create_deadline(), |_| ()).await;
+                // The retry may find this attempt's writer closed, and would then wait for no lease.
+                sleep(shared.compute_lease_wait(&status)).await;
                 Err(Error::Unknown(format!("the promotion was interrupted: {error}")))
             }
             writer => writer,

@@ -2,7 +2,8 @@
 //!
 //! A [`Compute`] replays a [`LogService`](porthold_core::LogService) into its cache, serves
 //! [`Snapshot`]s, and, while it is the log's writer, commits [`Transaction`]s. It opens no sockets
-//! and takes time only from Tokio and its configuration, so it runs unchanged in a simulation.
+//! and, unless its machine is suspended, takes time only from Tokio and its configuration, so it
+//! runs unchanged in a simulation.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -43,6 +44,7 @@ mod driver;
 mod election;
 mod inbox;
 mod latest;
+mod lease;
 mod log_monitor;
 mod metrics;
 mod pins;
@@ -52,12 +54,14 @@ mod sequencer;
 mod shared;
 mod snapshot;
 mod transaction;
+mod uptime;
 
 pub use commit::PendingCommit;
 pub use commit_order::{CommitChain, CommitOrder};
 pub use compute::{Compute, ComputeStatus};
 pub use config::{ComputeConfig, StartRole};
 pub use confirmation::LogConfirmation;
+pub use lease::LEASE_DURATION;
 pub use pins::MAX_PIN_COUNT;
 pub use porthold_cache::{
     Cache, CacheConfig, CacheStatus, Explanation, HotSet, LastWrittenKind, PageGuard, PendingRead,

@@ -13,6 +13,7 @@ use porthold_routing::Rounds;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::shared::{RETRY_DELAY, Shared};
+use crate::uptime::Expiry;
 
 /// The deadline of one `read_status` call. Its waiters then join the next round.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -23,12 +24,12 @@ pub(crate) struct LogMonitor {
     sent_round_count: CachePadded<AtomicU64>,
     last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
     last_epoch: AtomicU64,
-    /// When the last round that succeeded was sent.
-    pub confirmed_at: CachePadded<Mutex<Option<Instant>>>,
+    /// When the last round that succeeded was sent. Each time here is of [`Shared::uptime`].
+    pub confirmed_at: CachePadded<Mutex<Option<Duration>>>,
     /// The oldest end that replay had not reached at the last round, and when it was requested.
-    pub oldest_unreached_end: Mutex<Option<(Instant, Lsn)>>,
-    /// When `MIN` reads become too stale, in nanoseconds since [`Shared::started_at`].
-    fresh_until_ns: AtomicU64,
+    pub oldest_unreached_end: Mutex<Option<(Duration, Lsn)>>,
+    /// When `MIN` reads become too stale.
+    freshness: Expiry,
 }
 
 impl LogMonitor {
@@ -84,15 +85,12 @@ impl Shared {
     /// clock, since a flag cleared by a timer would be wrong right after a process pause.
     #[inline]
     pub fn is_fresh(&self) -> bool {
-        let fresh_until_ns = self.monitor.fresh_until_ns.load(Ordering::Acquire);
-        (self.started_at.elapsed().as_nanos() as u64) < fresh_until_ns
+        !self.monitor.freshness.get_remaining_time(&self.uptime).is_zero()
     }
 
     /// Records that the visible LSN has reached the end returned by a request sent at `sent_at`.
-    pub fn extend_freshness(&self, sent_at: Instant) {
-        let fresh_until = (sent_at - self.started_at).saturating_add(self.config.max_staleness);
-        let fresh_until_ns = fresh_until.as_nanos().try_into().unwrap_or(u64::MAX);
-        self.monitor.fresh_until_ns.fetch_max(fresh_until_ns, Ordering::Release);
+    pub fn extend_freshness(&self, sent_at: Duration) {
+        self.monitor.freshness.extend_to(sent_at.saturating_add(self.config.max_staleness));
     }
 }
 
@@ -100,21 +98,24 @@ impl Shared {
 pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let (monitor, config) = (&shared.monitor, &shared.config);
     // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
-    let mut unreached_ends: VecDeque<(Instant, Lsn)> = VecDeque::new();
+    let mut unreached_ends: VecDeque<(Duration, Lsn)> = VecDeque::new();
     let (mut last_sample_at, mut interval) = (None, Duration::ZERO);
     loop {
         // A timeout starts a periodic round.
         let round = timeout(interval, monitor.rounds.wait_for_round()).await;
         interval = config.status_interval;
         monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
-        let sent_at = Instant::now();
-        let result = shared.feed.read_status(sent_at + STATUS_TIMEOUT).await;
+        let sent_at = shared.uptime.read();
+        let result = shared.feed.read_status(Instant::now() + STATUS_TIMEOUT).await;
         let result = shared.divergence.check_result(result);
         shared.counters.status_rounds.fetch_add(1, Ordering::Relaxed);
         let has_failed = result.is_err();
         match &result {
             Ok(status) => {
-                *monitor.last_status.lock() = (status.clone(), None);
+                let mut last_status = monitor.last_status.lock();
+                shared.track_replaced_writers(&last_status.0, status);
+                *last_status = (status.clone(), None);
+                drop(last_status);
                 let is_new_epoch = status.epoch != monitor.get_last_epoch();
                 if is_new_epoch {
                     monitor.last_epoch.store(status.epoch.0, Ordering::Release);
@@ -137,7 +138,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
         while let Some(&(sent_at, end_lsn)) = unreached_ends.front() {
             if end_lsn <= shared.cache.visible_lsn() {
                 shared.extend_freshness(sent_at);
-            } else if sent_at.elapsed() < config.max_staleness {
+            } else if shared.uptime.measure_age(sent_at) < config.max_staleness {
                 break;
             }
             unreached_ends.pop_front();

@@ -12,7 +12,7 @@ use porthold_core::{
     RunningClock, count_skipped_lsns,
 };
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::shared::{RETRY_DELAY, Shared};
 
@@ -87,7 +87,7 @@ impl Replayer {
     /// Moves to the log's current end without reading the records before it (invariant 9).
     pub async fn skip_to_end(&mut self) {
         loop {
-            let sent_after = Instant::now();
+            let sent_after = self.shared.uptime.read();
             let deadline = Deadline::now() + Duration::from_secs(60);
             match self.shared.confirm_status(deadline, LogStatus::clone).await {
                 // A log that ends below what it once confirmed has lost data, and is not followed.
@@ -209,7 +209,10 @@ impl Replayer {
     }
 
     fn update_lineage(&mut self) {
-        self.cache_writer.set_lineage(self.shared.log.get_lineage());
+        let lineage = self.shared.log.get_lineage();
+        *self.shared.gaps.lock() = lineage.gaps().clone();
+        self.shared.gaps_end_lsn.store(lineage.gaps().get_end_lsn().0, Ordering::Relaxed);
+        self.cache_writer.set_lineage(lineage);
     }
 
     /// Raises the horizon around `raise_visible_lsn`: as early as possible (invariant 10), but

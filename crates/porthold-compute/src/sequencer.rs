@@ -57,8 +57,8 @@ pub(crate) struct PreparedCommit {
     /// Why the commit cannot run, as when its slices could not be read. A resend is still answered,
     /// so that it settles its outcome while the page service is down.
     pub read_error: Option<Error>,
-    /// What the log has of an undated id.
-    pub search: CommitIdSearch,
+    /// What the log has of an undated id. `None` if the search failed with `read_error`.
+    pub search: Option<CommitIdSearch>,
     /// The page of each slice. They were added as readers before the LSN was chosen.
     pub pages: PageList,
     pub bytes: SmallVec<[u8; 64]>,
@@ -140,7 +140,10 @@ impl Sequencer {
     fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
         let digest = commit.transaction.outcome.digest;
         // An entry above `end_lsn` is of a later epoch, so the log fences whatever this one appends.
-        let searched_entry = commit.search.entry.filter(|entry| entry.lsn <= self.queue.end_lsn);
+        let searched_entry = commit
+            .search
+            .and_then(|search| search.entry)
+            .filter(|entry| entry.lsn <= self.queue.end_lsn);
         let CommitIdEntry { outcome, lsn } =
             commit.transaction.lookup_ids.iter().find_map(|&id| {
                 self.ids.find_entry(id).or(searched_entry.filter(|entry| entry.outcome.id == id))
@@ -265,20 +268,23 @@ impl Sequencer {
         if let Some(decision) = self.find_earlier_attempt(commit) {
             return Ok(decision);
         }
+        let Some(search) = commit.search else {
+            return Err(commit.read_error.take().expect("a failed search has an error"));
+        };
+        // Half of the table was replaced during the search.
+        if commit.transaction.may_be_archived()
+            && search.through_lsn < self.filter_search_lsn(self.ids.get_forgotten_undated_lsn())
+        {
+            return Err(OVERLOADED);
+        }
+        // This precedes every final error, which would imply that no attempt has committed.
+        self.check_id_age(&commit.transaction)?;
         // A deposed primary lacks its successor's LSNs, so the rejection has to confirm the epoch.
         if let Err(error) = commit.transaction.check_lsns(self.queue.end_lsn, &self.gaps) {
             return Ok(self.reject_request(error));
         }
-        self.check_id_age(&commit.transaction)?;
         if let Some(error) = commit.read_error.take() {
             return Err(error);
-        }
-        // Half of the table was replaced during the search.
-        if commit.transaction.may_be_archived()
-            && commit.search.through_lsn
-                < self.filter_search_lsn(self.ids.get_forgotten_undated_lsn())
-        {
-            return Err(OVERLOADED);
         }
         let outcome = Outcome { age: self.choose_stored_age(commit), ..commit.transaction.outcome };
         if outcome.age == IdAge::UNDATED && self.writer.is_id_budget_full() {

@@ -9,7 +9,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use porthold_cache::Cache;
 use porthold_core::{
-    DivergenceLatch, Epoch, Error, LogFeed, LogService, Lsn, Result, lock_spinning,
+    DivergenceLatch, Epoch, Error, LogFeed, LogService, Lsn, LsnGaps, Result, lock_spinning,
 };
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
@@ -17,10 +17,12 @@ use tokio::time::Instant;
 use crate::ComputeConfig;
 use crate::inbox::{Inbox, Reply, Request};
 use crate::latest::LatestGroups;
+use crate::lease::Lease;
 use crate::log_monitor::LogMonitor;
 use crate::metrics::Counters;
 use crate::queue_delay::LogWait;
 use crate::sequencer::Sequencer;
+use crate::uptime::UptimeClock;
 
 /// The delay before a background task repeats a failed request.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -34,7 +36,12 @@ pub(crate) struct Shared {
     pub cache: Cache,
     pub monitor: LogMonitor,
     pub latest_groups: LatestGroups,
-    pub started_at: Instant,
+    pub uptime: UptimeClock,
+    pub lease: Lease,
+    /// The gaps at or below the visible LSN, at least.
+    pub gaps: Mutex<LsnGaps>,
+    /// Mirrors [`LsnGaps::get_end_lsn`]. Publishing an LSN releases the store.
+    pub gaps_end_lsn: AtomicU64,
     /// Set once invariant 9 is met and the start role is settled.
     pub ready: SetOnce<()>,
     /// Set once the driver has dropped its writer and its subscription for good.
@@ -186,13 +193,13 @@ impl Shared {
         self.update_mirrors(&sequencer);
         lock_spinning(&self.inbox).open(sequencer.epoch);
         *guard = Some(sequencer);
-        self.is_primary.store(true, Ordering::Relaxed);
+        self.is_primary.store(true, Ordering::Release);
     }
 
     /// Closes the writer, discards the overlay and fails the commits in flight (invariant 7).
     pub fn close_sequencer(&self) {
         let mut guard = self.sequencer.lock();
-        self.is_primary.store(false, Ordering::Relaxed);
+        self.is_primary.store(false, Ordering::Release);
         let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
         let sequencer = guard.take();
         drop(guard);

@@ -1,5 +1,7 @@
 //! Choosing the LSN of a read.
 
+use std::sync::atomic::Ordering;
+
 use porthold_cache::Snapshot;
 use porthold_core::{Deadline, Lsn, Result};
 
@@ -12,25 +14,44 @@ pub enum Position {
     /// one round trip to the log.
     Latest,
     /// The newest visible LSN, and at least the given token. It needs no round trip while the
-    /// compute has confirmed the log's end within `max_staleness`.
+    /// compute has confirmed the log's end within `max_staleness`. A token of commits that a
+    /// restore has dropped gives `TooOld`.
     Min(Lsn),
     /// Exactly the given LSN, within retention. An LSN inside a record excludes that record.
     At(Lsn),
 }
 
 impl Compute {
+    /// Checks that no restore up to the visible LSN has dropped commits that a session with `token`
+    /// has seen (invariant 15). [`Position::Min`] does this, so call it only before raising a token.
+    ///
+    /// # Errors
+    ///
+    /// `TooOld` if one has. The session cannot continue without going backwards.
+    #[inline]
+    pub fn check_token(&self, token: Lsn) -> Result<()> {
+        if (1..=self.shared.gaps_end_lsn.load(Ordering::Relaxed)).contains(&token.0) {
+            return self.shared.gaps.lock().check_restored(token);
+        }
+        Ok(())
+    }
+
     /// Returns a snapshot without waiting, allocating or locking, or `None` if it would wait.
     ///
     /// # Errors
     ///
-    /// `Unavailable` until the compute is ready, and `TooOld` below the retention horizon.
+    /// `Unavailable` until the compute is ready, and `TooOld` below the retention horizon or inside
+    /// the gap of a restore.
     #[inline]
     pub fn try_snapshot(&self, position: Position) -> Result<Option<Snapshot<'_>>> {
         let shared = &*self.shared;
         shared.check_ready()?;
         match position {
-            Position::Min(lsn) if shared.is_fresh() => {
-                Ok(Some(shared.cache.snapshot()).filter(|snapshot| snapshot.lsn() >= lsn))
+            Position::Min(lsn) => {
+                let is_fresh = shared.is_fresh();
+                let snapshot = shared.cache.snapshot();
+                self.check_token(lsn)?;
+                Ok((is_fresh && snapshot.lsn() >= lsn).then_some(snapshot))
             }
             Position::At(lsn) if lsn <= shared.cache.visible_lsn() => {
                 shared.cache.snapshot_at(lsn).map(Some)

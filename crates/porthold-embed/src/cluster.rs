@@ -165,7 +165,7 @@ impl ClusterHandle {
         match mode {
             OpenMode::Replica => compute.wait_until_ready(deadline).await?,
             OpenMode::Primary => compute.promote_if_vacant(deadline).await?,
-            OpenMode::TakeOver => compute.promote(deadline).await?,
+            OpenMode::TakeOver => compute.promote(deadline + crate::LEASE_DURATION).await?,
         }
         Ok(compute)
     }

@@ -28,7 +28,8 @@ mod cluster;
 pub use blocking::{BlockingCompute, BlockingSnapshot};
 pub use cluster::{ClusterHandle, OpenMode};
 pub use porthold_compute::{
-    CommitChain, CommitOrder, Compute, ComputeConfig, ComputeStatus, Operation, PageGuard,
-    PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction, create_commit_id,
+    CommitChain, CommitOrder, Compute, ComputeConfig, ComputeStatus, LEASE_DURATION, Operation,
+    PageGuard, PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction,
+    create_commit_id,
 };
 pub use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};

@@ -2,7 +2,7 @@
 
 use porthold_cache::{PageGuard, ReadOptions, Slice, Snapshot};
 use porthold_compute::Position;
-use porthold_core::{Deadline, Lsn, PAGE_SIZE, PageId, Result};
+use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use tokio::time::sleep;
 
 use crate::context::trace;
@@ -31,8 +31,12 @@ impl Call {
         trace!(world.context, "node-{node_index} snapshot {position:?} -> {lsn:?}");
         world.context.count_outcome("snapshot", &result);
         let mut checker = world.checker.lock();
+        if let (Ok(_), Position::Min(token), Some(_)) = (lsn, position, self.engine.as_compute()) {
+            checker.check_token(token);
+        }
         match (lsn, position) {
             (Ok(lsn), _) => checker.check_position(node_index, start, position, lsn),
+            (Err(Error::TooOld { .. }), Position::Min(token)) if checker.is_in_gap(token) => {}
             (Err(error), Position::At(lsn)) => checker.check_read_error(Some(lsn), error),
             (Err(error), _) => checker.check_read_error(None, error),
         }

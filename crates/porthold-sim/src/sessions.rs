@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_compute::{Position, Transaction};
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{Error, LogService, Lsn, Result};
 use tokio::time::sleep;
 
 use crate::engine::{Call, ClientTimeout, Endpoint};
@@ -53,6 +53,14 @@ impl Session {
         }
     }
 
+    /// Returns 0 or, in every other session, a token that the last restore has dropped.
+    fn choose_old_token(&self) -> Lsn {
+        match self.session_index % 2 {
+            0 => self.world.log.get_lineage().gaps().get_end_lsn(),
+            _ => Lsn(0),
+        }
+    }
+
     async fn send_query(&mut self) {
         let World { context, parameters, .. } = &*self.world;
         let Some(endpoint) = self.world.get_endpoint(context.draw_index(parameters.node_count))
@@ -62,7 +70,7 @@ impl Session {
         let position = match context.draw(0..=9) {
             0..=2 => Position::Latest,
             3..=5 => Position::Min(self.token),
-            6 => Position::Min(Lsn(0)),
+            6 => Position::Min(self.choose_old_token()),
             _ => Position::At(self.draw_lsn()),
         };
         let query = endpoint

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error};
-use porthold_embed::{BlockingCompute, ClusterHandle, Compute, OpenMode, Position};
+use porthold_embed::{BlockingCompute, ClusterHandle, Compute, LEASE_DURATION, OpenMode, Position};
 use rusqlite::Connection;
 
 use crate::Result;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::{self, ForkGuard};
-use crate::lease::LEASE_DURATION;
 use crate::options::{Location, UriOptions};
 use crate::store::Store;
 
@@ -218,7 +217,7 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
     let mut primary_count = store.primary_count.lock();
     store.lease.require();
     let result = match mode {
-        OpenMode::TakeOver => take_over_role(store, deadline),
+        OpenMode::TakeOver => store.block_on(compute.promote(deadline + LEASE_DURATION)),
         _ => store.block_on(compute.promote_if_vacant(deadline)),
     };
     if result.is_err() && *primary_count == 0 {
@@ -238,20 +237,6 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
     }
     result?;
     *primary_count += 1;
-    Ok(())
-}
-
-/// Fences the primary, and waits until it can no longer read without asking the log.
-fn take_over_role(store: &Store, deadline: Deadline) -> Result<(), Error> {
-    let compute = store.compute();
-    let previous = compute.get_status().log;
-    store.block_on(compute.promote(deadline))?;
-    store.block_on(compute.confirm_primary(deadline))?;
-    let has_closed = !previous.is_writer_active && !previous.is_writer_silent;
-    // Each new epoch has replaced a writer, and only one that had closed has no lease.
-    if compute.get_status().log.epoch.0 > previous.epoch.0 + u64::from(has_closed) {
-        std::thread::sleep(LEASE_DURATION);
-    }
     Ok(())
 }
 

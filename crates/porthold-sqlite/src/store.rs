@@ -103,15 +103,13 @@ impl Store {
         position: Position,
         timeout: Duration,
     ) -> Result<Snapshot<'_>> {
+        // Only the primary's own commits are visible as soon as they are acknowledged.
         if let Position::Min(_) = position
-            && let Some(requested_at) = self.lease.check_expiry()
+            && self.lease.is_required()
+            && !self.compute().has_lease()
+            && !self.block_on(self.compute().confirm_primary(Deadline::now() + timeout))?
         {
-            // Only the primary's own commits are visible as soon as they are acknowledged.
-            if self.block_on(self.compute().confirm_primary(Deadline::now() + timeout))? {
-                self.lease.renew(requested_at);
-            } else {
-                self.take_snapshot(Position::Latest, timeout)?;
-            }
+            self.take_snapshot(Position::Latest, timeout)?;
         }
         self.take_snapshot(position, timeout)
     }

@@ -54,6 +54,7 @@ impl<'a> Session<'a> {
             }
         }
         if let (Position::Min(lsn), None) = (&mut request.position, tag) {
+            self.port.compute.check_token(*lsn)?;
             *lsn = self.state.session_lsn.max(*lsn);
         }
         let started_at = started_at.unwrap_or_else(|| self.get_arrival_time());

@@ -1,6 +1,6 @@
 //! A commit accepts only the LSNs that the log has issued (invariant 15).
 
-use porthold_compute::{Operation, Transaction};
+use porthold_compute::{Operation, Position, Transaction};
 use porthold_core::{Error, Lsn, PageId};
 use porthold_memory::MemoryPages;
 
@@ -116,4 +116,43 @@ async fn lsn_in_the_gap_of_a_restore_is_too_old_unless_the_id_has_an_outcome() {
         }
     }
     assert_eq!(primary.read_latest(1).await, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn session_token_in_the_gap_of_a_restore_is_too_old() {
+    let (mut cluster, above_lsn) = (Cluster::new(), Lsn(1 << 40));
+    let kept_lsn = cluster.log.commit_writes(&[(1, 0, &[1])]);
+    let lost_lsn = cluster.log.commit_writes(&[(1, 0, &[2])]);
+    cluster.log = cluster.log.restore_above(kept_lsn, above_lsn);
+    cluster.pages = MemoryPages::new(&cluster.log, None);
+    // With no staleness allowed, every read asks the log.
+    for max_staleness in [TIMEOUT, Default::default()] {
+        let replica =
+            cluster.start_node("replica", |config| config.max_staleness = max_staleness).await;
+        for lsn in [Lsn(kept_lsn.0 + 1), lost_lsn, above_lsn] {
+            let result = replica.read_number(Position::Min(lsn), 1).await;
+            assert_eq!(result, Err(Error::TooOld { lsn, horizon: Lsn(above_lsn.0 + 1) }));
+        }
+        for lsn in [Lsn(0), kept_lsn, cluster.log.end_lsn()] {
+            assert_eq!(replica.read_number(Position::Min(lsn), 1).await, Ok((1, kept_lsn)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_id_is_expired_whatever_lsn_it_checks() {
+    let mut cluster = Cluster::new();
+    cluster.log = cluster.log.restore_above(Lsn(0), Lsn(1000));
+    cluster.pages = MemoryPages::new(&cluster.log, None);
+    let primary = cluster.start_primary_with(|config| config.remembered_commit_ids = 2).await;
+    for seconds in 1000..1005 {
+        primary.run_commit(&format_dated_id(seconds, 0), &[create_add(1, 1)]).await.unwrap();
+    }
+    for lsn in [Lsn(500), Lsn(u64::MAX)] {
+        let check = [Operation::CheckLsn { page: PageId(2), lsn }];
+        assert_error!(
+            primary.run_commit(&format_dated_id(1000, 0), &check).await,
+            Error::Expired(_)
+        );
+    }
 }

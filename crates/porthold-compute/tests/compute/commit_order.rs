@@ -83,3 +83,22 @@ async fn chain_does_not_continue_in_a_later_epoch() {
     assert_error!(chain.submit(dependent, create_deadline()).await, Error::ReadOnly { .. });
     assert_eq!((primary.read_latest(1).await, primary.read_latest(2).await), (0, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn resend_in_a_chain_waits_for_the_earlier_commits() {
+    let primary = Cluster::new().start_primary().await;
+    let resend = create_transaction("resend", &[create_write(1, 1)]);
+    let original_lsn = primary.commit(resend.clone(), create_deadline()).await.unwrap();
+    primary.log.gates().append.requests.hold_all();
+    let mut chain = primary.begin_chain().unwrap();
+    let deposit = create_transaction("deposit", &[create_write(2, 25)]);
+    drop(chain.submit(deposit, create_deadline()).await.unwrap());
+    let pending = chain.submit(resend.clone(), create_deadline()).await.unwrap();
+    assert_error!(pending.wait().await, Error::Unknown(_));
+
+    let pending = chain.submit(resend, create_deadline()).await.unwrap();
+    assert_eq!(pending.get_lsn(), Some(original_lsn));
+    primary.log.gates().append.requests.open();
+    assert_eq!(pending.wait().await, Ok(original_lsn));
+    assert_eq!(primary.read_visible(2).await, 25);
+}

@@ -112,3 +112,19 @@ async fn dated_ids_are_not_searched_in_a_log_without_undated_ids() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn kept_id_is_not_expired_by_a_search_that_failed() {
+    let cluster = create_cluster();
+    let primary = start_primary_at(&cluster, START_UNIX_SECONDS).await;
+    let id_seconds = START_UNIX_SECONDS + 60;
+    let lsn = commit_deposit(&primary, id_seconds).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(70)).await;
+    for offset in 1..=10 {
+        commit_deposit(&primary, id_seconds + offset).await.unwrap();
+    }
+    primary.log.gates().id_search.requests.hold_all();
+    assert_error!(commit_deposit(&primary, id_seconds).await, Error::Timeout { .. });
+    primary.log.gates().id_search.requests.open();
+    assert_eq!(commit_deposit(&primary, id_seconds).await, Ok(lsn));
+}

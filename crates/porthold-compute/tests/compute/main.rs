@@ -10,6 +10,7 @@ mod failover;
 mod fixture;
 mod fragments;
 mod future_ids;
+mod lease;
 mod operations;
 mod pipeline;
 mod replica;

@@ -138,7 +138,7 @@ impl Checker {
         }
     }
 
-    fn is_in_gap(&self, lsn: Lsn) -> bool {
+    pub fn is_in_gap(&self, lsn: Lsn) -> bool {
         let lineage = self.log.get_lineage();
         lineage.gaps().as_slice().iter().any(|gap| gap.after_lsn < lsn && lsn <= gap.through_lsn)
     }
@@ -230,6 +230,11 @@ impl Checker {
         if matches!(position, Position::Latest) {
             self.acknowledged_lsn = self.acknowledged_lsn.max(lsn);
         }
+    }
+
+    /// Checks that a compute was allowed to continue the session of `token`.
+    pub fn check_token(&self, token: Lsn) {
+        require!(self.context, !self.is_in_gap(token), "invariant 15: MIN {token} is in a gap");
     }
 
     /// Checks that a read at `lsn` was allowed to succeed, wherever its pages were.

@@ -63,7 +63,8 @@ fn query_across_a_restore_fails_instead_of_summing_two_histories() {
     for name in ["primary", "replica-0"] {
         // The payer has 1000 in the new history, which would make the sum 1900.
         assert_too_old(&workspace, name, &format!("PAGE.READ AT {lost_lsn} {PAYER} 0 8"));
-        for position in [format!("MIN {lost_lsn}"), format!("AT {kept_lsn}")] {
+        assert_too_old(&workspace, name, &format!("PAGE.READ MIN {lost_lsn} {PAYER} 0 8"));
+        for position in [format!("MIN {kept_lsn}"), format!("AT {kept_lsn}")] {
             let read = |page| retry_until_ok(|| read_balance(&workspace, name, &position, page));
             assert_eq!([PAYER, PAYEE].map(read), [1000, 0], "{name} {position}");
         }
