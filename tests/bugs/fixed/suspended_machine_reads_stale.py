@@ -3,9 +3,16 @@
 Linux stops CLOCK_MONOTONIC during a suspend, while CLOCK_BOOTTIME and the wall clock go on. The script stops the process, and
 a preloaded library subtracts that time from its CLOCK_MONOTONIC. The control only stops the process.
 """
-import os, signal, sqlite3, struct, subprocess, sys, time
+import os
+import signal
+import sqlite3
+import struct
+import subprocess
+import sys
+import time
 
-import cluster, support
+import cluster
+import support
 
 SOURCE = """
 #define _GNU_SOURCE
