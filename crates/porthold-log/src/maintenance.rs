@@ -74,9 +74,16 @@ impl Maintenance {
 }
 
 /// Returns the LSN that every page node has held durably for `log_retention`. A node that has not
-/// reported blocks truncation.
+/// reported, or that has another history, blocks truncation.
 fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
-    let reports = shared.durable_reports.lock().clone();
+    let mut reports = shared.durable_reports.lock().clone();
+    let (lineage, end_lsn) = shared.get_committed_lineage();
+    for (name, position) in shared.list_reports() {
+        // A report without an epoch id names no history.
+        if position.epoch_id.0 != 0 && position.lsn.0 <= end_lsn && lineage.contradicts(position) {
+            reports.insert(name, Lsn(0));
+        }
+    }
     let nodes = shared.cluster.list_nodes(Role::Page);
     // `None` is less than every report.
     let Some(lowest) = nodes.map(|node| reports.get(&node.name).copied()).min().flatten() else {

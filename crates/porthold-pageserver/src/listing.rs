@@ -19,10 +19,11 @@ impl PageListing for PageLister {
         &self,
         request: Request<ListPagesRequest>,
     ) -> Result<Response<ListPagesReply>, Status> {
-        let ListPagesRequest { lsn, first_page, includes_discards, epoch_id } =
+        let ListPagesRequest { lsn, first_page, includes_discards, epoch_id, shard } =
             request.into_inner();
         let store = self.0.get();
         let reply = run_blocking(move || {
+            store.check_shard(shard.as_ref())?;
             let pages = store.list_pages(Lsn(lsn), PageId(first_page), MAX_REPLY_PAGES)?;
             // Only an applied `lsn` has a known epoch, so this follows the listing (invariant 12).
             if store.find_epoch_id(Lsn(lsn))? != EpochId(epoch_id) {

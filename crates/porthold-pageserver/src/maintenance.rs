@@ -6,19 +6,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_config::Role;
-use porthold_server::{run_in_time_slices, yield_cpu_if_due};
+use porthold_core::LogPosition;
+use porthold_server::run_in_time_slices;
 use tokio::time::{sleep, timeout};
 
 use crate::state::{Shared, run_blocking};
-use crate::store::{IoMode, Store};
+use crate::store::{HistoryState, Store};
 
 /// The durable LSN trails the applied LSN by up to this long, as does a restarted node.
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 /// Also how often the merge policy is consulted when nothing is flushed, as the horizon moves.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// A scrub reads about 1 MiB at each step, so 20 MiB a second.
-const SCRUB_STEP_BLOCKS: usize = 512;
+/// A read that fails this many retries, [`RETRY_INTERVAL`] apart, counts as damage.
+const READ_RETRY_COUNT: u32 = 10;
+/// A scrub reads 1 to 4 MiB at each step, so 20 to 80 MiB a second.
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(50);
 const SCRUB_INTERVAL: Duration = Duration::from_hours(24);
 
@@ -30,14 +32,24 @@ pub(crate) async fn maintain_store(shared: &Shared, store: &Arc<Store>) -> Infal
         never = merge_runs(shared, store) => never,
         never = merge_runs(shared, store) => never,
         never = scrub_runs(store) => never,
+        never = retry_failed_reads(store) => never,
     }
 }
 
 /// Reports the durable LSN even when it is unchanged or lower than before: a log node may have
 /// restarted, and it must hold its records for a copy that lost its disk.
+///
+/// Runs count only once they are known to be of the log's history. Their position is sent in any
+/// case, since it shows a recovering log whether its disks are old.
 pub(crate) async fn report_durable_lsn(shared: Arc<Shared>) -> Infallible {
     loop {
-        shared.log.report_durable_position(&shared.name, shared.store.get().get_durable_position());
+        let store = shared.store.get();
+        let position = store.get_durable_position();
+        let is_verified = *store.history_state.lock() == HistoryState::Verified;
+        drop(store);
+        shared.log_client.iter().for_each(|client| client.observe_durable_position(position));
+        let position = if is_verified { position } else { LogPosition::default() };
+        shared.log.report_durable_position(&shared.name, position);
         sleep(REPORT_INTERVAL).await;
     }
 }
@@ -87,26 +99,45 @@ async fn merge_runs(shared: &Shared, store: &Arc<Store>) -> Infallible {
     }
 }
 
-/// Reads every block, so that damage is repaired while the other copy is still intact. A failed
-/// block marks its run, which the supervisor notices.
-async fn scrub_runs(store: &Store) -> Infallible {
+/// Reads every run from the device, so that damage is repaired while the other copy is still
+/// intact. A failed block marks its run, which the supervisor notices.
+async fn scrub_runs(store: &Arc<Store>) -> Infallible {
     loop {
-        let runs = store.list_runs().into_iter();
-        let runs: Vec<_> = runs.map(|run| (Arc::downgrade(&run), run.count_blocks())).collect();
-        for (run, block_count) in runs {
-            for first_block in (0..block_count).step_by(SCRUB_STEP_BLOCKS) {
-                // A run that is gone was verified by the merge that replaced it.
-                let Some(run) = run.upgrade() else { break };
-                let mut blocks = first_block..block_count.min(first_block + SCRUB_STEP_BLOCKS);
-                let mut buffer = Vec::new();
-                let verify_block = move |block| {
-                    yield_cpu_if_due();
-                    run.read_block(block, IoMode::Blocking, &mut buffer).is_ok()
-                };
-                run_blocking(move || run_in_time_slices(|| blocks.all(verify_block))).await;
+        let runs: Vec<_> = store.list_runs().iter().map(Arc::downgrade).collect();
+        for run in runs {
+            // A run that is gone was verified by the merge that replaced it.
+            if let (Some(run), store) = (run.upgrade(), store.clone()) {
+                run_blocking(move || store.verify_index(&run)).await.ok();
+            }
+            let mut block = 0;
+            while let Some(run) = run.upgrade().filter(|run| block < run.count_blocks()) {
+                match run_blocking(move || run.verify_blocks(block)).await {
+                    Ok(next_block) => block = next_block,
+                    Err(_) => sleep(RETRY_INTERVAL).await,
+                }
                 sleep(SCRUB_STEP_INTERVAL).await;
             }
         }
         sleep(SCRUB_INTERVAL).await;
+    }
+}
+
+/// Distinguishes a bad sector, whose run must be rebuilt, from an interruption of the storage.
+async fn retry_failed_reads(store: &Store) -> Infallible {
+    loop {
+        sleep(RETRY_INTERVAL).await;
+        let failed_run = store.list_runs().into_iter().find(|run| run.has_failed_read());
+        let Some(run) = failed_run else { continue };
+        for attempt in 1..=READ_RETRY_COUNT {
+            let retried_run = run.clone();
+            let Err(error) = run_blocking(move || retried_run.retry_failed_read()).await else {
+                break;
+            };
+            tracing::warn!(%error, attempt, "cannot read a run");
+            if attempt == READ_RETRY_COUNT {
+                run.mark_damaged(error);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 }

@@ -8,7 +8,7 @@ use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use porthold_client::LogClient;
 use porthold_config::Role;
-use porthold_core::{Error, LogService, Result};
+use porthold_core::{Error, LogService, Result, Shard};
 use porthold_net::{IsolationCause, LastContact};
 use porthold_protocol::wire::page_listing_server::PageListingServer;
 use porthold_protocol::wire::run_transfer_server::RunTransferServer;
@@ -71,7 +71,8 @@ async fn start_page_node(
     let capacity = cluster.injection.fetch_rate_limit.map(|total| total as f64 / node_count);
     let delay = cluster.injection.fetch_delay;
     let server = ReadServer::new(&node.name, cluster.database, store.clone(), delay, capacity);
-    let reads = server.create_service();
+    let reads =
+        server.create_shard_service(Some(Shard { index: shard, count: cluster.shard_count }));
     let routes = Routes::new(PageListingServer::new(PageLister(store.clone())))
         .add_service(RunTransferServer::new(RunSender(store.clone())));
     let shared = Arc::new(Shared {

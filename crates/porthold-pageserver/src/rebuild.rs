@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
-use porthold_core::{Error, Lsn, Result};
-use porthold_net::{TrafficClass, Transport};
+use porthold_core::{EpochId, Error, LogPosition, LogService, Lsn, Result};
+use porthold_net::TrafficClass;
 use porthold_protocol::wire::run_transfer_client::RunTransferClient;
 use porthold_protocol::wire::run_transfer_server::RunTransfer;
-use porthold_protocol::wire::{CopyRunsRequest, RunChunk, decode_status, encode_status};
+use porthold_protocol::wire::{CopyRunsRequest, RunChunk, RunEnd, decode_status, encode_status};
 use porthold_routing::Failover;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
-use crate::state::{CurrentStore, run_blocking};
-use crate::store::{Run, Store};
+use crate::state::{CurrentStore, Shared, run_blocking};
+use crate::store::{HistoryState, Run, RunImport, Store};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 16;
@@ -30,19 +30,41 @@ impl RunTransfer for RunSender {
         &self,
         request: Request<CopyRunsRequest>,
     ) -> Result<Response<Self::CopyRunsStream>, Status> {
-        let (store, horizon) = (self.0.get(), Lsn(request.get_ref().min_durable_lsn));
-        let durable_lsn = store.get_progress().durable_lsn;
-        if durable_lsn < horizon {
-            return Err(encode_status(Error::TooOld { lsn: durable_lsn, horizon }));
-        }
-        let ranges = store.list_runs().into_iter().flat_map(|run| {
+        let store = self.0.get();
+        let runs = select_runs(&store, request.get_ref()).map_err(encode_status)?;
+        let ranges = runs.into_iter().flat_map(|run| {
             let offsets = (0..run.size_bytes).step_by(CHUNK_BYTES as usize);
             offsets.map(move |offset| (run.clone(), offset))
         });
-        let chunks = stream::iter(ranges).then(|(run, offset)| {
+        let chunks = stream::iter(ranges).then(move |(run, offset)| {
+            // The receiver would refuse a damaged index, which only this node can repair.
+            if offset == 0 {
+                let (store, run) = (store.clone(), run.clone());
+                tokio::task::spawn_blocking(move || store.verify_index(&run));
+            }
             run_blocking(move || read_chunk(&run, offset).map_err(encode_status))
         });
         Ok(Response::new(chunks.boxed()))
+    }
+}
+
+fn select_runs(store: &Store, request: &CopyRunsRequest) -> Result<Vec<Arc<Run>>> {
+    store.check_shard(request.shard.as_ref())?;
+    let (lsn, horizon) = (store.get_progress().durable_lsn, Lsn(request.min_durable_lsn));
+    if lsn < horizon {
+        return Err(Error::TooOld { lsn, horizon });
+    }
+    let positions: Vec<_> = (request.run_ends.iter())
+        .map(|end| LogPosition { epoch_id: EpochId(end.epoch_id), lsn: Lsn(end.lsn) })
+        .collect();
+    match *store.history_state.lock() {
+        HistoryState::Verified => Ok(store.list_runs_after(&positions)),
+        HistoryState::Unverified => {
+            Err(Error::Unavailable("a copy has not yet compared its runs with the log".into()))
+        }
+        HistoryState::Diverged => {
+            Err(Error::Diverged(format!("a copy has another history at lsn={lsn}")))
+        }
     }
 }
 
@@ -50,29 +72,48 @@ fn read_chunk(run: &Run, offset: u64) -> Result<RunChunk> {
     let length = CHUNK_BYTES.min(run.size_bytes - offset);
     let mut bytes = vec![0; length as usize];
     run.read_bytes(offset, &mut bytes)?;
-    Ok(RunChunk { bytes: bytes.into(), is_end_of_file: offset + length == run.size_bytes })
+    Ok(RunChunk {
+        bytes: bytes.into(),
+        is_end_of_file: offset + length == run.size_bytes,
+        start_lsn: run.get_start_lsn().0,
+        file_bytes: run.size_bytes,
+    })
 }
 
-/// Adds the runs of the node at `address`, which is endpoint `index` of `peers`, to the directory of
-/// `store`, which must be idle.
+/// Why [`copy_runs`] failed.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum CopyError {
+    /// The other node did not supply valid runs.
+    Source(Error),
+    /// This node could not store them.
+    Disk(Error),
+}
+
+/// Continues or replaces the runs of the node's store, which must be idle, with those of the node
+/// at `address`, which is endpoint `index` of `peers`.
 ///
-/// Nothing is removed, and each file is verified before it is named, so a copy that fails or is
-/// killed loses nothing. Fails with `TooOld` if the node's runs end below `min_durable_lsn`.
+/// Each file is verified before it is named, and a later call resumes after the last one. Fails
+/// with `TooOld` if the other node's runs end below `min_durable_lsn`.
 pub(crate) async fn copy_runs(
-    transport: &Transport,
+    shared: &Shared,
     peers: &Failover,
     index: usize,
     address: &str,
-    store: Arc<Store>,
     min_durable_lsn: Lsn,
-) -> Result<()> {
-    let mut client =
-        RunTransferClient::new(transport.connect_as(TrafficClass::Background, address)?);
-    let request = CopyRunsRequest { min_durable_lsn: min_durable_lsn.0 };
-    let response = client.copy_runs(request).map_err(decode_status);
-    let mut chunks = peers.receive_chunk(index, response).await?.into_inner();
+) -> Result<(), CopyError> {
+    let (store, log) = (shared.store.get(), shared.log.clone());
+    let run_ends = store.list_run_ends().into_iter();
+    let request = CopyRunsRequest {
+        min_durable_lsn: min_durable_lsn.0,
+        shard: Some(store.get_shard_name()),
+        run_ends: run_ends.map(|end| RunEnd { lsn: end.lsn.0, epoch_id: end.epoch_id.0 }).collect(),
+    };
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let receive = async move {
+        let channel = shared.transport.connect_as(TrafficClass::Background, address)?;
+        let mut client = RunTransferClient::new(channel);
+        let response = client.copy_runs(request).map_err(decode_status);
+        let mut chunks = peers.receive_chunk(index, response).await?.into_inner();
         while let Some(chunk) =
             peers.receive_chunk(index, chunks.message().map_err(decode_status)).await?
         {
@@ -83,20 +124,30 @@ pub(crate) async fn copy_runs(
         Ok(())
     };
     let (received, written) =
-        tokio::join!(receive, run_blocking(move || write_runs(&store, receiver)));
-    received.and(written)
+        tokio::join!(receive, run_blocking(move || write_runs(&store, &*log, receiver)));
+    received.map_err(CopyError::Source)?;
+    written.map_err(|error| match error {
+        Error::Unavailable(_) => CopyError::Disk(error),
+        _ => CopyError::Source(error),
+    })
 }
 
-fn write_runs(store: &Store, mut chunks: mpsc::Receiver<RunChunk>) -> Result<()> {
+fn write_runs(
+    store: &Store,
+    log: &dyn LogService,
+    mut chunks: mpsc::Receiver<RunChunk>,
+) -> Result<()> {
+    let mut import = None;
     while let Some(mut chunk) = chunks.blocking_recv() {
-        let mut file = store.create_file()?;
+        let import = import.get_or_insert_with(|| RunImport::new(store, Lsn(chunk.start_lsn)));
+        let mut file = import.create_file(chunk.file_bytes)?;
         file.append(&chunk.bytes)?;
         while !chunk.is_end_of_file {
             let describe_truncated = || Error::Unavailable("the copy ended inside a file".into());
             chunk = chunks.blocking_recv().ok_or_else(describe_truncated)?;
             file.append(&chunk.bytes)?;
         }
-        store.import_run(file)?;
+        import.add_run(file, &log.get_lineage())?;
     }
     Ok(())
 }

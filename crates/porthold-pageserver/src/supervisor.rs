@@ -3,6 +3,7 @@
 //! Every case takes one path. The node opens the intact prefix of its history and follows the log
 //! from there. If the log no longer reaches back that far, it copies another node's runs first.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,9 +20,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::follower::Follower;
 use crate::maintenance::maintain_store;
-use crate::rebuild::copy_runs;
+use crate::rebuild::{CopyError, copy_runs};
 use crate::state::{Shared, run_blocking};
-use crate::store::Store;
+use crate::store::{HistoryState, Store};
 
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(5);
 const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,14 +72,18 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
 /// Returns the log's end.
 async fn verify_history(shared: &Shared, store: &Store) -> Result<Lsn> {
     let position = store.get_durable_position();
-    let status = read_status(shared).await?;
-    if status.end_lsn < position.lsn || shared.log.get_lineage().contradicts(position) {
-        return Err(Error::Diverged(format!(
-            "this node has other records at or below lsn={}",
-            position.lsn
-        )));
-    }
-    Ok(status.end_lsn)
+    let outcome = read_status(shared).await.and_then(|status| {
+        if status.end_lsn < position.lsn || shared.log.get_lineage().contradicts(position) {
+            return Err(Error::Diverged(format!(
+                "this node has other records at or below lsn={}",
+                position.lsn
+            )));
+        }
+        Ok(status.end_lsn)
+    });
+    *store.history_state.lock() =
+        if outcome.is_ok() { HistoryState::Verified } else { HistoryState::Diverged };
+    outcome
 }
 
 /// Returns once the log lacks this node's history. A subscription past the log's end only waits.
@@ -194,40 +199,49 @@ async fn has_history_of_peer(
     peers.get_driver().call(ImageRequest { request, range: 0..1 }).await.is_ok()
 }
 
-/// Retries until another copy has supplied runs that reach `log_start_lsn`.
+/// Retries until another copy has supplied runs that reach `log_start_lsn`, or a run that was set
+/// aside proves intact.
 async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
     tracing::warn!(%log_start_lsn, "the log starts after this node's data: copying from a peer");
     let nodes = Vec::from_iter(shared.list_peers());
     let seed = compute_checksum(shared.name.as_bytes()).into();
     let peers = Failover::new(EndpointSet::new(nodes.iter().map(|it| &it.name), seed), nodes.len());
-    let mut last_errors = Vec::new();
+    let mut last_errors = None;
+    let mut corrupt_paths = BTreeSet::new();
     loop {
+        let store = shared.store.get();
+        let has_restored;
+        (has_restored, corrupt_paths) =
+            run_blocking(move || (store.restore_runs(&mut corrupt_paths), corrupt_paths)).await;
+        if has_restored == Ok(true) {
+            return reopen_store(shared).await;
+        }
         let mut errors = Vec::new();
         let indexes = peers.lock_endpoints().rank_endpoints(Instant::now());
         for index in indexes {
-            let (address, store) = (&nodes[index].address, shared.store.get());
-            match copy_runs(&shared.transport, &peers, index, address, store, log_start_lsn).await {
+            match copy_runs(shared, &peers, index, &nodes[index].address, log_start_lsn).await {
                 Ok(()) => {
                     shared.rebuild_count.fetch_add(1, Relaxed);
                     return reopen_store(shared).await;
                 }
                 Err(error) => errors.push(error),
             }
-        }
-        // Reopening removes the files that a failed attempt has superseded, so they cannot pile up.
-        if shared.store.get().has_written() {
-            reopen_store(shared).await;
+            if shared.store.get().has_import() {
+                let state = *shared.state.lock();
+                reopen_store(shared).await;
+                shared.set_state(state);
+            }
         }
         // If no copy has the data, the node refuses service: it never starts a new history.
-        let is_lost = errors.iter().all(|error| matches!(error, Error::TooOld { .. }));
-        shared.set_state(if is_lost { NodeState::Failed } else { NodeState::Loading });
-        if errors != last_errors || errors.is_empty() {
+        let is_lost = errors.iter().all(|error| {
+            matches!(error, CopyError::Source(Error::TooOld { .. } | Error::Diverged(_)))
+        });
+        let is_failed = is_lost || errors.iter().any(|error| matches!(error, CopyError::Disk(_)));
+        shared.set_state(if is_failed { NodeState::Failed } else { NodeState::Loading });
+        if last_errors.as_ref() != Some(&errors) {
             tracing::error!(?errors, "no other copy can supply this shard");
         }
-        if errors.is_empty() {
-            return std::future::pending().await;
-        }
-        last_errors = errors;
+        last_errors = Some(errors);
         sleep(RECOVERY_RETRY_DELAY).await;
     }
 }

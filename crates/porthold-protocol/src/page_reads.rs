@@ -7,14 +7,14 @@
 //! |---|---|
 //! | Request header | `u32` clock and `u32` batch interval, in microseconds |
 //! | Request | `u64` id, page, `need_lsn`, `low_lsn` and `high_lsn`; `u32` timeout in microseconds; `u16` offset and length; `u8` priority |
-//! | Reply header | `u32` echo, or 0; `u64` applied LSN, or all ones while the node refuses reads; `u64` durable LSN |
+//! | Reply header | `u32` echo, or 0; `u64` applied LSN, or all ones while the node refuses reads; `u64` durable LSN; `u32` shard and shard count, or zeros from a log node |
 //! | Reply | `u64` id, page, `low_lsn`, `high_lsn` and epoch id; `u32` length, whose top bit marks an error; the bytes or the `Error` message |
 
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
-use porthold_core::{Deadline, EpochId, Error, Lsn, PageId, Priority, Result};
+use porthold_core::{Deadline, EpochId, Error, Lsn, PageId, Priority, Result, Shard};
 use prost::Message;
 
 use crate::wire;
@@ -91,6 +91,8 @@ pub struct ReplyHeader {
     pub echo_micros: Option<NonZeroU32>,
     /// `None` while the node refuses reads.
     pub progress: Option<Progress>,
+    /// The shard of a page node. A client ends a connection that names another than it expects.
+    pub shard: Option<Shard>,
 }
 
 /// The answer to the request `id` (invariant 6).
@@ -181,17 +183,24 @@ impl ReplyHeader {
         output.put_u32_le(self.echo_micros.map_or(0, NonZeroU32::get));
         output.put_u64_le(self.progress.map_or(u64::MAX, |progress| progress.applied_lsn.0));
         output.put_u64_le(self.progress.map_or(0, |progress| progress.durable_lsn.0));
+        output.put_u32_le(self.shard.map_or(0, |shard| shard.index));
+        output.put_u32_le(self.shard.map_or(0, |shard| shard.count));
     }
 
     /// Removes a header from the start of `input`.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let mut fields = &take_array::<20>(input)?[..];
+        let mut fields = &take_array::<28>(input)?[..];
         let echo_micros = NonZeroU32::new(fields.get_u32_le());
         let progress = Progress {
             applied_lsn: Lsn(fields.get_u64_le()),
             durable_lsn: Lsn(fields.get_u64_le()),
         };
-        Ok(Self { echo_micros, progress: (progress.applied_lsn.0 != u64::MAX).then_some(progress) })
+        let shard = Shard { index: fields.get_u32_le(), count: fields.get_u32_le() };
+        Ok(Self {
+            echo_micros,
+            progress: (progress.applied_lsn.0 != u64::MAX).then_some(progress),
+            shard: (shard.count > 0).then_some(shard),
+        })
     }
 }
 

@@ -119,6 +119,11 @@ impl LogClient {
         }
     }
 
+    /// Tells the log that a page node's runs end at `position`, without letting it truncate.
+    pub fn observe_durable_position(&self, position: LogPosition) {
+        self.nodes.observation.observe_durable_position(position);
+    }
+
     /// Sets whether the page node that this client reports for serves reads.
     pub fn set_serving(&self, is_serving: bool) {
         self.nodes.report.lock().is_serving = is_serving;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::atomic::AtomicCell;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_core::{DatabaseId, Error, LogPosition, Result};
+use porthold_core::{DatabaseId, Error, LogPosition, Result, Shard};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
 use porthold_routing::{Driver, EndpointSet};
@@ -34,6 +34,8 @@ pub struct ReadClient<R: WireRequest> {
 #[repr(align(128))]
 pub(super) struct Lane<R: WireRequest> {
     pub database: DatabaseId,
+    /// The shard that each node must have, or `None` for log nodes.
+    pub shard: Option<Shard>,
     pub check_history: HistoryCheck,
     /// The computes that share a budget of frames, so that their packets leave room for appends.
     pub compute_count: u32,
@@ -81,6 +83,7 @@ impl<R: WireRequest> ReadClient<R> {
             }
             let lane = Arc::new(Lane {
                 database: cluster.database,
+                shard: shard.map(|index| Shard { index, count: shard_count }),
                 check_history: check_history.clone(),
                 compute_count,
                 driver: Driver::new(endpoints),

@@ -158,6 +158,13 @@ impl<'a, R: WireRequest> Connection<'a, R> {
     /// An error breaks the connection, which sends its requests elsewhere.
     fn handle_frame(&mut self, mut frame: Bytes) -> Result<()> {
         let header = ReplyHeader::decode(&mut frame)?;
+        // Reconnecting resolves the node's address again.
+        if header.shard != self.lane.shard {
+            return Err(Error::Unavailable(format!(
+                "the node at this address has shard={:?}, expected {:?}",
+                header.shard, self.lane.shard
+            )));
+        }
         let (mut replies, mut payload_bytes) = (Vec::with_capacity(16), 0);
         while !frame.is_empty() {
             let ReplyMessage { id, page, mut outcome } = ReplyMessage::decode(&mut frame)?;

@@ -6,7 +6,7 @@ use porthold_client::LogClient;
 use porthold_core::{EpochId, Error, LogService, Lsn, Result};
 use porthold_net::{Channel, Transport};
 use porthold_protocol::wire::page_listing_client::PageListingClient;
-use porthold_protocol::wire::{ListPagesReply, ListPagesRequest, decode_status};
+use porthold_protocol::wire::{ListPagesReply, ListPagesRequest, ShardName, decode_status};
 use rangemap::RangeSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,6 +21,7 @@ pub(super) struct ShardListing {
     copies: Vec<PageListingClient<Channel>>,
     lsn: Lsn,
     epoch_id: EpochId,
+    shard: ShardName,
 }
 
 impl ShardListing {
@@ -37,7 +38,9 @@ impl ShardListing {
                     .max_decoding_message_size(MAX_REPLY_BYTES))
             });
         let epoch_id = log.get_lineage().find_epoch_id(lsn)?;
-        Ok(Self { copies: copies.collect::<Result<_>>()?, lsn, epoch_id })
+        let database = cluster.config.database.0.to_le_bytes().to_vec().into();
+        let shard = ShardName { database, shard, shard_count: cluster.config.shard_count };
+        Ok(Self { copies: copies.collect::<Result<_>>()?, lsn, epoch_id, shard })
     }
 
     /// Returns the next pages, from `first_page`, that may have been written, and an estimate of
@@ -55,10 +58,12 @@ impl ShardListing {
 
     async fn call(&mut self, first_page: u64, includes_discards: bool) -> Result<ListPagesReply> {
         let (Lsn(lsn), EpochId(epoch_id)) = (self.lsn, self.epoch_id);
-        let request = ListPagesRequest { lsn, first_page, includes_discards, epoch_id };
+        let shard = Some(self.shard.clone());
+        let request = ListPagesRequest { lsn, first_page, includes_discards, epoch_id, shard };
         let deadline = Instant::now() + STALL_TIMEOUT;
         loop {
-            let error = match timeout(ATTEMPT_TIMEOUT, self.copies[0].list_pages(request)).await {
+            let attempt = self.copies[0].list_pages(request.clone());
+            let error = match timeout(ATTEMPT_TIMEOUT, attempt).await {
                 Ok(Ok(reply)) => return Ok(reply.into_inner()),
                 Ok(Err(status)) => decode_status(status),
                 Err(_) => {

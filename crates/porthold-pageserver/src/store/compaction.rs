@@ -83,7 +83,11 @@ impl Store {
             folded_bytes: run.index.folded_bytes,
             is_merging: run.is_merging.load(Relaxed),
         });
-        let inputs = runs[choose_merge(&Vec::from_iter(summaries), horizon)?].to_vec();
+        let rewritten_index = (runs.iter())
+            .position(|run| run.needs_rewrite.load(Relaxed) && !run.is_merging.load(Relaxed));
+        let indexes = (rewritten_index.map(|index| index..index + 1))
+            .or_else(|| choose_merge(&Vec::from_iter(summaries), horizon))?;
+        let inputs = runs[indexes].to_vec();
         inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
         Some(inputs)
     }

@@ -1,7 +1,7 @@
 //! The files of a store. There is no manifest: a run's name states its interval of the log, and
 //! any chain of adjacent runs from LSN 0 is a correct store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -31,10 +31,10 @@ pub(super) struct Directory {
 }
 
 /// A file whose name is `START-END.run` or `START-END.damaged`, in hexadecimal.
-struct ListedFile {
-    path: PathBuf,
+pub(super) struct ListedFile {
+    pub path: PathBuf,
     start_lsn: Lsn,
-    end_lsn: Lsn,
+    pub end_lsn: Lsn,
 }
 
 impl Directory {
@@ -50,9 +50,11 @@ impl Directory {
         let mut chains = BTreeMap::from([(Lsn(0), Vec::new())]);
         let mut damaged_paths = Vec::new();
         for listed in self.list_files(RUN_EXTENSION)? {
-            let run = match self.load_run(&listed) {
+            let file = File::open(&listed.path).map_err(|error| self.describe_io_error(error))?;
+            let run = match self.load_run(file, &listed) {
                 Ok(run) => Arc::new(run),
-                Err(error @ Error::Corrupt(_)) => {
+                // A bad sector needs a rebuild. `restore_runs` undoes this after a transient error.
+                Err(error @ (Error::Corrupt(_) | Error::Unavailable(_))) => {
                     tracing::error!(path = %listed.path.display(), %error, "damaged run");
                     damaged_paths.push(listed.path);
                     continue;
@@ -86,14 +88,56 @@ impl Directory {
         self.set_aside(&self.locate_run(&run.index))
     }
 
+    /// Gives each run that was set aside its name back if all of it verifies, and returns whether
+    /// any did. Skips `corrupt_paths`, and adds the files that prove to be corrupt.
+    pub fn restore_runs(&self, corrupt_paths: &mut BTreeSet<PathBuf>) -> Result<bool> {
+        let mut has_restored = false;
+        for listed in self.list_files(DAMAGED_EXTENSION)? {
+            if corrupt_paths.contains(&listed.path) {
+                continue;
+            }
+            match self.restore_run(&listed) {
+                Ok(()) => has_restored = true,
+                Err(Error::Unavailable(_)) => {}
+                Err(_) => drop(corrupt_paths.insert(listed.path)),
+            }
+        }
+        Ok(has_restored)
+    }
+
+    fn restore_run(&self, listed: &ListedFile) -> Result<()> {
+        let file = File::open(&listed.path).map_err(|error| self.describe_io_error(error))?;
+        self.load_run(file, listed)?.verify_all_blocks()?;
+        self.check_open()?;
+        tracing::warn!(path = %listed.path.display(), "a run that was set aside is intact");
+        fs::rename(&listed.path, listed.path.with_extension(RUN_EXTENSION))
+            .map_err(|error| self.describe_io_error(error))
+    }
+
+    /// Returns the runs, and then the runs that were set aside.
+    pub fn list_all_files(&self) -> impl Iterator<Item = ListedFile> {
+        let listings = [RUN_EXTENSION, DAMAGED_EXTENSION].map(|kind| self.list_files(kind));
+        listings.into_iter().flatten().flatten()
+    }
+
+    pub fn measure_free_bytes(&self) -> Result<u64> {
+        let usage = rustix::fs::statvfs(&self.path);
+        let usage = usage.map_err(|error| self.describe_io_error(error.into()))?;
+        // A file system without a size reports no blocks.
+        Ok(if usage.f_blocks == 0 {
+            u64::MAX
+        } else {
+            usage.f_bavail.saturating_mul(usage.f_frsize)
+        })
+    }
+
     /// Gives temporary names to the files outside `chain` whose interval it covers, and returns
     /// those for removal. A file that ends later is kept: it may hold the last copy of some changes.
     pub fn retire_superseded(&self, chain: &[Arc<Run>]) -> Vec<PathBuf> {
         let durable_lsn = chain.last().map_or(Lsn(0), |run| run.index.end_lsn);
         let live_paths: Vec<_> = chain.iter().map(|run| self.locate_run(&run.index)).collect();
-        let listings = [RUN_EXTENSION, DAMAGED_EXTENSION].map(|kind| self.list_files(kind));
         let mut retired_paths = Vec::new();
-        for ListedFile { path, end_lsn, .. } in listings.into_iter().flatten().flatten() {
+        for ListedFile { path, end_lsn, .. } in self.list_all_files() {
             if end_lsn <= durable_lsn && !live_paths.contains(&path) {
                 let retired_path = path.with_added_extension(PARTIAL_EXTENSION);
                 // A full disk can refuse a new name, but not a removal.
@@ -123,16 +167,15 @@ impl Directory {
         Ok(PendingFile { directory: self, writer, size_bytes: 0, synced_bytes: 0 })
     }
 
-    fn load_run(&self, listed: &ListedFile) -> Result<Run> {
-        let file = File::open(&listed.path).map_err(|error| self.describe_io_error(error))?;
+    fn load_run(&self, file: File, listed: &ListedFile) -> Result<Run> {
         let run = Run::load(file, self.identity)?;
-        if self.locate_run(&run.index) != listed.path {
+        if self.locate_run(&run.index) != listed.path.with_extension(RUN_EXTENSION) {
             return Err(Error::Corrupt("the file's name differs from its interval".into()));
         }
         Ok(run)
     }
 
-    fn locate_run(&self, index: &RunIndex) -> PathBuf {
+    pub fn locate_run(&self, index: &RunIndex) -> PathBuf {
         let (start_lsn, end_lsn) = (index.start_lsn.0, index.end_lsn.0);
         self.path.join(format!("{start_lsn:016x}-{end_lsn:016x}.{RUN_EXTENSION}"))
     }
@@ -171,14 +214,14 @@ impl Directory {
         outcome.map_err(|error| self.describe_io_error(error))
     }
 
-    fn check_open(&self) -> Result<()> {
+    pub fn check_open(&self) -> Result<()> {
         match self.is_closed.load(Relaxed) {
             true => Err(Error::Unavailable("the store is closed".into())),
             false => Ok(()),
         }
     }
 
-    fn describe_io_error(&self, error: io::Error) -> Error {
+    pub fn describe_io_error(&self, error: io::Error) -> Error {
         Error::Unavailable(format!("{}: {error}", self.path.display()))
     }
 }

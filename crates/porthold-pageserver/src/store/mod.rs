@@ -7,6 +7,7 @@ mod compaction;
 mod directory;
 mod discards;
 mod entry;
+mod import;
 mod layer;
 mod listing;
 mod memtable;
@@ -16,12 +17,13 @@ mod run_index;
 mod run_writer;
 #[cfg(test)]
 mod tests;
+mod uncached;
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
@@ -31,10 +33,12 @@ use porthold_core::{
 };
 use porthold_protocol::log_codec::decode_epochs;
 use porthold_protocol::page_reads::Progress;
+use porthold_protocol::wire::ShardName;
 use smallvec::SmallVec;
 
 use self::directory::Directory;
 pub(crate) use self::directory::PendingFile;
+pub(crate) use self::import::RunImport;
 use self::layer::PageBuilder;
 use self::memtable::Memtable;
 use self::run::Block;
@@ -93,6 +97,14 @@ pub(crate) struct Applied {
     pub horizon: Option<Lsn>,
 }
 
+/// The result of the last comparison of a store's runs with the log (invariant 12).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HistoryState {
+    Unverified,
+    Verified,
+    Diverged,
+}
+
 /// Lock order: `files_lock` or `ingest_lock`, then `layers`.
 #[derive(Debug)]
 pub(crate) struct Store {
@@ -108,6 +120,8 @@ pub(crate) struct Store {
     files_lock: Mutex<()>,
     /// Held for a whole flush.
     flush_lock: Mutex<()>,
+    has_import: AtomicBool,
+    pub history_state: Mutex<HistoryState>,
 }
 
 impl Store {
@@ -133,6 +147,8 @@ impl Store {
             ingest_lock: Mutex::default(),
             files_lock: Mutex::default(),
             flush_lock: Mutex::default(),
+            has_import: false.into(),
+            history_state: Mutex::new(HistoryState::Unverified),
         })
     }
 
@@ -293,25 +309,54 @@ impl Store {
         self.layers.read().memtables.len() > 1
     }
 
-    /// Returns whether anything was written to the directory since it was opened.
-    pub fn has_written(&self) -> bool {
-        self.directory.written_bytes.load(Relaxed) > 0
+    /// Returns whether a [`RunImport`] has emptied the store.
+    pub fn has_import(&self) -> bool {
+        self.has_import.load(Relaxed)
     }
 
-    /// Starts a file for a run that is copied from another node.
-    pub fn create_file(&self) -> Result<PendingFile<'_>> {
-        self.directory.create_file()
-    }
-
-    /// Verifies a copied run and names it, so that the next [`Self::open`] can use it.
-    pub fn import_run(&self, mut file: PendingFile<'_>) -> Result<()> {
-        let run = file.load_run()?;
-        let mut buffer = Vec::new();
-        for block in 0..run.count_blocks() {
-            run.read_block(block, IoMode::Blocking, &mut buffer)?;
+    /// Fails with `Unavailable`, so that the caller tries another copy, unless this is `shard`.
+    pub fn check_shard(&self, shard: Option<&ShardName>) -> Result<()> {
+        let ShardIdentity { database, shard: index, shard_count } = self.directory.identity;
+        if shard == Some(&self.get_shard_name()) {
+            return Ok(());
         }
-        let _files = self.files_lock.lock();
-        file.commit(run.index).map(drop)
+        Err(Error::Unavailable(format!(
+            "the node at this address has another shard: shard {index} of {shard_count} of \
+             database {database}"
+        )))
+    }
+
+    pub fn get_shard_name(&self) -> ShardName {
+        let ShardIdentity { database, shard, shard_count } = self.directory.identity;
+        ShardName { database: database.0.to_le_bytes().to_vec().into(), shard, shard_count }
+    }
+
+    /// Returns the position of the end of each run.
+    pub fn list_run_ends(&self) -> Vec<LogPosition> {
+        let runs = self.list_runs();
+        runs.iter().filter_map(|run| run.index.lineage.locate(run.index.end_lsn)).collect()
+    }
+
+    /// Returns the runs from the last one that starts at one of `positions`, or else all of them.
+    pub fn list_runs_after(&self, positions: &[LogPosition]) -> Vec<Arc<Run>> {
+        let mut runs = self.list_runs();
+        let first_index = runs.iter().rposition(|run| {
+            run.index.lineage.locate(run.index.start_lsn).is_some_and(|it| positions.contains(&it))
+        });
+        runs.split_off(first_index.unwrap_or(0))
+    }
+
+    /// Verifies the header, index and trailer of `run`. After a failure, [`Self::merge`] rewrites it.
+    pub fn verify_index(&self, run: &Run) -> Result<()> {
+        run.verify_index(self.directory.identity.database).inspect_err(|error| {
+            tracing::error!(%error, end_lsn = %run.index.end_lsn, "a run will be rewritten");
+        })
+    }
+
+    /// Returns whether a run that was set aside proved intact, so that the next [`Self::open`] uses
+    /// it. `corrupt_paths` collects the files that need no further attempt.
+    pub fn restore_runs(&self, corrupt_paths: &mut BTreeSet<PathBuf>) -> Result<bool> {
+        self.directory.restore_runs(corrupt_paths)
     }
 
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {

@@ -5,21 +5,30 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, BufMut};
-use porthold_core::{Error, FileFormat, Lsn, PageId, PatchView, Result, compute_checksum};
+use parking_lot::Mutex;
+use porthold_core::{
+    DatabaseId, Error, FileFormat, Lsn, PageId, PatchView, Result, compute_checksum,
+};
 use porthold_server::read_cached;
 
 use super::ShardIdentity;
 use super::entry::visit_patches;
 use super::run_index::RunIndex;
+use super::uncached::read_uncached;
 
 pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 3 };
 /// The `u64` offset of the index, its `u32` checksum, and a `u32` checksum of those two.
 const TRAILER_BYTES: u64 = 16;
+/// [`Run::verify_blocks`] reads about this much.
+const VERIFIED_STEP_BYTES: u64 = 4 << 20;
+/// It verifies at most this many blocks.
+const VERIFIED_STEP_BLOCKS: usize = 512;
 
 /// Whether a read may wait for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,42 +44,37 @@ pub(crate) struct Run {
     file: File,
     pub(super) index: RunIndex,
     pub size_bytes: u64,
-    /// Set once a block has failed to read or verify.
+    /// Set once a block is missing or has a wrong checksum, or has stayed unreadable.
     pub(super) is_damaged: AtomicBool,
+    /// Set once the file's header, index or trailer is damaged. A merge restores them from `index`.
+    pub(super) needs_rewrite: AtomicBool,
+    /// The bytes of a read that had an I/O error, until [`Self::retry_failed_read`] reads them.
+    failed_range: Mutex<Option<Range<u64>>>,
     /// Set while a merge has this run as an input.
     pub(super) is_merging: AtomicBool,
 }
 
 impl Run {
     pub(super) fn new(file: File, index: RunIndex, size_bytes: u64) -> Self {
-        Self { file, index, size_bytes, is_damaged: false.into(), is_merging: false.into() }
+        Self {
+            file,
+            index,
+            size_bytes,
+            is_damaged: false.into(),
+            needs_rewrite: false.into(),
+            failed_range: Mutex::default(),
+            is_merging: false.into(),
+        }
     }
 
     /// Loads and verifies the index of `file`. Blocks are verified when they are read.
     ///
-    /// Fails with `Corrupt` if the file is damaged, and `Invalid` if it is not of this shard.
+    /// Fails with `Corrupt` if the file is damaged, `Unavailable` after an I/O error, and `Invalid`
+    /// if it is not of this shard.
     pub(super) fn load(file: File, identity: ShardIdentity) -> Result<Self> {
         let size_bytes = file.metadata().map_err(describe_unreadable)?.len();
-        let read_range = |start: u64, end: u64| {
-            let mut bytes = vec![0; end.saturating_sub(start) as usize];
-            file.read_exact_at(&mut bytes, start).map(|()| bytes).map_err(describe_unreadable)
-        };
-        let header = read_range(0, FileFormat::HEADER_BYTES as u64)?;
-        let format = RUN_FORMAT.select_version(&header);
-        format.check_header(&header, identity.database)?;
-        let index_end = size_bytes - TRAILER_BYTES;
-        let trailer = read_range(index_end, size_bytes)?;
-        let mut fields = &trailer[..];
-        let (index_offset, checksum) = (fields.get_u64_le(), fields.get_u32_le());
-        // Checked first, so that a damaged offset never sizes an allocation.
-        if trailer != encode_trailer(index_offset, checksum) {
-            return Err(Error::Corrupt("trailer checksum mismatch".into()));
-        }
-        let index_bytes = read_range(index_offset, index_end)?;
-        if compute_checksum(&index_bytes) != checksum {
-            return Err(Error::Corrupt("index checksum mismatch".into()));
-        }
-        let index = RunIndex::decode(&index_bytes, format.version)?;
+        let (index_bytes, version) = read_index_bytes(&file, size_bytes, identity.database)?;
+        let index = RunIndex::decode(&index_bytes, version)?;
         if (index.shard, index.shard_count) != (identity.shard, identity.shard_count) {
             return Err(Error::Invalid(format!(
                 "file holds shard {} of {}, expected shard {} of {}",
@@ -80,13 +84,75 @@ impl Run {
         Ok(Self::new(file, index, size_bytes))
     }
 
+    pub fn get_start_lsn(&self) -> Lsn {
+        self.index.start_lsn
+    }
+
     pub fn count_blocks(&self) -> usize {
         self.index.block_keys.len()
     }
 
     /// Reads raw bytes of the file, for a copy that the receiver verifies.
     pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| self.mark_damaged(error))
+        let range = offset..offset + buffer.len() as u64;
+        self.file
+            .read_exact_at(buffer, offset)
+            .map_err(|error| self.record_read_error(range, error))
+    }
+
+    /// Verifies the header, index and trailer on the device.
+    pub(super) fn verify_index(&self, database: DatabaseId) -> Result<()> {
+        let outcome = read_index_bytes(&self.file, self.size_bytes, database);
+        outcome.map(drop).inspect_err(|_| self.needs_rewrite.store(true, Relaxed))
+    }
+
+    /// Verifies some blocks on the device, from `first_block`, and returns the next block's index.
+    pub fn verify_blocks(&self, first_block: usize) -> Result<usize> {
+        let rest = &self.index.block_locations[first_block..];
+        let start = rest[0].offset;
+        let count = rest.partition_point(|block| block.offset < start + VERIFIED_STEP_BYTES);
+        let blocks = &rest[..count.min(VERIFIED_STEP_BLOCKS)];
+        let range = start..start + blocks.iter().map(|block| u64::from(block.length)).sum::<u64>();
+        let bytes = read_uncached(&self.file, range.clone())
+            .map_err(|error| self.record_read_error(range, error))?;
+        for block in blocks {
+            let block_bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
+            if compute_checksum(block_bytes) != block.checksum {
+                return Err(self.mark_damaged(format!("checksum mismatch at {}", block.offset)));
+            }
+        }
+        Ok(first_block + blocks.len())
+    }
+
+    /// Verifies every block on the device.
+    pub(super) fn verify_all_blocks(&self) -> Result<()> {
+        let mut block = 0;
+        while block < self.count_blocks() {
+            block = self.verify_blocks(block)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a read had an I/O error, and no retry has succeeded.
+    pub fn has_failed_read(&self) -> bool {
+        self.failed_range.lock().is_some()
+    }
+
+    /// Repeats the read that had an I/O error.
+    pub fn retry_failed_read(&self) -> io::Result<()> {
+        let range = self.failed_range.lock().clone();
+        range.map(|range| read_uncached(&self.file, range)).transpose()?;
+        *self.failed_range.lock() = None;
+        Ok(())
+    }
+
+    /// An I/O error does not prove that the file is damaged.
+    pub(super) fn record_read_error(&self, range: Range<u64>, error: io::Error) -> Error {
+        if error.kind() == io::ErrorKind::UnexpectedEof {
+            return self.mark_damaged(error);
+        }
+        self.failed_range.lock().get_or_insert(range);
+        describe_unreadable(error)
     }
 
     /// Reads a block into `buffer` and verifies it. Returns false if `mode` prevented that.
@@ -109,7 +175,7 @@ impl Run {
         self.index.block_keys.partition_point(|key| *key <= (page, lsn)).checked_sub(1)
     }
 
-    fn mark_damaged(&self, cause: impl std::fmt::Display) -> Error {
+    pub fn mark_damaged(&self, cause: impl std::fmt::Display) -> Error {
         self.is_damaged.store(true, Relaxed);
         let RunIndex { start_lsn, end_lsn, .. } = self.index;
         Error::Corrupt(format!("run of LSNs {start_lsn} to {end_lsn}: {cause}"))
@@ -147,6 +213,31 @@ pub(super) fn encode_trailer(index_offset: u64, index_checksum: u32) -> Vec<u8> 
     trailer
 }
 
+/// Verifies the header, index and trailer on the device. Returns the index and the file's version.
+fn read_index_bytes(file: &File, size_bytes: u64, database: DatabaseId) -> Result<(Vec<u8>, u32)> {
+    let read_range = |range| read_uncached(file, range).map_err(describe_unreadable);
+    let header = read_range(0..FileFormat::HEADER_BYTES as u64)?;
+    let format = RUN_FORMAT.select_version(&header);
+    format.check_header(&header, database)?;
+    let index_end = size_bytes - TRAILER_BYTES;
+    let trailer = read_range(index_end..size_bytes)?;
+    let mut fields = &trailer[..];
+    let (index_offset, checksum) = (fields.get_u64_le(), fields.get_u32_le());
+    // Checked first, so that a damaged offset never sizes an allocation.
+    if trailer != encode_trailer(index_offset, checksum) {
+        return Err(Error::Corrupt("trailer checksum mismatch".into()));
+    }
+    let index_bytes = read_range(index_offset..index_end)?;
+    if compute_checksum(&index_bytes) != checksum {
+        return Err(Error::Corrupt("index checksum mismatch".into()));
+    }
+    Ok((index_bytes, format.version))
+}
+
 fn describe_unreadable(error: io::Error) -> Error {
-    Error::Corrupt(format!("cannot read the file: {error}"))
+    let text = format!("cannot read the file: {error}");
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => Error::Corrupt(text),
+        _ => Error::Unavailable(text),
+    }
 }

@@ -170,3 +170,52 @@ async fn reports_unknown_progress_and_keeps_a_request_across_a_restart() {
         tokio::join!(client.get_page(create_request(9, lsn, lsn)), service.start_node(0));
     assert_eq!(image.unwrap().page_lsn, lsn);
 }
+
+#[tokio::test]
+async fn restores_an_intact_run_that_was_set_aside() {
+    let mut service = Service::start(|spec| spec.copy_count = 1).await;
+    let lsn = service.write_pages(PAGE_COUNT);
+    service.stop_node(0).await;
+    service.log.truncate(lsn);
+    for path in list_runs(&service.locate_directory(0)) {
+        fs::rename(&path, path.with_extension("damaged")).unwrap();
+    }
+    service.start_node(0).await;
+    service.check_pages(PAGE_COUNT, lsn).await;
+}
+
+#[tokio::test]
+async fn rebuilds_from_a_running_copy_whose_index_is_damaged_on_disk() {
+    let mut service = Service::start(|_| ()).await;
+    let lsn = service.write_pages(PAGE_COUNT);
+    wait_until(|| service.get_metric(0, "durable_lsn") == lsn.0).await;
+    change_file(&list_runs(&service.locate_directory(0))[0], |bytes| {
+        *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
+    });
+    service.stop_node(1).await;
+    fs::remove_dir_all(service.locate_directory(1)).unwrap();
+    service.log.truncate(lsn);
+    service.start_node(1).await;
+    service.wait_for_state(1, NodeState::Running).await;
+    service.kill_node(1);
+    service.kill_node(0);
+    service.start_node(0).await;
+    service.check_pages(PAGE_COUNT, lsn).await;
+}
+
+#[tokio::test]
+async fn never_copies_the_runs_of_another_history() {
+    let mut service = Service::start(|_| ()).await;
+    service.write_pages(PAGE_COUNT);
+    service.stop_node(0).await;
+    service.stop_node(1).await;
+    fs::remove_dir_all(service.locate_directory(1)).unwrap();
+    service.log = Default::default();
+    let lsn = service.write_pages(10);
+    service.log.truncate(lsn);
+    for index in 0..2 {
+        service.start_node(index).await;
+        service.wait_for_state(index, NodeState::Failed).await;
+    }
+    assert_eq!(list_runs(&service.locate_directory(1)), Vec::<PathBuf>::new());
+}

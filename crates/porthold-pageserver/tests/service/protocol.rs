@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{SinkExt, StreamExt};
 use porthold_client::PageClient;
 use porthold_config::ClusterSpec;
-use porthold_core::{DatabaseId, Deadline, Error, Lsn, PAGE_SIZE, PageId, PageService};
+use porthold_core::{DatabaseId, Deadline, Error, Lsn, PAGE_SIZE, PageId, PageService, Shard};
 use porthold_net::{FramedConnection, FramedService, Transport};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
@@ -40,7 +40,9 @@ impl Session {
     fn queue_replies(&mut self, replies: Vec<ReplyMessage>) {
         let output = self.0.write_buffer_mut();
         let offset = begin_frame(output);
-        ReplyHeader { echo_micros: None, progress: Some(Progress::default()) }.encode(output);
+        let shard = Some(Shard { index: 0, count: 1 });
+        ReplyHeader { echo_micros: None, progress: Some(Progress::default()), shard }
+            .encode(output);
         replies.into_iter().for_each(|reply| reply.encode(output));
         end_frame(output, offset);
     }
@@ -108,4 +110,24 @@ async fn refuses_the_nodes_of_another_database() {
     let client = PageClient::new(cluster.into(), Transport::default(), "test").unwrap();
     let error = client.get_page(create_request(0, Lsn(0), Lsn(0))).await.unwrap_err();
     assert!(matches!(&error, Error::Invalid(text) if text.contains("database")), "{error}");
+}
+
+#[tokio::test]
+async fn never_reads_from_an_address_that_serves_another_shard() {
+    let service = Service::start(|spec| spec.shard_count = 2).await;
+    let mut cluster = (*service.cluster).clone();
+    let find_copy = |shard| cluster.nodes.iter().position(|node| node.shard == Some(shard));
+    let (moved_index, other_index) = (find_copy(0).unwrap(), find_copy(1).unwrap());
+    cluster.nodes[moved_index].address = cluster.nodes[other_index].address.clone();
+    let client = PageClient::new(cluster.into(), Transport::default(), "test").unwrap();
+    // Only the other shard's node has the LSN, so a client that trusts it asks it.
+    let copies = service.cluster.list_nodes(porthold_config::Role::Page).enumerate();
+    for (index, _) in copies.filter(|(_, node)| node.shard == Some(0)) {
+        service.execute_command(index, porthold_protocol::AdminCommand::StopIngest).await;
+    }
+    let lsn = service.write_pages(1);
+    let mut request = create_request(0, lsn, lsn);
+    request.deadline = Deadline::now() + std::time::Duration::from_secs(1);
+    let outcome = client.get_page(request).await;
+    assert!(matches!(outcome, Err(Error::Timeout { .. })), "{outcome:?}");
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
-use porthold_core::{DatabaseId, Error, Lsn};
+use porthold_core::{DatabaseId, Error, Lsn, Shard};
 use porthold_net::{Delay, FramedService, Workers};
 use porthold_protocol::page_reads::{Progress, ReadRequest};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -92,6 +92,11 @@ impl ReadServer {
 
     /// Returns the service for the node's port. Its tasks end when its last clone is dropped.
     pub fn create_service(&self) -> FramedService {
+        self.create_shard_service(None)
+    }
+
+    /// As [`Self::create_service`], for a node that tells its clients that it has only `shard`.
+    pub fn create_shard_service(&self, shard: Option<Shard>) -> FramedService {
         let (shared, workers) = (self.0.clone(), Mutex::new(BTreeMap::new()));
         let handler = move |connection| {
             let start_worker = || {
@@ -103,7 +108,7 @@ impl ReadServer {
             let mut workers = workers.lock();
             let (worker, _) =
                 workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
-            Box::pin(Session::new(shared.clone(), worker.clone(), connection).run()) as _
+            Box::pin(Session::new(shared.clone(), worker.clone(), shard, connection).run()) as _
         };
         FramedService { database: self.0.database, handler: Arc::new(handler) }
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{Error, Lsn, Result, Shard};
 use porthold_net::{DelayQueue, FramedConnection, LazyTimer, describe_connection_error};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
@@ -42,6 +42,7 @@ const ACTIVE_INTERVALS: u32 = 100;
 pub(super) struct Session {
     shared: Arc<Shared>,
     worker: Arc<Worker>,
+    shard: Option<Shard>,
     connection: FramedConnection,
     client: u64,
     reply_sender: mpsc::UnboundedSender<ReplyMessage>,
@@ -74,7 +75,12 @@ fn measure_reply(reply: &ReplyMessage) -> usize {
 }
 
 impl Session {
-    pub fn new(shared: Arc<Shared>, worker: Arc<Worker>, mut connection: FramedConnection) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        worker: Arc<Worker>,
+        shard: Option<Shard>,
+        mut connection: FramedConnection,
+    ) -> Self {
         connection.codec_mut().max_body_bytes = MAX_REQUEST_FRAME_BYTES;
         // Without it, congestion is only noticed later.
         connection.get_ref().limit_unsent_bytes(2 * FULL_FRAME_BYTES as u32).ok();
@@ -83,6 +89,7 @@ impl Session {
         let (reply_sender, finished) = mpsc::unbounded_channel();
         Self {
             worker,
+            shard,
             connection,
             client: shared.counters.sessions.fetch_add(1, Relaxed),
             reply_sender,
@@ -249,7 +256,8 @@ impl Session {
         let progress = *self.shared.progress.borrow();
         let output = self.connection.write_buffer_mut();
         let offset = begin_frame(output);
-        ReplyHeader { echo_micros: self.unechoed.take().and_then(echo), progress }.encode(output);
+        let echo_micros = self.unechoed.take().and_then(echo);
+        ReplyHeader { echo_micros, progress, shard: self.shard }.encode(output);
         let mut served_count = 0;
         while output.len() - offset < 2 * FULL_FRAME_BYTES
             && let Some(reply) = self.ready.pop_front()
