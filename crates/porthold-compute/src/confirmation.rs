@@ -24,7 +24,8 @@ impl Compute {
     ///
     /// # Errors
     ///
-    /// `Unavailable`, with the reason, if it is starting or [has stopped](Self::is_stopped).
+    /// `Unavailable`, with the reason, if it is starting or [has stopped](Self::is_stopped), but
+    /// `Diverged` if a restore has stopped it.
     pub fn check_ready(&self) -> Result<()> {
         self.shared.check_ready()
     }

@@ -1,9 +1,10 @@
 //! Snapshot pins and the retention horizon, both of which are log records (invariant 10).
 //!
-//! A pin expires once the wall clocks of the primary and the log have passed its stated time, and
+//! A pin expires once the primary's wall clock has passed its stated time, and
 //! primaries have run for its TTL (invariant 16). Each retention record carries the running time
 //! that remains.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use porthold_core::{Deadline, Error, Lsn, Pin, Result, Retention, RunningClock};
@@ -128,12 +129,16 @@ pub(crate) struct PinTimer {
     counted_time: Duration,
     /// The value of `counted_time` at the last retention record.
     saved_time: Duration,
+    /// The pins that this primary inherited with no running time.
+    untimed_pin_ids: BTreeSet<u64>,
 }
 
 impl PinTimer {
-    pub fn new(tick_interval: Duration) -> Self {
+    pub fn new(tick_interval: Duration, pins: &[Pin]) -> Self {
+        let untimed_pin_ids =
+            pins.iter().filter(|pin| pin.remaining_ms == 0).map(|pin| pin.id).collect();
         let clock = RunningClock::new(tick_interval);
-        Self { clock, counted_time: Duration::ZERO, saved_time: Duration::ZERO }
+        Self { clock, counted_time: Duration::ZERO, saved_time: Duration::ZERO, untimed_pin_ids }
     }
 
     /// Returns the whole milliseconds that have ended since the last call.
@@ -176,12 +181,14 @@ fn expire_pins(sequencer: &mut Sequencer, now_unix_ms: u64) -> bool {
     // A pin of format 1 or 2 has no running time, so only a second clock protects it. The log's is
     // rounded up, so that it delays no expiry while the clocks agree.
     let log_unix_ms = sequencer.writer.get_unix_seconds().map(|seconds| (seconds + 1) * 1000);
-    let now_unix_ms = now_unix_ms.min(log_unix_ms.unwrap_or(u64::MAX));
+    let agreed_unix_ms = now_unix_ms.min(log_unix_ms.unwrap_or(u64::MAX));
+    let untimed_pin_ids = &sequencer.pin_timer.untimed_pin_ids;
     let pins = &mut sequencer.retention.pins;
     let previous_count = pins.len();
     pins.retain_mut(|pin| {
         pin.remaining_ms = pin.remaining_ms.saturating_sub(elapsed_ms);
-        pin.remaining_ms > 0 || pin.expires_unix_ms >= now_unix_ms
+        let unix_ms = if untimed_pin_ids.contains(&pin.id) { agreed_unix_ms } else { now_unix_ms };
+        pin.remaining_ms > 0 || pin.expires_unix_ms >= unix_ms
     });
     pins.len() < previous_count
 }

@@ -85,11 +85,12 @@ impl Shared {
     #[cold]
     pub fn create_loading_error(&self) -> Error {
         let name = &self.config.identity.name;
-        Error::Unavailable(if let Some(Error::Diverged(reason)) = self.divergence.get_error() {
-            format!(
-                "{name} has stopped, and must be opened again: the log has another history, as after a restore: {reason}"
-            )
-        } else if self.is_stopped() {
+        if let Some(Error::Diverged(reason)) = self.divergence.get_error() {
+            return Error::Diverged(format!(
+                "{reason}; {name} has stopped, and must be opened again"
+            ));
+        }
+        Error::Unavailable(if self.is_stopped() {
             format!("{name} has stopped")
         } else if let Some(error) = self.monitor.get_last_error() {
             format!("{name} is waiting for the log: {error}")

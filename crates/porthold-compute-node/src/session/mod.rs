@@ -358,6 +358,11 @@ impl<'a> Session<'a> {
     }
 
     fn put_error(&mut self, tag: Option<u64>, error: &Error, output: &mut Vec<u8>) {
+        if let Error::Diverged(reason) = error {
+            // Only this node is of the old history, so the client should try another.
+            let text = format!("the log has another history, as after a restore: {reason}");
+            return self.put_error(tag, &Error::Unavailable(text), output);
+        }
         if let Error::Conflict { lsn, .. } = *error {
             self.state.session_lsn = self.state.session_lsn.max(lsn);
         }

@@ -111,3 +111,13 @@ async fn running_time_of_a_pin_accumulates_across_short_lived_primaries() {
     }
     assert!(pinned_at.elapsed() >= TTL);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_log_clock_does_not_keep_a_pin_that_has_running_time() {
+    let cluster = Cluster::new();
+    cluster.log.set_unix_seconds(START_UNIX_MS / 1000 - 3600);
+    let primary = start_primary(&cluster, &create_clock(0).0).await;
+    primary.pin(Lsn(0), TTL, create_deadline()).await.unwrap();
+    sleep(TTL + 2 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 0);
+}

@@ -16,8 +16,10 @@ async fn assert_stopped(node: &Node) {
     let lsn = node.cache().visible_lsn();
     for position in [Position::Latest, Position::Min(lsn), Position::At(lsn)] {
         let result = node.read_number(position, 1).await;
-        assert_error!(result, Error::Unavailable(reason) if reason.contains("another history"));
+        assert_error!(result, Error::Diverged(reason) if reason.contains("injected"));
     }
+    assert_error!(node.run_commit("late", &[create_add(1, 1)]).await, Error::Diverged(_));
+    assert_error!(node.promote(create_deadline()).await, Error::Diverged(_));
 }
 
 #[tokio::test(start_paused = true)]
