@@ -31,14 +31,15 @@ const MAX_SKIPPED_BYTES: u64 = 256;
 
 /// A change, with its own patch in the log, or else with the fold that ends in it.
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed(2))]
 struct Change {
     /// From the start of the run.
     lsn_offset: u32,
     /// The offset in the run's extents or, from the end of those, in `fold_bytes`.
     patch_offset: u32,
     patch_bytes: u16,
-    /// The low half of the patch's CRC-32C: a read of a patch cannot verify its whole frame.
-    checksum: u16,
+    /// The patch's CRC-32C: a read of a patch cannot verify its whole frame.
+    checksum: u32,
     span: Span,
 }
 
@@ -109,7 +110,7 @@ impl RunBuilder {
                     lsn_offset: to_offset(lsn.0 - self.after_lsn.0),
                     patch_offset: self.batches[batch_index].0 + offset_in_batch as u32,
                     patch_bytes: patch.len() as u16,
-                    checksum: compute_checksum(patch) as u16,
+                    checksum: compute_checksum(patch),
                     span: Span::new(PatchView::parse(patch)?),
                 };
                 self.changes.push((page, change, batch_index as u32));

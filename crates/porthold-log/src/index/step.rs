@@ -47,7 +47,7 @@ pub(super) struct Step {
 #[derive(Debug)]
 pub(super) enum PatchSource {
     Memory(Bytes),
-    Log { start: Position, length: u16, checksum: u16 },
+    Log { start: Position, length: u16, checksum: u32 },
 }
 
 impl Step {
@@ -68,7 +68,7 @@ impl Step {
             PatchSource::Log { start, length, checksum } => {
                 let lsn = self.lsn;
                 let bytes = storage.read_slice(lsn, start, length.into(), may_block)?;
-                if compute_checksum(&bytes) as u16 != checksum {
+                if compute_checksum(&bytes) != checksum {
                     return Err(Error::Corrupt(format!("patch checksum mismatch at lsn={lsn}")));
                 }
                 Ok(bytes)
