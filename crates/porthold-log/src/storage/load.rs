@@ -3,10 +3,11 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use porthold_core::Result;
+use porthold_core::{Error, Result};
 use porthold_protocol::wire::{LogDiskCondition, LogManifest, LogState};
 use prost::Message;
 
@@ -25,9 +26,10 @@ pub(crate) fn load_storage(
     mut restart_record: RestartRecord,
 ) -> Result<Storage> {
     let snapshot = manifest.snapshot.clone().unwrap_or_default();
-    if let Some(error) =
-        list_files(&snapshot).find_map(|file| read_commit_id_file(&directory, file).err())
+    if let Some((file, error)) = list_files(&snapshot)
+        .find_map(|file| Some((file, read_commit_id_file(&directory, file).err()?)))
     {
+        reject_foreign_file(&error, &directory.locate_commit_ids(file))?;
         tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
         let manifest = LogManifest { term: manifest.term, ..Default::default() };
         return load_storage(directory, manifest, restart_record);
@@ -60,6 +62,15 @@ pub(crate) fn load_storage(
     Ok(Storage { directory, manifest, restart_record, table: RwLock::new(table) })
 }
 
+/// Fails if `error` is that of an intact file of another version or database, which recovery would
+/// delete as damaged.
+fn reject_foreign_file(error: &Error, path: &Path) -> Result<()> {
+    match error {
+        Error::Invalid(text) => Err(Error::Invalid(format!("{}: {text}", path.display()))),
+        _ => Ok(()),
+    }
+}
+
 fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Position) -> Result<()> {
     let mut bytes = Vec::new();
     loop {
@@ -76,8 +87,8 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
         if let Err(error) = file.read_to_end(&mut bytes) {
             tracing::warn!(%error, path = %path.display(), "cannot read a segment");
         }
-        if SEGMENT_FORMAT.check_header(&bytes, directory.database).is_err() {
-            return Ok(());
+        if let Err(error) = SEGMENT_FORMAT.check_header(&bytes, directory.database) {
+            return reject_foreign_file(&error, &path);
         }
         let previous_cursor = table.get_cursor();
         load_frames(table, start, &bytes);
