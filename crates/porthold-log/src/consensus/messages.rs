@@ -34,6 +34,17 @@ pub(super) fn is_bulk(kind: i32) -> bool {
     kind == MessageType::MsgAppend as i32 || kind == MessageType::MsgSnapshot as i32
 }
 
+/// Fails unless the address of the node with `expected_id` has led to that node. Otherwise one node
+/// could count as two.
+pub(crate) fn check_node_id(actual_id: u64, expected_id: u64) -> Result<()> {
+    if actual_id != expected_id {
+        return Err(Error::Unavailable(format!(
+            "the address of the log node with id={expected_id} leads to id={actual_id}"
+        )));
+    }
+    Ok(())
+}
+
 fn describe_replaced() -> Error {
     Error::Unavailable("the entries were truncated or replaced".into())
 }
@@ -57,6 +68,7 @@ pub(super) async fn encode_message(
         message;
     let header = RaftMessage {
         kind: message.msg_type as i32,
+        to: message.to,
         from,
         term,
         log_term,

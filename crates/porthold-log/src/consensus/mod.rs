@@ -18,7 +18,7 @@ use porthold_protocol::wire::{LogCheckpoint, LogWriterClaim, RaftMessage};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub(crate) use self::driver::run_driver;
-pub(crate) use self::messages::read_entries;
+pub(crate) use self::messages::{check_node_id, read_entries};
 pub(crate) use self::recovery::{recover, summarize_log};
 pub(crate) use self::snapshot::{fetch_snapshot, list_missing_files};
 use crate::storage::PinnedSnapshot;

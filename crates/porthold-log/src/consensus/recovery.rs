@@ -34,7 +34,7 @@ use porthold_protocol::wire::{
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
 
-use super::messages::decode_entries;
+use super::messages::{check_node_id, decode_entries};
 use super::snapshot::fetch_snapshot;
 use crate::observations::describe_loss;
 use crate::restore::{check_not_abandoned, find_pending_gap};
@@ -61,6 +61,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let start_id = record.get_start_id();
     let table = storage.table.read();
     Ok(LogSummary {
+        node_id: shared.id,
         start_id,
         peer_start_ids,
         retention_samples,
@@ -130,6 +131,7 @@ async fn fetch_summaries(shared: &Shared) -> (Vec<PeerAnswer<'_>>, Option<Error>
         let channel = shared.transport.connect_as(TrafficClass::Background, &peer.address)?;
         let mut stub = LogPeerClient::new(channel).max_decoding_message_size(MAX_SUMMARY_BYTES);
         let summary = call(stub.get_summary(create_request(shared))).await;
+        let summary = summary.and_then(|it| check_node_id(it.node_id, id).map(|()| it));
         let describe = |error| Error::Unavailable(format!("waiting for {}: {error}", peer.name));
         Ok(PeerAnswer { id, name: &peer.name, stub, summary: summary.map_err(describe)? })
     }))
@@ -227,11 +229,13 @@ async fn announce_start(shared: &Shared, answers: &[PeerAnswer<'_>]) -> Result<u
     let record = &shared.get_storage()?.restart_record;
     let is_confirmed = answers.iter().any(|it| confirms_record(&it.summary, shared.id, record));
     let start_id = record.register_start(is_confirmed, peer_start_ids)?;
-    let database = encode_database(shared.cluster.database);
-    let announcement = LogStartAnnouncement { database, node_id: shared.id, start_id };
-    let mut stubs = Vec::from_iter(answers.iter().map(|answer| answer.stub.clone()));
-    try_join_all(stubs.iter_mut().map(|stub| call(stub.announce_start(announcement.clone()))))
-        .await?;
+    try_join_all(answers.iter().map(|answer| {
+        let (database, mut stub) = (encode_database(shared.cluster.database), answer.stub.clone());
+        let announcement =
+            LogStartAnnouncement { database, node_id: shared.id, start_id, to: answer.id };
+        async move { call(stub.announce_start(announcement)).await }
+    }))
+    .await?;
     Ok(start_id)
 }
 

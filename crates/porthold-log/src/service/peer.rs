@@ -15,7 +15,9 @@ use porthold_protocol::wire::{
 use tonic::{Request, Response, Status, Streaming};
 
 use super::replies::{FragmentStream, HEARTBEAT_INTERVAL, StreamResult, spawn_handler};
-use crate::consensus::{Event, fetch_snapshot, list_missing_files, read_entries, summarize_log};
+use crate::consensus::{
+    Event, check_node_id, fetch_snapshot, list_missing_files, read_entries, summarize_log,
+};
 use crate::shared::Shared;
 use crate::storage::{PinnedSnapshot, read_commit_id_file};
 
@@ -59,6 +61,7 @@ impl LogPeer for PeerService {
             let receive_messages = async {
                 loop {
                     if let Some(mut packet) = packets.read_fragment().await? {
+                        check_node_id(shared.id, packet.0.to)?;
                         notice.peer_id = Some(packet.0.from);
                         let snapshot = complete_snapshot(&shared, &mut packet.0).await?;
                         consensus.send_event(Event::Message(packet, snapshot)).await?;
@@ -91,7 +94,8 @@ impl LogPeer for PeerService {
         request: Request<LogStartAnnouncement>,
     ) -> Result<Response<LogEmpty>, Status> {
         self.check_request(&request, &request.get_ref().database)?;
-        let LogStartAnnouncement { node_id, start_id, .. } = request.into_inner();
+        let LogStartAnnouncement { node_id, start_id, to, .. } = request.into_inner();
+        check_node_id(self.0.id, to).map_err(encode_status)?;
         if !self.0.peers.contains_key(&node_id) {
             return Err(encode_status(Error::Invalid(format!("unexpected node_id={node_id}"))));
         }

@@ -336,6 +336,11 @@ impl TestCluster {
     }
 
     /// Stalls the connections that `source` opens to `destination`.
+    /// Makes `source` reach node `actual` at the address of node `intended`, from its next start.
+    pub fn misdirect_link(&mut self, source: usize, intended: usize, actual: usize) {
+        self.proxy_addresses[source][intended] = self.start_proxy(source, actual);
+    }
+
     pub fn cut_link(&self, source: usize, destination: usize) {
         self.cuts.send_modify(|cuts| _ = cuts.insert((source, destination)));
     }

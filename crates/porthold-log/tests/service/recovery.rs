@@ -195,3 +195,14 @@ async fn parses_only_a_prefix_of_any_mutated_file() {
         assert!(fuzz_file_parsers(&manifest, database).is_err());
     }
 }
+
+#[tokio::test]
+async fn does_not_count_a_peer_twice_whose_host_has_two_names() {
+    let (mut cluster, _) = start_with_history().await;
+    cluster.stop_node(0).await;
+    cluster.stop_node(1).await;
+    cluster.wipe_disk(0);
+    cluster.misdirect_link(0, 1, 2);
+    cluster.start_node(0).await;
+    assert_refuses_service(&cluster, &[0]).await;
+}
