@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::fixture::{Workspace, retry_until_ok, send_http_get};
 
 const OWN_VERSIONS: &str = "this build speaks 5-5";
-const OWN_PREFACE: &[u8] = b"\xffPHD\x04\0\0\0\x04\0\0\0";
+const OWN_PREFACE: &[u8] = b"\xffPHD\x05\0\0\0\x05\0\0\0";
 const NEWER_PREFACE: &[u8] = b"\xffPHD\x08\0\0\0\x09\0\0\0";
 const NEWER_VERSIONS: &str = "speaks protocol versions 8-9";
 const NO_VERSIONS: &str = "sent no protocol versions";
@@ -55,8 +55,8 @@ fn shows_the_protocol_and_file_versions() {
     );
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
-        assert_eq!(node["protocol_versions"], json!({"min": 4, "max": 4}));
-        assert_eq!(node["file_versions"], json!({"min": 1, "max": 3}));
+        assert_eq!(node["protocol_versions"], json!({"min": 5, "max": 5}));
+        assert_eq!(node["file_versions"], json!({"min": 1, "max": 4}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
     assert!(table.ends_with(&format!("{version} 5-5 1-4")), "{table}");
