@@ -302,14 +302,14 @@ impl<'a> Link<'a> {
         let liveness = endpoints.check_silence(self.index, self.is_ping_unanswered, now);
         let is_silent = liveness != Liveness::Live;
         let has_become_silent = is_silent && std::mem::take(&mut node.is_reachable);
-        let (mut is_broken, mut needs_search, mut upload_time) = (false, false, Duration::ZERO);
+        let (mut first_deadline, mut needs_search, mut upload_time) = (now, false, Duration::ZERO);
         let mut checked_tag = 0;
         if now >= self.commit_check.0 + COMMIT_CHECK_INTERVAL {
             (_, checked_tag) =
                 std::mem::replace(&mut self.commit_check, (now, statistics.request_count));
         }
         for (&tag, request) in node.requests.iter_mut().filter(|(_, it)| it.permit_count > 0) {
-            is_broken |= now >= request.deadline + MAX_REPLY_DELAY;
+            first_deadline = first_deadline.min(request.deadline);
             if !matches!(request.caller, Caller::Waiting(_)) {
                 continue;
             }
@@ -327,7 +327,8 @@ impl<'a> Link<'a> {
             }
         }
         self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
-        is_broken |= self.lost_at.is_some_and(|lost_at| now >= lost_at + upload_time);
+        let is_broken = now >= first_deadline + MAX_REPLY_DELAY + upload_time
+            || self.lost_at.is_some_and(|lost_at| now >= lost_at + upload_time);
         if needs_search {
             self.shared.primary_requests.notify_one();
         }

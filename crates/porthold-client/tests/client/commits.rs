@@ -176,7 +176,8 @@ async fn sends_a_large_commit_once_although_no_heartbeat_passes_it() {
     let (result, ()) = join!(client.commit(&session, &mut commit), async {
         let request = cluster.receive_request().await;
         cluster.lock_state().nodes[0].is_paused = true;
-        tokio::time::sleep(Duration::from_secs(3)).await;
+        // The search for another primary, which waits behind the commit, is overdue after 6.4 s.
+        tokio::time::sleep(Duration::from_secs(8)).await;
         request.send_reply(":70");
     });
     assert_eq!((result, client.get_statistics().retry_count), (Ok(Lsn(70)), 0));
