@@ -94,7 +94,7 @@ fn admin_port_executes_a_command_only_for_a_client_with_a_common_version() {
         body.len()
     );
     let address = workspace.get_address("replica-0", "admin_address");
-    let overlapping_preface = b"\xffPHD\x04\0\0\0\x05\0\0\0";
+    let overlapping_preface = b"\xffPHD\x05\0\0\0\x06\0\0\0";
     for (preface, role) in
         [(&b""[..], "replica"), (NEWER_PREFACE, "replica"), (overlapping_preface, "primary")]
     {
