@@ -38,6 +38,10 @@ pub(crate) enum VfsError {
         "this statement did not run, because the commit of an earlier one with RETURNING failed: {reason}"
     )]
     EarlierCommit { code: std::ffi::c_int, reason: String },
+    #[error(
+        "this statement did not run, because an earlier sqlite3_serialize returned an incomplete image: {0}"
+    )]
+    IncompleteImage(String),
     #[error("this statement was rolled back with the transaction of an earlier script that failed")]
     PendingRollback,
     #[error(transparent)]

@@ -22,6 +22,7 @@ const SPILL_BLOCK_COUNT: usize = 1024;
 const MAX_BLOCK_COUNT: usize = MAX_RECORD_BYTES / PAGE_SIZE / 16 * 15;
 /// The write and read format versions in SQLite's header: 1 for a rollback journal, 2 for WAL.
 const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
+const HEADER_BYTES: u64 = 100;
 
 pub(crate) struct Session<'a> {
     pub store: &'a Store,
@@ -34,6 +35,8 @@ pub(crate) struct Session<'a> {
     is_page_cache_stale: bool,
     is_reading: bool,
     scan_buffer: RefCell<ScanBuffer>,
+    /// A prefix of the file, for reads that have no lock or must not fail.
+    preloaded_bytes: Vec<u8>,
     /// Present during a write transaction.
     changes: Option<WriteSet>,
     /// Present during a write transaction, except in a writer queue.
@@ -81,6 +84,7 @@ impl<'a> Session<'a> {
             is_page_cache_stale: false,
             is_reading: false,
             scan_buffer: RefCell::default(),
+            preloaded_bytes: Vec::new(),
             changes: None,
             writer: None,
             ticket: None,
@@ -132,7 +136,31 @@ impl<'a> Session<'a> {
         self.changes.iter().chain(self.pipeline.as_ref().map(|pipeline| &pipeline.group))
     }
 
+    /// Makes the header readable until the first transaction.
+    pub fn preload_header(&mut self) -> VfsResult<()> {
+        let ConnectionOptions { position, timeout, .. } = self.options;
+        let snapshot = self.store.take_snapshot(position, timeout)?;
+        (self.view, self.is_reading) = (self.store.read_version(snapshot, timeout)?.view, true);
+        let result = self.preload_bytes(HEADER_BYTES);
+        (self.view, self.is_reading) = (View::default(), false);
+        self.scan_buffer.take();
+        result
+    }
+
+    /// Keeps the file's first `max_length` bytes in memory, until the transaction writes or ends.
+    pub fn preload_bytes(&mut self, max_length: u64) -> VfsResult<()> {
+        let (mut bytes, length) = (Vec::new(), self.get_file_size().min(max_length) as usize);
+        bytes
+            .try_reserve_exact(length)
+            .map_err(|_| VfsError::TooLarge(format!("cannot allocate {length} bytes")))?;
+        bytes.resize(length, 0);
+        self.read_bytes(0, &mut bytes)?;
+        self.preloaded_bytes = bytes;
+        Ok(())
+    }
+
     pub fn begin_read(&mut self) -> VfsResult<()> {
+        self.preloaded_bytes = Vec::new();
         if self.pipeline.is_none() {
             let ConnectionOptions { position, timeout, .. } = self.options;
             let snapshot = self.store.take_read_snapshot(position, timeout)?;
@@ -147,12 +175,18 @@ impl<'a> Session<'a> {
     pub fn end_read(&mut self) {
         self.end_write();
         self.is_reading = false;
+        self.preloaded_bytes = Vec::new();
         self.scan_buffer.take();
     }
 
     /// Fills `output` and returns whether it lies within the file. The rest is zeroed.
     pub fn read_bytes(&self, offset: u64, output: &mut [u8]) -> VfsResult<bool> {
-        // SQLite reads the header once without a lock, and again with one.
+        if let Some(bytes) =
+            self.preloaded_bytes.get(offset as usize..offset as usize + output.len())
+        {
+            output.copy_from_slice(bytes);
+            return Ok(true);
+        }
         let file_size = if self.is_reading { self.get_file_size() } else { 0 };
         let length = file_size.saturating_sub(offset).min(output.len() as u64) as usize;
         output[length..].fill(0);
@@ -195,6 +229,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn begin_write(&mut self) -> VfsResult<()> {
+        self.preloaded_bytes = Vec::new();
         if self.pipeline.is_none() {
             let lock = &self.store.write_lock;
             let ticket = *self.ticket.get_or_insert_with(|| lock.issue_ticket());

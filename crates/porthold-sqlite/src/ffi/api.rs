@@ -59,11 +59,14 @@ declare_api! {
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
     64 interrupt / sqlite3_interrupt (*mut sqlite3);
     65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
+    67 libversion_number / sqlite3_libversion_number () -> c_int;
     77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
     83 result_int64 / sqlite3_result_int64 (*mut sqlite3_context, i64);
     85 result_text / sqlite3_result_text (*mut sqlite3_context, *const c_char, c_int, isize);
     94 step / sqlite3_step (*mut sqlite3_stmt) -> c_int;
+    103 value_bytes / sqlite3_value_bytes (*mut sqlite3_value) -> c_int;
+    105 value_double / sqlite3_value_double (*mut sqlite3_value) -> f64;
     107 value_int64 / sqlite3_value_int64 (*mut sqlite3_value) -> i64;
     108 value_numeric_type / sqlite3_value_numeric_type (*mut sqlite3_value) -> c_int;
     109 value_text / sqlite3_value_text (*mut sqlite3_value) -> *const c_char;

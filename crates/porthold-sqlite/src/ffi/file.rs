@@ -258,6 +258,9 @@ unsafe extern "C" fn control_file(
                 if let (Some((name, _)), Ok(file)) = (pragma, get_state(file)) {
                     file.verified_scripts.record_pragma(name);
                 }
+                if let Ok(file) = get_state(file) {
+                    file.may_serialize |= borrow_text(*name) == Some(c"page_count");
+                }
                 let refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
                 let Some(reason) = refusal else { return SQLITE_NOTFOUND };
                 *message = allocate_message(get_table(), &format_message(reason));

@@ -9,8 +9,8 @@ use std::time::Duration;
 use porthold_core::Lsn;
 use porthold_embed::Position;
 use rusqlite::ffi::{
-    SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK, SQLITE_PERM,
-    SQLITE_READONLY, SQLITE_UTF8, sqlite3_context, sqlite3_value,
+    SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_FLOAT, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK,
+    SQLITE_PERM, SQLITE_READONLY, SQLITE_UTF8, sqlite3_context, sqlite3_value,
 };
 
 use super::api::{SqlFunction, borrow_text, get_api};
@@ -29,6 +29,8 @@ use crate::{Database, Error, Result};
 
 /// `SQLITE_TRANSIENT`: SQLite copies the text.
 const COPY_TEXT: isize = -1;
+/// A larger float may be the rounded value of another integer.
+const MAX_EXACT_FLOAT: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 
 /// Wraps a function that returns an [`Output`] in a callback.
 macro_rules! create_callback {
@@ -105,7 +107,15 @@ impl Call<'_> {
         let api = get_api();
         // SAFETY: the value is an argument of the running call.
         unsafe {
-            let is_integer = (api.value_numeric_type)(value) == SQLITE_INTEGER;
+            let is_integer = match (api.value_numeric_type)(value) {
+                SQLITE_INTEGER => true,
+                // JavaScript drivers bind every number as a float.
+                SQLITE_FLOAT => {
+                    let number = (api.value_double)(value);
+                    number.fract() == 0.0 && number <= MAX_EXACT_FLOAT
+                }
+                _ => false,
+            };
             match u64::try_from((api.value_int64)(value)) {
                 Ok(number) if is_integer => Ok(Some(number)),
                 _ => Err(VfsError::Refused(format!(
@@ -120,8 +130,14 @@ impl Call<'_> {
     pub fn get_text(&self, name: &str) -> VfsResult<&CStr> {
         // SAFETY: the value is an argument of the running call.
         let get_text = |&value| unsafe { borrow_text((get_api().value_text)(value)) };
-        (self.values.first().and_then(get_text).filter(|text| !text.is_empty()))
-            .ok_or_else(|| VfsError::Refused(format!("the {name} is NULL or empty")))
+        let text = (self.values.first().and_then(get_text).filter(|text| !text.is_empty()))
+            .ok_or_else(|| VfsError::Refused(format!("the {name} is NULL or empty")))?;
+        let offset = text.count_bytes();
+        // SAFETY: as above. The value is UTF-8 text by now, so `text` stays valid.
+        if unsafe { (get_api().value_bytes)(self.values[0]) } as usize != offset {
+            return Err(VfsError::Refused(format!("the {name} has a NUL at offset={offset}")));
+        }
+        Ok(text)
     }
 
     /// Returns the `token` of a commit. If the calling statement is interrupted, its next step would

@@ -7,7 +7,7 @@ use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
-use super::refusals::{RETURNING_REASON, is_exclusive_locking_compiled_in};
+use super::refusals::is_exclusive_locking_compiled_in;
 use super::script::{SharedQueue, VerifiedScripts};
 use super::vfs::set_contended_lock;
 use crate::Database;
@@ -21,6 +21,8 @@ const VERSION_FIELDS: (u64, usize) = (24, 16);
 /// Differs from every real value of those fields, since no file has `u32::MAX` pages, and from the
 /// all-ones value that SQLite keeps after a read error.
 const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
+/// SQLite allocates no more than this, so it cannot serialize a larger file.
+const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
 
 /// The fields are dropped in order, and the first two borrow from `database`.
 pub(super) struct OpenFile {
@@ -51,6 +53,8 @@ pub(super) struct OpenFile {
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
     may_inherit_locking_mode: bool,
+    /// Whether the connection has compiled `PRAGMA page_count`, as `sqlite3_serialize` does.
+    pub may_serialize: bool,
 }
 
 impl OpenFile {
@@ -69,9 +73,12 @@ impl OpenFile {
         options.is_read_only |= is_read_only || database.is_read_only();
         // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
         let store = unsafe { &*Arc::as_ptr(database.store()) };
+        let mut session = Session::new(store, options);
+        // SQLite takes the page size from a read of the header that holds no lock.
+        session.preload_header()?;
         Ok(Self {
             guards: Vec::new(),
-            session: Session::new(store, options),
+            session,
             script_queue: None,
             verified_scripts: VerifiedScripts::default(),
             database,
@@ -85,6 +92,7 @@ impl OpenFile {
             is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
+            may_serialize: false,
         })
     }
 
@@ -126,7 +134,13 @@ impl OpenFile {
         } else if std::mem::take(&mut self.returns_rows_early) {
             let reason = error.to_string();
             self.unreported_failure = Some(VfsError::EarlierCommit { code, reason });
+        } else if self.session.get_snapshot_lsn().is_some() && self.is_serializing_unchecked() {
+            self.unreported_failure = Some(VfsError::IncompleteImage(error.to_string()));
         }
+    }
+
+    fn is_serializing_unchecked(&self) -> bool {
+        self.may_serialize && self.get_connection().is_serializing_unchecked()
     }
 
     /// Fails, once, if the application may have missed the failure of a commit.
@@ -156,14 +170,22 @@ impl OpenFile {
         self.complete_open()?;
         self.session.begin_read()?;
         self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
+        // The lock is the last request whose failure `sqlite3_serialize` reports.
+        if self.is_serializing_unchecked() && self.session.get_file_size() <= MAX_ALLOCATION_BYTES {
+            self.session
+                .preload_bytes(MAX_ALLOCATION_BYTES)
+                .inspect_err(|_| self.session.end_read())?;
+        }
         Ok(())
     }
 
     pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {
         self.check_earlier_commit()?;
-        let has_returning = self.get_connection().has_autocommit_returning();
-        if has_returning && !self.session.options.allows_autocommit_returning {
-            return Err(VfsError::Refused(RETURNING_REASON.into()));
+        let refusal = self.get_connection().find_early_result_refusal();
+        if let Some(reason) = refusal
+            && !self.session.options.allows_autocommit_returning
+        {
+            return Err(VfsError::Refused(reason.into()));
         }
         self.is_commit_allowed = None;
         self.session.begin_write().inspect_err(|_| {
@@ -171,7 +193,7 @@ impl OpenFile {
                 set_contended_lock(self.session.store.write_lock.clone(), ticket);
             }
         })?;
-        self.returns_rows_early = has_returning;
+        self.returns_rows_early = refusal.is_some();
         Ok(())
     }
 

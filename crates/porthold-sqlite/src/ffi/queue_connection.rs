@@ -6,8 +6,8 @@ use std::ffi::{CStr, CString};
 use std::rc::Rc;
 
 use porthold_core::Lsn;
-use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OPEN_FULLMUTEX, SQLITE_OPEN_READWRITE, SQLITE_OPEN_URI};
+use rusqlite::{Connection, ErrorCode};
 use rustc_hash::FxHashMap;
 
 use super::connection::{OwnedConnection, RawConnection, create_sql_error};
@@ -24,6 +24,8 @@ pub(crate) struct QueueConnection {
     statements: RefCell<FxHashMap<CString, Rc<Statement>>>,
     /// A version of the file, and that of its schema.
     schema_version: Cell<(Option<Lsn>, Option<i64>)>,
+    /// The version of the file for which SQLite last validated its parsed schema.
+    validated_lsn: Cell<Option<Lsn>>,
     raw: RawConnection,
     /// Keeps `raw` open. Its type is erased, so that the extension does not link `rusqlite`'s SQLite.
     owner: Box<dyn Any>,
@@ -39,6 +41,7 @@ impl QueueConnection {
         Self {
             statements: RefCell::default(),
             schema_version: Cell::default(),
+            validated_lsn: Cell::default(),
             raw,
             owner: Box::new(connection),
         }
@@ -54,6 +57,7 @@ impl QueueConnection {
         Ok(Self {
             statements: RefCell::default(),
             schema_version: Cell::default(),
+            validated_lsn: Cell::default(),
             raw: owner.0,
             owner: Box::new(owner),
         })
@@ -102,6 +106,25 @@ impl QueueConnection {
             let _ = self.execute_script(c"ROLLBACK", &[]);
         }
         self.raw.force_rollback()
+    }
+
+    /// Reloads the schema if another connection has changed it. SQLite does so only when a statement
+    /// runs or names an unknown object, so a valid one could fail to compile.
+    pub fn validate_schema(&self) -> rusqlite::Result<()> {
+        let commit_lsn = self.with_session(|session| session.get_commit_lsn());
+        if self.validated_lsn.get() != commit_lsn {
+            match self.execute_script(c"SELECT 1 FROM main.sqlite_schema LIMIT 0", &[]) {
+                Err(error)
+                    if error.sqlite_error_code()
+                        == Some(ErrorCode::AuthorizationForStatementDenied) =>
+                {
+                    self.reload_schema()?;
+                }
+                result => result?,
+            }
+            self.validated_lsn.set(commit_lsn);
+        }
+        Ok(())
     }
 
     /// Reads it once for each hold of the write lock, so the queue itself must not change the schema.

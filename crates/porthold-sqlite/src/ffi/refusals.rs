@@ -3,12 +3,13 @@
 //! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
 //! inherited by attached databases.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_int};
 
 use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
+use super::script::split_keyword;
 use crate::error::{VfsError, VfsResult};
 
 impl RawConnection {
@@ -33,7 +34,8 @@ impl RawConnection {
     /// Refuses a file that is being attached, unless it is the target of `VACUUM INTO`, which ends
     /// before the application can run a pragma.
     pub fn check_attach(self) -> VfsResult<()> {
-        if self.has_running_write(b"vacuum", false) {
+        let is_vacuum = |sql: &CStr| split_keyword(sql.to_bytes()).0 == "VACUUM";
+        if self.list_running_writes().any(|(sql, _)| sql.is_some_and(is_vacuum)) {
             return Ok(());
         }
         Err(VfsError::Refused(
@@ -70,31 +72,56 @@ impl RawConnection {
         Ok(())
     }
 
-    /// Returns whether a statement will return rows and only then commit, which can still fail.
-    pub fn has_autocommit_returning(self) -> bool {
-        // The keyword tells `RETURNING` from the pragmas that write and return rows.
-        self.is_autocommit() && self.has_running_write(b"returning", true)
+    /// Returns the reason to refuse a write that reports success before its commit, which can still fail.
+    pub fn find_early_result_refusal(self) -> Option<&'static str> {
+        if !self.is_autocommit() {
+            return None;
+        }
+        self.list_running_writes().find_map(|(sql, returns_rows)| match sql {
+            // Only the statement of `sqlite3_blob_open` has no text.
+            None => Some(BLOB_REASON),
+            Some(sql) => (returns_rows
+                && DML_KEYWORDS.contains(&split_keyword(sql.to_bytes()).0.as_str()))
+            .then_some(RETURNING_REASON),
+        })
     }
 
-    /// Returns whether a running statement writes, contains `keyword`, and matches `returns_rows`.
-    fn has_running_write(self, keyword: &[u8], returns_rows: bool) -> bool {
+    /// Returns whether a `sqlite3_serialize` is running that replaces unreadable pages with zeros.
+    pub fn is_serializing_unchecked(self) -> bool {
         let api = get_api();
-        let contains_keyword = |sql: &CStr| {
-            sql.to_bytes().windows(keyword.len()).any(|word| word.eq_ignore_ascii_case(keyword))
-        };
         // SAFETY: see `RawConnection::new`. Statements are only inspected, and none is finalized meanwhile.
-        self.list_running_statements().any(|statement| unsafe {
-            (api.stmt_readonly)(statement) == 0
-                && ((api.column_count)(statement) > 0) == returns_rows
-                && borrow_text((api.sql)(statement)).is_some_and(contains_keyword)
+        unsafe {
+            (api.libversion_number)() < CHECKED_SERIALIZE_VERSION_NUMBER
+                && self.list_running_statements().any(|statement| {
+                    let sql = borrow_text((api.sql)(statement)).unwrap_or_default().to_bytes();
+                    sql.starts_with(b"PRAGMA \"") && sql.ends_with(b"\".page_count")
+                })
+        }
+    }
+
+    /// Returns the text of each running statement that writes, and whether it returns rows. None
+    /// may be finalized meanwhile.
+    fn list_running_writes<'a>(self) -> impl Iterator<Item = (Option<&'a CStr>, bool)> {
+        let api = get_api();
+        // SAFETY: see `RawConnection::new`. Statements are only inspected.
+        self.list_running_statements().filter_map(|statement| unsafe {
+            ((api.stmt_readonly)(statement) == 0)
+                .then(|| (borrow_text((api.sql)(statement)), (api.column_count)(statement) > 0))
         })
     }
 }
 
+/// These return rows with `RETURNING` or `PRAGMA count_changes`.
+const DML_KEYWORDS: [&str; 5] = ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
+/// The oldest version whose `sqlite3_serialize` is known to fail after a failed read.
+const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
+
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
-pub(super) const RETURNING_REASON: &str = "RETURNING would yield rows before their commit, which \
-    can still fail; put the statement between BEGIN and COMMIT, or add autocommit_returning=1";
+const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
+    failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
+const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
+    which can still fail; put the statement between BEGIN and COMMIT, or add autocommit_returning=1";
 const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use porthold_core::Error;
 use rusqlite::ffi::{
-    ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL, SQLITE_IOERR_WRITE,
+    ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL, SQLITE_IOERR_READ,
+    SQLITE_IOERR_WRITE,
 };
 
 use super::api::get_api;
@@ -24,7 +25,7 @@ thread_local! {
 /// Returns the reason for the last error that the VFS gave SQLite on this thread, other than
 /// `SQLITE_BUSY`. The SQL function `porthold_last_error()` returns the same.
 pub fn get_last_error() -> Option<String> {
-    LAST_ERROR.with_borrow(Clone::clone)
+    LAST_ERROR.try_with(|last_error| last_error.borrow().clone()).ok().flatten()
 }
 
 /// Adds the VFS's reason to the message of an error that it can cause.
@@ -68,6 +69,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::Miss(_) => return code,
         VfsError::TooLarge(_) => SQLITE_FULL,
         VfsError::EarlierCommit { code, .. } => *code,
+        VfsError::IncompleteImage(_) => SQLITE_IOERR_READ,
         VfsError::PendingRollback => SQLITE_IOERR_WRITE,
         VfsError::Refused(_) | VfsError::Cluster(_) => code,
     };

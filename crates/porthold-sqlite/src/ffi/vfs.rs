@@ -33,7 +33,8 @@ thread_local! {
 }
 
 pub(super) fn set_contended_lock(lock: Arc<WriteLock>, ticket: Ticket) {
-    CONTENDED_LOCK.set(Some((lock, ticket)));
+    // In an exit handler the thread's locals are destroyed, and the busy handler only sleeps.
+    let _ = CONTENDED_LOCK.try_with(|contended| contended.replace(Some((lock, ticket))));
 }
 
 /// Registers the VFS, not as the default. Call it once.
@@ -183,7 +184,7 @@ unsafe extern "C" fn check_access(
 /// Waits for the write lock, for at most the requested time, if that is what SQLite sleeps for.
 unsafe extern "C" fn sleep_or_wait(_: *mut sqlite3_vfs, microseconds: c_int) -> c_int {
     let duration = Duration::from_micros(microseconds.max(0) as u64);
-    match CONTENDED_LOCK.take() {
+    match CONTENDED_LOCK.try_with(RefCell::take).ok().flatten() {
         Some((lock, ticket)) => lock.wait_for_turn(ticket, duration),
         None => std::thread::sleep(duration),
     }

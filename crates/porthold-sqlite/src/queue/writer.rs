@@ -249,6 +249,7 @@ impl Writer<'_> {
     }
 
     fn run_transaction(&self, job: &mut Job) -> crate::Result<()> {
+        self.connection.validate_schema()?;
         self.connection.execute_script(c"BEGIN", &[])?;
         let has_succeeded = job.work.run_function(self.connection);
         // The function may have ignored the error of a failed read.

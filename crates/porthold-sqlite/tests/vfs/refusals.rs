@@ -310,3 +310,30 @@ fn shared_cache_mode_keeps_clusters_apart() {
     let connections = nodes.each_ref().map(|node| node.try_connect("&cache=shared").unwrap());
     assert_eq!(connections.each_ref().map(get_total), [100, 200]);
 }
+
+#[test]
+fn refuses_a_writable_blob_outside_a_transaction() {
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(1);
+    let open_blob =
+        |is_read_only| connection.blob_open("main", "accounts", "padding", 0, is_read_only);
+    assert_eq!(
+        open_blob(false).err().and_then(|error| error.sqlite_extended_error_code()),
+        Some(SQLITE_PERM)
+    );
+    assert_last_error("a writable blob");
+    open_blob(true).unwrap();
+    connection.execute_batch("BEGIN").unwrap();
+    open_blob(false).unwrap().write_at(b"paid", 0).unwrap();
+    connection.execute_batch("COMMIT").unwrap();
+    assert_eq!(query_value::<Vec<u8>>(&connection, "SELECT padding FROM accounts")[..4], *b"paid");
+}
+
+#[test]
+fn refuses_count_changes_outside_a_transaction() {
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(2);
+    connection.execute_batch("PRAGMA count_changes=1").unwrap();
+    assert_fails(&connection, DEPOSIT, SQLITE_PERM);
+    assert_eq!(get_total(&connection), 200);
+}

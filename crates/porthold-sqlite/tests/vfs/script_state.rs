@@ -410,3 +410,40 @@ fn read_only_connections_write_neither_the_database_nor_a_file() {
     assert!(query_value::<i64>(&writer, "PRAGMA page_count") == 0 && !target.exists());
     assert_eq!([import(&writer), export(&writer)], [None; 2]);
 }
+
+#[test]
+fn refuses_a_script_with_a_nul() {
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(2);
+    let result = execute_script(&connection, &format!("{DEPOSIT}; -- \0\n{DEPOSIT}"));
+    assert_contains(result.unwrap_err(), "the script has a NUL");
+    assert_eq!(get_total(&connection), 200);
+}
+
+#[test]
+fn follows_a_function_that_overrides_a_variadic_built_in_later() {
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(1);
+    let script = "UPDATE accounts SET balance = unixepoch('2030-01-05')";
+    (0..3).for_each(|_| execute_script(&connection, script).unwrap());
+    connection
+        .create_scalar_function("unixepoch", 1, FunctionFlags::SQLITE_UTF8, |_| Ok(7))
+        .unwrap();
+    execute_script(&connection, script).unwrap();
+    assert_eq!(get_total(&connection), 7);
+}
+
+#[test]
+fn queues_compile_for_the_schema_after_a_migration() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(2);
+    let queue = porthold_sqlite::WriterQueue::start(primary.connect()).unwrap();
+    execute_script(&connection, DEPOSIT).unwrap();
+    queue.execute_blocking(|queued| queued.execute_batch(DEPOSIT)).unwrap();
+    connection.execute_batch("ALTER TABLE accounts ADD COLUMN note").unwrap();
+    let script = "INSERT INTO accounts VALUES (NULL, 10, '', '')";
+    execute_script(&connection, script).unwrap();
+    queue.execute_blocking(|queued| queued.execute_batch(script)).unwrap();
+    assert_eq!(get_total(&connection), 222);
+}

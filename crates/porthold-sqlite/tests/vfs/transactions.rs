@@ -278,3 +278,26 @@ fn scan_of_an_old_snapshot_fetches_pages_concurrently() {
         assert_eq!(scan.join().unwrap(), 200_000);
     }
 }
+
+#[test]
+fn new_connection_knows_the_page_size() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    primary.connect().execute_batch("PRAGMA page_size=16384; CREATE TABLE items (id)").unwrap();
+    assert_eq!(query_value::<i64>(&cluster.start_replica().connect(), "PRAGMA page_size"), 16_384);
+}
+
+#[test]
+fn wait_accepts_a_token_as_an_exact_float() {
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(1);
+    let token = get_token(&connection);
+    assert!(
+        query_value::<i64>(&connection, &format!("SELECT porthold_wait({token}.0)"))
+            >= token.0 as i64
+    );
+    for token in ["1.5", "-1.0", "1e17"] {
+        let result = connection.execute_batch(&format!("SELECT porthold_wait({token})"));
+        assert_contains(result.unwrap_err(), "is not a non-negative integer");
+    }
+}

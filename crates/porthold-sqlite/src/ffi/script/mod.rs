@@ -19,6 +19,7 @@ use std::sync::Arc;
 use porthold_core::{Error, Lsn};
 
 use self::direct::execute_directly;
+pub(super) use self::keyword::split_keyword;
 use self::program::{Mismatch, Program};
 pub(crate) use self::shared_queue::SharedQueue;
 pub(super) use self::verified::VerifiedScripts;
@@ -43,7 +44,10 @@ pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
             Some(schema_version) => schema_version,
             None => {
                 let Ok(program) = verify_script(call, &queue, script)? else { break };
-                VerifiedScripts::insert(call, script, program.schema_version);
+                // SQLite compiles no statement again when a new function overrides a built-in one.
+                if !program.calls_functions() {
+                    VerifiedScripts::insert(call, script, program.schema_version);
+                }
                 program.schema_version
             }
         };

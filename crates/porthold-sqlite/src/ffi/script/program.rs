@@ -81,6 +81,10 @@ impl Program {
         }
     }
 
+    pub fn calls_functions(&self) -> bool {
+        self.instructions.iter().any(|instruction| get_function_name(instruction).is_some())
+    }
+
     /// Returns how this program differs from the queue's.
     pub fn compare(&self, queue_program: &Self) -> Result<(), Mismatch> {
         let reason = if self.settings != queue_program.settings {
