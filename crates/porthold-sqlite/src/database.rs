@@ -241,7 +241,7 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
 }
 
 /// The caller's thread may belong to a Tokio runtime, in which no other runtime can start.
-fn run_outside_runtime<T: Send>(function: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn run_outside_runtime<T: Send>(function: impl FnOnce() -> T + Send) -> T {
     let result = std::thread::scope(|scope| scope.spawn(function).join());
     result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

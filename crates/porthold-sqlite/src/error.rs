@@ -52,6 +52,10 @@ impl From<VfsError> for Error {
     fn from(error: VfsError) -> Self {
         Self::Cluster(match error {
             VfsError::Cluster(error) => error,
+            VfsError::TooLarge(reason) => {
+                let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_FULL);
+                return rusqlite::Error::SqliteFailure(code, Some(reason)).into();
+            }
             other => porthold_core::Error::Invalid(other.to_string()),
         })
     }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, Lsn, PageId, Result};
 use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOptions, Snapshot};
 
+use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::{ForkGuard, SharedQueue};
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock};
@@ -75,10 +76,12 @@ impl Store {
     }
 
     /// Runs `future` on the caller's thread. Unlike Tokio's `block_on`, it does not panic when
-    /// SQLite is called from async code.
-    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        let _context = self.runtime().enter();
-        pollster::block_on(tokio::task::unconstrained(future))
+    /// SQLite is called from async code or from an exit handler.
+    pub fn block_on<T: Send>(&self, future: impl Future<Output = T> + Send) -> T {
+        run_with_thread_locals(|| {
+            let _context = self.runtime().enter();
+            pollster::block_on(tokio::task::unconstrained(future))
+        })
     }
 
     /// Fails once the compute has stopped. Its cached pages may be of another history (invariant 12).
@@ -194,8 +197,17 @@ impl Drop for Store {
     fn drop(&mut self) {
         // The last handle may be dropped by a task of the runtime, which must not block.
         if tokio::runtime::Handle::try_current().is_err() {
-            self.compute.shut_down();
+            run_with_thread_locals(|| self.compute.shut_down());
         }
+    }
+}
+
+/// Runs `function` on a new thread if this one's Tokio context is destroyed, as it is in an exit
+/// handler and in a `pthread_key_create` destructor.
+fn run_with_thread_locals<T: Send>(function: impl FnOnce() -> T + Send) -> T {
+    match tokio::runtime::Handle::try_current() {
+        Err(error) if error.is_thread_local_destroyed() => run_outside_runtime(function),
+        _ => function(),
     }
 }
 

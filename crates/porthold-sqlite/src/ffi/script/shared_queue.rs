@@ -125,18 +125,17 @@ impl SharedQueue {
             let _ = own_limits.map(replace_limit);
             result.map(|()| Some(raw.get_last_rowid()))
         });
-        let committed = call.database.store().block_on(async {
-            let mut transaction = pin!(transaction);
-            loop {
-                if let Ok(result) = timeout(INTERRUPT_POLL_INTERVAL, &mut transaction).await {
-                    return result;
-                } else if let Err(error) = call.connection.check_interrupt()
-                    && cancellation.cancel_script()
-                {
-                    return Err(error.into());
-                }
+        let mut transaction = pin!(transaction);
+        let committed = loop {
+            let reply = async { timeout(INTERRUPT_POLL_INTERVAL, &mut transaction).await };
+            if let Ok(result) = call.database.store().block_on(reply) {
+                break result?;
+            } else if let Err(error) = call.connection.check_interrupt()
+                && cancellation.cancel_script()
+            {
+                return Err(error.into());
             }
-        })?;
+        };
         Ok(committed.value.map(|last_rowid| {
             call.connection.set_last_rowid(last_rowid);
             committed.token
