@@ -3,15 +3,21 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use porthold_config::NodeConfig;
+use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
+use porthold_net::Credentials;
 
 use crate::error::PathContext;
 use crate::files::{
-    list_entries, remove_directory, remove_file, sync_parent, try_lock_directory, write_file,
+    list_entries, remove_directory, remove_file, sync_parent, sync_tree, try_lock_directory,
+    write_file,
 };
 use crate::layout::locate_shared_memory;
+use crate::parameters::{
+    PARAMETERS_FILE, check_running_parameters, check_stored_parameters, store_parameters,
+};
 use crate::{Error, Result};
 
 /// The header, the node name, and the name's CRC-32C.
@@ -19,6 +25,10 @@ const IDENTITY_FORMAT: FileFormat = FileFormat { magic: *b"PHLDNODE", version: 1
 const IDENTITY_FILE: &str = "identity";
 pub(crate) const ROLE_DIRECTORY: &str = "data";
 pub(crate) const REBUILD_MARKER_FILE: &str = "rebuilding";
+const NODE_ENTRIES: [&str; 4] =
+    [IDENTITY_FILE, PARAMETERS_FILE, ROLE_DIRECTORY, REBUILD_MARKER_FILE];
+/// Delays a start without stored parameters while no log node answers.
+const PARAMETERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An empty file that exists from a service's start on an empty disk until it first serves.
 ///
@@ -133,6 +143,41 @@ impl DataDirectory {
         remove_directory(&self.path.join(ROLE_DIRECTORY))
     }
 
+    /// Checks the keys of `config` that stored data depends on. A directory that has no record of
+    /// them asks the log nodes, unless `create` is set, and then records them.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if one has changed, and [`Error::Failed`] if the record is unreadable.
+    pub async fn check_parameters(
+        &self,
+        config: &ClusterConfig,
+        credentials: &Credentials,
+        create: bool,
+    ) -> Result<()> {
+        if !create {
+            if check_stored_parameters(&self.path, config)? {
+                return Ok(());
+            }
+            check_running_parameters(config, credentials, PARAMETERS_TIMEOUT).await?;
+        }
+        // A node must start on a full disk, since only it can free the space.
+        if let Err(error) = store_parameters(&self.path, config) {
+            tracing::warn!(%error, "cannot record the database's parameters until the next start");
+        }
+        Ok(())
+    }
+
+    /// Makes the node's files durable. Those that an operator has just copied are not.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if a file cannot be synced.
+    pub fn sync_files(&self) -> Result<()> {
+        let paths = NODE_ENTRIES.iter().map(|name| self.path.join(name));
+        paths.filter(|path| path.exists()).try_for_each(|path| sync_tree(&path))
+    }
+
     /// Records the owner, and returns the existing subdirectory for the role's own files.
     ///
     /// # Errors
@@ -220,10 +265,11 @@ pub(crate) fn has_role_files(path: &Path) -> bool {
 /// Removes a node's own files from its directory `path`, the identity last.
 pub(crate) fn remove_node_files(path: &Path) -> Result<()> {
     remove_directory(&path.join(ROLE_DIRECTORY))?;
-    [REBUILD_MARKER_FILE, IDENTITY_FILE].iter().try_for_each(|name| remove_file(&path.join(name)))
+    [REBUILD_MARKER_FILE, PARAMETERS_FILE, IDENTITY_FILE]
+        .iter()
+        .try_for_each(|name| remove_file(&path.join(name)))
 }
 
 fn is_known_entry(entry: &str) -> bool {
-    [IDENTITY_FILE, ROLE_DIRECTORY, REBUILD_MARKER_FILE, "lost+found"].contains(&entry)
-        || entry.starts_with('.')
+    NODE_ENTRIES.contains(&entry) || entry == "lost+found" || entry.starts_with('.')
 }

@@ -18,7 +18,7 @@ pub(crate) fn check_failure_budget(
         let cause = if let Some(peer) = peers.iter().find(|peer| wiped.contains(peer)) {
             format!("{} would be wiped too", peer.name)
         } else if let Some(peer) = peers.iter().find(|peer| is_lost(peer)) {
-            format!("{} is lost or rebuilding", peer.name)
+            format!("{} is lost or rebuilding, or is not running", peer.name)
         } else if let (Some(shard), []) = (node.shard, &peers[..]) {
             format!("it is the only copy of shard {shard}")
         } else {

@@ -160,12 +160,12 @@ impl Cluster {
             self.require_process(action, &nodes).await?;
         }
         if fault.is_limited_by_failure_budget() {
-            // The supervisor checks the disks, but only a node knows that its own is damaged.
+            // Only a node that serves has shown that its files are of the log's history.
             let mut reports = self.get_status().await;
-            reports.retain(|report| report.state == ProcessState::Failed);
-            let has_failed =
-                |node: &NodeConfig| reports.iter().any(|report| report.name == node.name);
-            check_failure_budget(&self.config, &nodes, has_failed)?;
+            reports.retain(|report| report.state == ProcessState::Running);
+            let is_unproven =
+                |node: &NodeConfig| reports.iter().all(|report| report.name != node.name);
+            check_failure_budget(&self.config, &nodes, is_unproven)?;
         }
         let operation = match action {
             Kill => Operation::Kill,

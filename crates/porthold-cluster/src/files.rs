@@ -34,6 +34,18 @@ pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     File::open(&parent).and_then(|directory| directory.sync_all()).describe("sync", &parent)
 }
 
+/// Makes `path` durable, with every regular file and directory below it.
+pub(crate) fn sync_tree(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        for entry in fs::read_dir(path).describe("list", path)? {
+            sync_tree(&entry.describe("list", path)?.path())?;
+        }
+    } else if !path.is_file() {
+        return Ok(());
+    }
+    File::open(path).and_then(|file| file.sync_all()).describe("sync", path)
+}
+
 /// Writes a private file atomically and durably.
 ///
 /// # Errors

@@ -15,6 +15,7 @@ mod filler;
 mod lag;
 mod layout;
 mod lifecycle;
+mod parameters;
 mod ports;
 mod retry;
 mod sqlite_guard;

@@ -171,6 +171,11 @@ pub struct WriterIdentity {
     pub address: Option<String>,
 }
 
+impl WriterIdentity {
+    /// The name in an import's first epoch, with which the log sets the horizon above its end.
+    pub const IMPORT_START_NAME: &str = "import (starting)";
+}
+
 /// The state of the log at `end_lsn`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogStatus {

@@ -9,7 +9,9 @@
 
 use std::path::Path;
 
-use porthold_core::{DatabaseId, Error, Lsn, MAX_ABOVE_LSN, Result};
+use porthold_core::{
+    DatabaseId, Error, LogStatus, Lsn, MAX_ABOVE_LSN, Record, Result, choose_above_lsn,
+};
 use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogManifest, LogRestoreMark, LogSummary, LogWriterClaim,
 };
@@ -44,8 +46,20 @@ impl RestoredDisk {
                 "is damaged or incomplete: replace it with a copy of another log node's",
             ));
         }
-        let table = storage.table.read();
-        Ok(Self { directory, manifest, end_lsn: Lsn(table.get_end_lsn(table.get_last_index())) })
+        let mut table = storage.table.write();
+        let last_index = table.get_last_index();
+        table.commit_through(last_index);
+        let end_lsn = Lsn(table.get_end_lsn(last_index));
+        // A gap would move the log's end past the horizon that marks an unfinished import.
+        if let Some(state) = &table.get_committed().state
+            && let Ok((Record::Retention(retention), _)) = Record::decode(&state.retention_record)
+            && (LogStatus { end_lsn, retention, ..LogStatus::default() })
+                .check_import_finished()
+                .is_err()
+        {
+            return Err(refuse("holds an unfinished import: use a later copy, or import again"));
+        }
+        Ok(Self { directory, manifest, end_lsn })
     }
 
     /// Returns the LSN of the disk's last record.
@@ -60,8 +74,23 @@ impl RestoredDisk {
     ///
     /// [`Error::Unavailable`] if the write fails.
     pub fn write_mark(self, Lsn(above_lsn): Lsn) -> Result<()> {
+        self.store_mark(above_lsn, false)
+    }
+
+    /// As [`Self::write_mark`], but the gap gets a random extra length when the log starts. So two
+    /// starts from copies of the marked disk continue at different LSNs.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if the write fails.
+    pub fn write_randomized_mark(self, Lsn(min_above_lsn): Lsn) -> Result<()> {
+        self.store_mark(min_above_lsn, true)
+    }
+
+    fn store_mark(self, above_lsn: u64, is_randomized: bool) -> Result<()> {
         ManifestFile::new(self.directory, self.manifest).update(|manifest| {
-            manifest.restore_mark = Some(LogRestoreMark { id: rand::random(), above_lsn });
+            manifest.restore_mark =
+                Some(LogRestoreMark { id: rand::random(), above_lsn, is_randomized });
             (manifest.term, manifest.vote) = (manifest.term + TERM_INCREMENT, 0);
             Ok(())
         })
@@ -79,13 +108,15 @@ pub(crate) fn find_pending_gap(
     best: &LogSummary,
 ) -> Result<Option<LogGap>> {
     let (mut gap, mut unmarked_names) = (LogGap::default(), Vec::new());
+    let extra_length =
+        choose_above_lsn(Lsn(0), None, rand::random())?.0 - choose_above_lsn(Lsn(0), None, 0)?.0;
     for &(name, summary) in nodes {
         let Some(mark) = summary.restore_mark.filter(|mark| !has_used_mark(best, mark.id)) else {
             unmarked_names.push(name);
             continue;
         };
-        let lsns =
-            summary.client_lsns.values().copied().chain([summary.observed_lsn, mark.above_lsn]);
+        let above_lsn = mark.above_lsn + if mark.is_randomized { extra_length } else { 0 };
+        let lsns = summary.client_lsns.values().copied().chain([summary.observed_lsn, above_lsn]);
         gap.through_lsn = lsns.fold(gap.through_lsn, u64::max).min(MAX_ABOVE_LSN.0);
         gap.mark_ids.push(mark.id);
     }

@@ -72,7 +72,7 @@ enum Command {
     /// Restore a backup into a new database, or import raw pages. A missing DIR is created
     #[command(visible_alias = "restore")]
     Import(backup::ImportArguments),
-    /// Mark the directories of stopped log nodes as copied back on purpose, so that no LSN repeats
+    /// Mark the directories of stopped log nodes as copied back on purpose, to skip lost LSNs
     MarkRestored(mark_restored::MarkRestoredArguments),
     /// Write the cluster file of a new database on several machines
     Init(init::InitArguments),

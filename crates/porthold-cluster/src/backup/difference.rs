@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use porthold_client::PageClient;
 use porthold_core::{
-    PAGE_SIZE, PageId, PageRequest, PageService, Patch, Priority, fill_initial_page,
+    Lsn, PAGE_SIZE, PageId, PageRequest, PageService, Patch, Priority, fill_initial_page,
 };
 use rangemap::RangeSet;
 use tokio::time::Instant;
@@ -23,7 +23,8 @@ pub(super) struct DifferenceReader {
 }
 
 impl DifferenceReader {
-    /// Fetches `pages` concurrently, and returns the patches of those that differ, in order.
+    /// Fetches `pages` concurrently, and returns their patches, in order. A page whose changes
+    /// cancel out gets one that changes no byte, so that `CHECKLSN page 0` still fails for it.
     pub(super) async fn read_differences(&self, pages: &[u64]) -> Result<Vec<(PageId, Patch)>> {
         let reads = pages.iter().map(|&page| self.read_difference(PageId(page)));
         let mut differences = try_join_all(reads).await?;
@@ -43,10 +44,15 @@ impl DifferenceReader {
         };
         let image =
             retry_until(deadline, || async { Ok(self.client.get_page(request).await?) }).await?;
-        let fill_seed = self.manifest.fill_seed.filter(|_| !self.discards.contains(&page.0));
+        let is_discarded = self.discards.contains(&page.0);
+        let fill_seed = self.manifest.fill_seed.filter(|_| !is_discarded);
         let mut base = [0; PAGE_SIZE];
         fill_initial_page(fill_seed, page, &mut base);
-        Ok((page, compute_difference(&base, &image.bytes)))
+        let mut patch = compute_difference(&base, &image.bytes);
+        if patch == Patch::default() && !is_discarded && image.page_lsn > Lsn(0) {
+            patch.write(0, &base[..1]);
+        }
+        Ok((page, patch))
     }
 }
 

@@ -10,7 +10,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use porthold_client::LogClient;
 use porthold_core::{LogService, Lsn, PageId, PageRange};
 use porthold_net::Transport;
-use rangemap::RangeSet;
 use rustix::fs::{Advice, fadvise};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +21,7 @@ use super::listing::ShardListing;
 use super::pin::run_pinned;
 use crate::error::PathContext;
 use crate::files::sync_parent;
+use crate::parameters::check_running_parameters;
 use crate::retry::STALL_TIMEOUT;
 use crate::{Cluster, Error, Result};
 
@@ -37,7 +37,7 @@ const WRITEBACK_INTERVAL_RECORDS: usize = 32;
 pub struct ExportSummary {
     /// The LSN of the backup.
     pub lsn: Lsn,
-    /// The number of pages that differ from unwritten ones.
+    /// The number of written pages.
     pub page_count: u64,
     /// The number of commit ids, each with its outcome.
     pub commit_id_count: u64,
@@ -95,6 +95,7 @@ impl Cluster {
         let (lsn, horizon, end_lsn) =
             (lsn.unwrap_or(status.end_lsn), status.retention.horizon, status.end_lsn);
         status.check_import_finished()?;
+        check_running_parameters(&self.config, &self.credentials, LOG_TIMEOUT).await?;
         if !(horizon..=end_lsn).contains(&lsn) {
             return Err(Error::Invalid(format!(
                 "lsn={lsn} is outside the retained range {horizon}..={end_lsn}"
@@ -129,11 +130,8 @@ impl Cluster {
             writer.write_commit_ids(&batch).describe("write", path)?;
             commit_id_count += batch.entries.len() as u64;
         }
-        // Without a fill seed, a discarded page equals an unwritten one.
-        let discards = match fill_seed {
-            Some(_) => ShardListing::new(self, transport, log, 0, lsn)?.list_discards().await?,
-            None => RangeSet::new(),
-        };
+        // Even without a fill seed, `CHECKLSN` tells a discarded page from an unwritten one.
+        let discards = ShardListing::new(self, transport, log, 0, lsn)?.list_discards().await?;
         let ranges =
             Vec::from_iter(discards.iter().map(|range| PageRange {
                 first: PageId(range.start),

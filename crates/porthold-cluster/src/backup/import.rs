@@ -39,6 +39,7 @@ pub struct ImportFile {
     id_record_count: u32,
     record_bytes: u64,
     above_lsn: Option<Lsn>,
+    has_no_open_commits: bool,
 }
 
 fn refuse_file(path: &Path, cause: impl std::fmt::Display) -> Error {
@@ -136,6 +137,7 @@ impl ImportFile {
             id_record_count: 0,
             record_bytes: 0,
             above_lsn: None,
+            has_no_open_commits: false,
         })
     }
 
@@ -150,6 +152,29 @@ impl ImportFile {
             Error::Invalid(format!("above={above_lsn} does not apply to raw pages"))
         })?;
         Ok(Self { above_lsn: Some(choose_above_lsn(manifest.lsn, Some(above_lsn), 0)?), ..self })
+    }
+
+    /// States that no client will resend an undated commit id that it sent to the backup's source.
+    #[must_use]
+    pub fn with_no_open_commits(self) -> Self {
+        Self { has_no_open_commits: true, ..self }
+    }
+
+    /// Checks that no commit in the file can run a second time after the import.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] for a backup without commit ids, unless [`Self::with_no_open_commits`]
+    /// was called.
+    pub fn check_open_commits(&self) -> Result<()> {
+        if self.manifest.is_some() && self.commit_id_count.is_none() && !self.has_no_open_commits {
+            return Err(refuse_file(
+                &self.path,
+                "this version 1 backup has no commit ids, so a resend of an undated id would run \
+                 again; once no client will resend one, pass --no-open-commits",
+            ));
+        }
+        Ok(())
     }
 
     /// Returns the number of commit ids, or `None` for raw pages and for a backup of version 1.
@@ -206,6 +231,7 @@ impl Cluster {
                 "first_page={first_page} does not apply to a backup"
             )));
         }
+        input.check_open_commits()?;
         self.require_running().await?;
         let primary = self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?;
         match input.manifest {

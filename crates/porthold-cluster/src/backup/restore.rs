@@ -1,7 +1,7 @@
 //! Appends a backup to a new log, above the backup's LSNs. See `journal/backup-ids.md`.
 //!
 //! The first record sets the horizon to the LSN of the last. Until that exists, every read fails and
-//! no primary starts.
+//! no primary starts. The epoch before it, which fences the primary, has the same effect.
 
 use std::io::Read;
 use std::pin::pin;
@@ -126,9 +126,15 @@ pub(super) async fn restore_backup(
 ) -> Result<()> {
     let RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age } = plan;
     let epoch = log.read_status(create_deadline()).await?.epoch;
-    let mut writer =
-        ImportWriter::new(log.open_writer(epoch, create_identity(), create_deadline()).await?);
+    let identity = WriterIdentity { name: WriterIdentity::IMPORT_START_NAME.into(), address: None };
+    let mut writer = ImportWriter::new(log.open_writer(epoch, identity, create_deadline()).await?);
+    let build_horizon = |horizon| {
+        build_record(|output| encode_retention(output, &Retention { horizon, pins: Vec::new() }))
+    };
     if has_outcomes(log, writer.end_lsn).await? {
+        // This record takes the log's end past the epoch's horizon.
+        writer.append_record(build_horizon(Lsn(writer.end_lsn.0 + 1))).await?;
+        writer.wait_for_appends(0).await?;
         return Err(Error::Failed(
             "a client has committed, so nothing was imported; `porthold promote` restores the primary"
                 .into(),
@@ -136,9 +142,6 @@ pub(super) async fn restore_backup(
     }
 
     let backup_lsn = reader.manifest.lsn;
-    let build_horizon = |horizon| {
-        build_record(|output| encode_retention(output, &Retention { horizon, pins: Vec::new() }))
-    };
     // It also keeps the records of pages from counting as outcomes.
     let build_last_ids = |through_lsn| {
         let (after_lsn, entries) = (backup_lsn, Vec::new());

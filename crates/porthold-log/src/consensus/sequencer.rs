@@ -1,7 +1,9 @@
 //! Decides what the leader appends (invariant 8).
 
 use bytes::Bytes;
-use porthold_core::{Epoch, LogBatch, encode_epoch_after_gap};
+use porthold_core::{
+    Epoch, LogBatch, Lsn, Retention, WriterIdentity, encode_epoch_after_gap, encode_retention,
+};
 use porthold_protocol::wire::log_state::Writer;
 use porthold_protocol::wire::{LogState, LogWriterClaim};
 use prost::Message;
@@ -37,16 +39,31 @@ impl Sequencer {
             return None;
         }
         (self.epoch, self.is_writer_open) = (claim.epoch, true);
+        let starts_import = claim.name == WriterIdentity::IMPORT_START_NAME;
         let mut writer =
             Writer { claim: Some(claim), previous_end_lsn: self.end_lsn, epoch_lsn: 0 };
         let skipped_count = writer.get_gap().map_or(0, |gap| gap.through_lsn - gap.after_lsn);
         let mut record = Vec::new();
         let length = encode_epoch_after_gap(&mut record, Epoch(self.epoch), skipped_count);
         self.end_lsn += skipped_count + length as u64;
+        let mut retention_record = Vec::new();
+        if starts_import {
+            // In the same entry, so that no interruption leaves an empty database that serves.
+            let mut retention = Retention::default();
+            self.end_lsn += encode_retention(&mut Vec::new(), &retention) as u64;
+            retention.horizon = Lsn(self.end_lsn + 1);
+            encode_retention(&mut retention_record, &retention);
+            record.extend(&retention_record);
+        }
         writer.epoch_lsn = self.end_lsn;
         Some(create_entry(
             record.into(),
-            &LogState { writer: Some(writer), is_writer_open: Some(true), ..LogState::default() },
+            &LogState {
+                writer: Some(writer),
+                is_writer_open: Some(true),
+                retention_record: retention_record.into(),
+                ..LogState::default()
+            },
         ))
     }
 
@@ -80,8 +97,6 @@ impl Sequencer {
 
 #[cfg(test)]
 mod tests {
-    use porthold_core::Lsn;
-
     use super::*;
 
     fn claim(epoch: u64) -> LogWriterClaim {

@@ -40,6 +40,10 @@ pub struct ImportArguments {
     /// [default: the backup's LSN plus a large random gap]
     #[arg(long, value_name = "LSN")]
     above: Option<u64>,
+    /// State that no client will resend an undated commit id. A backup from 0.1.0 or 0.2.0 has no
+    /// ids, and is refused without this
+    #[arg(long)]
+    no_open_commits: bool,
 }
 
 /// Returns a callback that draws a progress bar, which is erased when the callback is dropped.
@@ -78,7 +82,7 @@ pub async fn run_export(ExportArguments { target, file, at }: ExportArguments) -
 }
 
 pub async fn run_import(
-    ImportArguments { target, file, raw, first_page, above }: ImportArguments,
+    ImportArguments { target, file, raw, first_page, above, no_open_commits }: ImportArguments,
 ) -> Result<()> {
     let mut input = if raw {
         ImportFile::open_raw_pages(&file)?
@@ -88,6 +92,10 @@ pub async fn run_import(
     if let Some(above) = above {
         input = input.with_above_lsn(Lsn(above))?;
     }
+    if no_open_commits {
+        input = input.with_no_open_commits();
+    }
+    input.check_open_commits()?;
     if let Some(directory) = target.get_missing_directory() {
         import_into_new_database(directory, &input, first_page).await?;
         print_line(format_args!(

@@ -37,10 +37,13 @@ fn mark_directories(paths: &[PathBuf], requested_lsn: Option<Lsn>) -> Result<Lsn
         disks.push((directory, disk));
     }
     let end_lsn = disks.iter().map(|(_, disk)| disk.get_end_lsn()).max().unwrap_or_default();
-    let above_lsn = choose_above_lsn(end_lsn, requested_lsn, rand::random())?;
+    let above_lsn = choose_above_lsn(end_lsn, requested_lsn, 0)?;
     for (directory, disk) in disks {
         let end_lsn = disk.get_end_lsn();
-        disk.write_mark(above_lsn)?;
+        match requested_lsn {
+            Some(_) => disk.write_mark(above_lsn)?,
+            None => disk.write_randomized_mark(above_lsn)?,
+        }
         print_line(format_args!("Marked {}, which ends at LSN {end_lsn}", directory.node_name));
     }
     Ok(above_lsn)

@@ -100,6 +100,10 @@ async fn serve_node(
     let listener = resources::bind_listener(address, &cluster).await?.into_std()?;
     let admin_listener = resources::bind_listener(admin_address, &cluster).await?;
     let directory = existing_directory.map_or_else(lock_directory, Ok)?;
+    directory.check_parameters(&cluster, transport.credentials(), arguments.create).await?;
+    if !node.role.is_compute() {
+        directory.sync_files()?;
+    }
     let is_warm = node.role.is_compute() && cluster.settings.warm_restart;
     if arguments.cold {
         let path = directory.shared_memory_path().to_owned();

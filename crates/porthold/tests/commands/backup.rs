@@ -188,6 +188,28 @@ fn a_database_whose_import_was_interrupted_serves_nothing() {
         assert_eq!(send_http_get(&admin_address, "/ready", None).0, 503);
     }
     workspace.assert_refused("export partial", "an import has not finished");
+    workspace.run("down");
+    let directories = "porthold-data/log-0 porthold-data/log-1 porthold-data/log-2";
+    workspace.assert_refused(&format!("mark-restored {directories}"), "an unfinished import");
+}
+
+#[test]
+fn checklsn_after_an_import_fails_for_a_reverted_or_discarded_page() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1");
+    for (page, amount) in [(1, 100), (1, -100), (2, 5)] {
+        workspace.commit_addition("primary", page, amount);
+    }
+    call_primary(&workspace, "", "TXN.COMMIT discard DISCARD 2 1").unwrap();
+    workspace.run("export backup");
+    workspace.run("down");
+    start_import(&workspace, "--dir copy", "backup");
+    let check_page = |page: u64| {
+        let command = format!("TXN.COMMIT open-{page} CHECKLSN {page} 0 ADD {page} 0 1");
+        call_primary(&workspace, "--dir copy", &command)
+    };
+    assert_error(check_page(1), "CONFLICT");
+    assert_error(check_page(2), "CONFLICT");
+    check_page(3).unwrap();
 }
 
 #[test]

@@ -119,7 +119,7 @@ fn steps_of_the_log_clocks_delete_no_id_version_or_record() {
 
     // Ages that were saved and copied under the slow clock are loaded under the fast one.
     workspace.run("fault kill log-*");
-    workspace.run("fault wipe-disk log-0");
+    workspace.run("fault wipe-disk log-0 --force");
     write_offsets(&workspace, STEP_SECONDS);
     workspace.run("fault start");
     workspace.wait_until_running("");

@@ -111,9 +111,17 @@ fn refuses_to_wipe_disks_past_the_failure_budget_without_force() {
     }
     workspace.assert_refused("fault kill log-0 --force", "force applies to wipe-disk");
 
+    // A stopped peer may be failed or damaged.
+    workspace.assert_refused("fault wipe-disk log-0", "is not running");
+    workspace.assert_refused("fault wipe-disk page-0", "is not running");
+    workspace.run("fault start");
+    workspace.wait_until_running("");
+    workspace.run("fault kill log-0 page-0 page-2");
+
     // One log disk and one copy of each shard are within the budget, and so is a repetition.
     workspace.run("fault wipe-disk log-0 page-0 page-2");
     workspace.run("fault wipe-disk log-0");
+    workspace.run("fault kill *");
     let assert_peers_refused = || {
         workspace.assert_refused("fault wipe-disk log-1", "log-0 is lost or rebuilding");
         workspace.assert_refused("fault wipe-disk page-1", "page-0 is lost or rebuilding");
@@ -130,8 +138,9 @@ fn refuses_to_wipe_disks_past_the_failure_budget_without_force() {
 
     workspace.run("fault start");
     workspace.wait_until_running("");
-    workspace.run("fault kill *");
+    workspace.run("fault kill log-1 page-1");
     workspace.run("fault wipe-disk log-1 page-1");
+    workspace.run("fault kill *");
     workspace.run("fault start");
     assert_eq!(workspace.read_number("primary", 7), 100);
 
@@ -231,4 +240,19 @@ fn resumes_an_interrupted_creation_without_deleting_a_disk() {
     drop(node);
     workspace.run(&format!("up --detach {SMALL_CACHE}"));
     workspace.commit_addition("primary", 7, 1);
+}
+
+#[test]
+fn refuses_an_edit_of_a_key_that_stored_data_depends_on() {
+    let workspace = Workspace::start_cluster("--replicas 0 --page-count 100");
+    let path = workspace.locate("porthold-data/cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    workspace.run("fault kill page-0");
+    for edited in [format!("fill_seed = 1\n{text}"), text.replace("count = 100", "count = 99")] {
+        fs::write(&path, edited).unwrap();
+        workspace.assert_refused("export backup", "but the log service has page_count=100");
+        let node = "node --cluster porthold-data/cluster.toml page-0";
+        workspace.assert_refused(node, "but data directory");
+        workspace.assert_refused(&format!("{node} --data-dir empty"), "but the log service");
+    }
 }

@@ -174,7 +174,7 @@ fn keeps_replicas_ready_while_the_only_live_copy_of_a_shard_is_loading() {
     }
     // The log is truncated, so the empty copy waits for the other one.
     workspace.run("fault kill page-*");
-    workspace.run("fault wipe-disk page-0");
+    workspace.run("fault wipe-disk page-0 --force");
     workspace.run("fault start page-0");
     probe.assert_codes_persist([200, 200, 503]);
     assert_eq!(workspace.get_node("page-0")["state"], "loading");

@@ -235,7 +235,11 @@ fn assert_restores_backup(archive: &str) {
     let (workspace, expected) = extract_archive(archive);
     fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
     let old_id = create_uuid_v7();
-    assert!(workspace.run("restore backup").contains("An undated id would run again"));
+    workspace.assert_refused("restore backup", "--no-open-commits");
+    assert!(!workspace.locate("porthold-data").exists());
+    assert!(
+        workspace.run("restore backup --no-open-commits").contains("An undated id would run again")
+    );
     workspace.run(&format!("up --detach --replicas 1 {SMALL_CACHE}"));
     let address = workspace.get_address("replica-0", "address");
     assert_images(&address, "LATEST", expected.page_count, &expected.backup_pages.unwrap());

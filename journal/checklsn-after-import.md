@@ -1,0 +1,7 @@
+# `CHECKLSN page 0` passed for a changed page after an import
+
+- **Found by** a review of the project's journal.
+- **Cause:** the export left out reverted pages, and discards without a fill seed.
+- **Fix:** it writes every discard, and a one-byte patch for a reverted page. Older backups lack that information.
+- **Test:** `tests/bugs/fixed/checklsn_after_import.py`.
+- **Cost:** backups grow by those entries. Not measured.
