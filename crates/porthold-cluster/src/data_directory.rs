@@ -130,6 +130,15 @@ impl DataDirectory {
         Some(self.path.join(REBUILD_MARKER_FILE)).filter(|path| path.exists()).map(RebuildMarker)
     }
 
+    /// Removes the shared memory file that an earlier process left, if any.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if it cannot be removed.
+    pub fn free_shared_memory(&self) -> Result<()> {
+        remove_file(&self.shared_memory_path)
+    }
+
     /// Discards a compute's local state, for a cold start. With `keeps_shared_memory`, the caller has
     /// discarded the pages in that file.
     ///
@@ -138,7 +147,7 @@ impl DataDirectory {
     /// [`Error::Failed`] if a file cannot be removed.
     pub fn discard_state(&self, keeps_shared_memory: bool) -> Result<()> {
         if !keeps_shared_memory {
-            remove_file(&self.shared_memory_path)?;
+            self.free_shared_memory()?;
         }
         remove_directory(&self.path.join(ROLE_DIRECTORY))
     }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::PathContext;
 use crate::files::{sync_parent, try_lock_directory};
 use crate::layout::Layout;
-use crate::retry::POLL_INTERVAL;
+use crate::retry::{POLL_INTERVAL, retry_until};
 use crate::supervisor_client::{Operation, SUPERVISOR_TIMEOUT};
 use crate::{Cluster, Error, Result};
 
@@ -191,6 +191,21 @@ impl Cluster {
         }
     }
 
+    /// Excludes other edits of the cluster file until the result is dropped, and reads it again.
+    async fn lock_config(&mut self) -> Result<File> {
+        // An edit replaces the file, and the supervisor holds the lock of the file's directory.
+        let directory = self.get_layout()?.log_directory();
+        fs::create_dir_all(&directory).describe("create", &directory)?;
+        let try_lock = || async {
+            try_lock_directory(&directory)?.ok_or_else(|| {
+                Error::Unavailable("another command is changing the cluster file".into())
+            })
+        };
+        let lock = retry_until(Instant::now() + START_TIMEOUT, try_lock).await?;
+        self.config = ClusterConfig::load(self.cluster_file())?.into();
+        Ok(lock)
+    }
+
     /// Adds a replica to a running local cluster, and returns it once it serves.
     ///
     /// # Errors
@@ -198,6 +213,7 @@ impl Cluster {
     /// [`Error::Unavailable`] if the cluster is down, and [`Error::Failed`] if the replica exits.
     pub async fn add_replica(&mut self, is_candidate: bool) -> Result<NodeConfig> {
         self.call_supervisor(Operation::List, &[]).await?;
+        let lock = self.lock_config().await?;
         let mut config = ClusterConfig::clone(&self.config);
         let replica = self.append_replica(&mut config)?;
         replica.candidate = is_candidate;
@@ -205,6 +221,7 @@ impl Cluster {
         self.get_layout()?.check_node_directory(&config, &nodes[0])?;
         self.replace_config(config)?;
         self.call_supervisor(Operation::Start { is_cold: true }, &nodes).await?;
+        drop(lock);
         self.wait_until_running(&nodes, Instant::now() + START_TIMEOUT).await?;
         let [replica] = nodes;
         Ok(replica)
@@ -216,6 +233,7 @@ impl Cluster {
     ///
     /// [`Error::Invalid`] if it is not a replica, or is currently the primary.
     pub async fn remove_replica(&mut self, name: &str) -> Result<()> {
+        let _lock = self.lock_config().await?;
         let node = self.find_compute(name)?;
         if node.role == Role::Primary || self.get_node_status(&node).await.role == Role::Primary {
             return Err(Error::Invalid(format!("cannot remove {}: it is the primary", node.name)));

@@ -195,7 +195,8 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
 /// listed at its own address, even if the cluster file has another or none.
 fn put_computes(port: &PortState, output: &mut Vec<u8>) {
     let writer = port.compute.get_status().log.writer.unwrap_or_default();
-    let mut members = Vec::from_iter(port.computes.iter().map(|node| (&node.name, &node.address)));
+    let computes = port.computes.lock();
+    let mut members = Vec::from_iter(computes.iter().map(|node| (&node.name, &node.address)));
     if let Some(address) = &writer.address {
         match members.iter_mut().find(|(name, _)| **name == writer.name) {
             Some(member) => member.1 = address,

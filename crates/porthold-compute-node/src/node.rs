@@ -148,6 +148,11 @@ impl Node for ComputeNode {
         Some(CallError::from(error).to_string())
     }
 
+    fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
+        self.port
+            .set_computes(nodes.iter().filter(|node| node.role.is_compute()).cloned().collect());
+    }
+
     fn get_peer_service(&self) -> Option<FramedService> {
         Some(self.relay_service.clone())
     }

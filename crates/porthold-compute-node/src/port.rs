@@ -43,7 +43,7 @@ pub(crate) struct PortState {
     pub(crate) database: DatabaseId,
     pub(crate) health: Arc<HealthMonitor>,
     /// The computes of the cluster file, or else only this one, for clients to discover.
-    pub(crate) computes: Vec<NodeConfig>,
+    pub(crate) computes: Mutex<Vec<NodeConfig>>,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
     pub(crate) waiting_budget: BufferBudget,
@@ -148,7 +148,7 @@ impl ClientPort {
             compute,
             database,
             health,
-            computes,
+            computes: Mutex::new(computes),
             credentials: transport.credentials().clone(),
             budget: BufferBudget::for_buffers(&limits),
             waiting_budget: BufferBudget::for_waiting_commands(&limits),
@@ -174,6 +174,11 @@ impl ClientPort {
             tasks: Mutex::new(tasks),
             _workers: transport.workers().clone(),
         })
+    }
+
+    /// Replaces the computes that `CLUSTER.NODES` lists.
+    pub(crate) fn set_computes(&self, computes: Vec<NodeConfig>) {
+        *self.state.computes.lock() = computes;
     }
 
     /// Adds the port's counters and gauges to `output`, by Prometheus name.

@@ -86,7 +86,9 @@ impl ComputeConfig {
                 Role::Primary => StartRole::PrimaryIfVacant,
                 _ => StartRole::PrimaryIfLastWriter,
             },
-            is_candidate: node.candidate,
+            // In a cluster that fails over, a replaced primary takes over from its successor.
+            is_candidate: node.candidate
+                || node.role == Role::Primary && cluster.nodes.iter().any(|other| other.candidate),
             ..Self::for_cluster(cluster, &node.name)
         }
     }

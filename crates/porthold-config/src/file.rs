@@ -17,9 +17,17 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T> {
     toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        let line = text.lines().nth(line_index).unwrap_or_default().trim();
+        let line = text.lines().nth(line_index).unwrap_or_default();
+        let is_invisible = |character: &char| {
+            !character.is_ascii() && character.is_whitespace()
+                || matches!(character, '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
+        };
+        let hint = line.chars().find(is_invisible).map_or(String::new(), |character| {
+            format!("; the line has the invisible character U+{:04X}", u32::from(character))
+        });
+        let line = line.trim();
         Error::Invalid(format!(
-            "{}:{}: {} (in `{line}`)",
+            "{}:{}: {} (in `{line}`){hint}",
             path.display(),
             line_index + 1,
             error.message().trim_end()

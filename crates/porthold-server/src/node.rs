@@ -55,6 +55,9 @@ pub trait Node: Send + Sync + 'static {
         None
     }
 
+    /// Receives the nodes of the cluster file after a reload.
+    fn set_nodes(&self, _nodes: &[NodeConfig]) {}
+
     /// Executes `command`, or fails with `Error::Invalid` if it does not apply to this role.
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>>;
 

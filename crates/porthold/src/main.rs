@@ -3,6 +3,7 @@
 mod allocator;
 mod arguments;
 mod commands;
+mod log_queue;
 mod node;
 mod process;
 
@@ -118,5 +119,6 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run_node(arguments),
         Command::Supervise { dir, temporary } => run_async(manage::run_supervise(dir, temporary)),
     };
+    log_queue::flush_lines();
     result.map_or_else(process::report_error, |()| ExitCode::SUCCESS)
 }

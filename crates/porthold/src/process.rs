@@ -1,6 +1,7 @@
 //! Process-wide settings, and the exit status.
 
-use std::io::IsTerminal;
+use std::backtrace::Backtrace;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -9,6 +10,8 @@ use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::log_queue::{LogQueue, flush_lines};
 
 const BAD_INPUT_STATUS: u8 = 2;
 /// Enough to encode filler and backup data at the rate of a loopback connection.
@@ -36,13 +39,16 @@ pub fn configure_server() {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
+        .with_writer(|| LogQueue)
         // The fallback prints to standard error, and so would panic on a full disk.
         .log_internal_errors(false)
         .init();
-    let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
+        let thread = std::thread::current();
+        let name = thread.name().unwrap_or("<unnamed>");
+        let report = format!("thread '{name}' {panic}\n{}\n", Backtrace::capture());
+        let _ = LogQueue.write_all(report.as_bytes());
+        flush_lines();
         std::process::abort();
     }));
 }

@@ -11,6 +11,9 @@ import time
 from cluster import BINARY, Cluster, wait_until
 from upgrade_support import read_balance, require
 
+# A background job ignores SIGINT, and its children would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
 with Cluster("--replicas", 0) as source:
     source.create()
     require(

@@ -25,6 +25,7 @@ use porthold_protocol::version::BuildVersions;
 use porthold_protocol::{AdminCommand, ExplainRequest, HotListRequest, NodeState, ReadExplanation};
 use porthold_server::Node;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use super::metrics::{collect_process_metrics, format_prometheus};
 
@@ -41,7 +42,7 @@ type Server = State<Arc<AdminServer>>;
 struct UnversionedClient(String);
 
 pub struct AdminServer {
-    cluster: ClusterConfig,
+    cluster: watch::Sender<ClusterConfig>,
     name: String,
     identity: String,
     role: Arc<dyn Node>,
@@ -63,7 +64,7 @@ impl AdminServer {
         let limits = ConnectionLimits::new(transport.descriptor_budget().admin_connections);
         Self {
             connections: ConnectionTable::new(limits),
-            cluster: cluster.clone(),
+            cluster: watch::Sender::new(cluster.clone()),
             name: node.name.clone(),
             identity,
             role,
@@ -71,6 +72,12 @@ impl AdminServer {
             allows_faults,
             is_stopping: false.into(),
         }
+    }
+
+    /// Replaces the nodes that `/cluster` and `CLUSTER.NODES` list.
+    pub fn set_nodes(&self, nodes: Vec<NodeConfig>) {
+        self.role.set_nodes(&nodes);
+        self.cluster.send_modify(|cluster| cluster.nodes = nodes);
     }
 
     /// Makes the readiness checks fail, so that a load balancer sends nothing more.
@@ -242,7 +249,7 @@ async fn get_status(State(server): Server) -> Json<ProcessStatus> {
 }
 
 async fn get_cluster(State(server): Server) -> Json<ClusterConfig> {
-    Json(server.cluster.clone())
+    Json(server.cluster.borrow().clone())
 }
 
 async fn get_metrics(State(server): Server) -> impl IntoResponse {
@@ -254,7 +261,7 @@ async fn explain_read(
     State(server): Server,
     Json(request): Json<ExplainRequest>,
 ) -> Result<Json<ReadExplanation>, Refusal> {
-    let (page, page_count) = (request.page, server.cluster.page_count);
+    let (page, page_count) = (request.page, server.cluster.borrow().page_count);
     if page.0 >= page_count {
         return Err((
             StatusCode::BAD_REQUEST,

@@ -109,6 +109,8 @@ async fn serve_node(
         let path = directory.shared_memory_path().to_owned();
         let cache = SharedMemoryConfig { path, database: cluster.database };
         directory.discard_state(is_warm && cache.discard_pages(PAGE_SIZE).is_ok())?;
+    } else if node.role.is_compute() && !is_warm {
+        directory.free_shared_memory()?;
     }
     let context = NodeContext {
         shared_memory_path: (is_warm || node.role == Role::Log)
@@ -149,7 +151,7 @@ async fn serve_node(
     loop {
         tokio::select! {
             () = &mut termination => break,
-            _ = reloads.recv() => if let Err(error) = reload_addresses(&arguments.cluster, &cluster, &transport) {
+            _ = reloads.recv() => if let Err(error) = reload_addresses(&arguments.cluster, &cluster, &transport, &server) {
                 tracing::error!(%error, "cannot reload the cluster file");
             },
         }
@@ -184,6 +186,7 @@ fn reload_addresses(
     cluster_file: &Path,
     initial: &ClusterConfig,
     transport: &Transport,
+    server: &AdminServer,
 ) -> Result<()> {
     let current = ClusterConfig::load(cluster_file)?;
     ensure!(
@@ -191,6 +194,12 @@ fn reload_addresses(
         "it names database {}, expected {}",
         current.database,
         initial.database
+    );
+    ensure!(
+        current.shard_count == initial.shard_count,
+        "it has shard_count={}, expected {}",
+        current.shard_count,
+        initial.shard_count
     );
     let redirects = (initial.nodes.iter())
         .filter_map(|node| Some((node, current.find_node(&node.name)?)))
@@ -204,5 +213,6 @@ fn reload_addresses(
         .collect();
     tracing::info!(?redirects, "reloaded the node addresses");
     transport.set_redirects(redirects);
+    server.set_nodes(current.nodes);
     Ok(())
 }
