@@ -22,6 +22,11 @@ impl Confirmation {
         self.result = Some(result);
     }
 
+    /// Returns whether its error has been reported.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_resolved_read && self.result.is_none()
+    }
+
     /// Returns the position of the next `LATEST` read, and the start of its timeout if that is not
     /// now. The read that started the confirmation is charged for its time, and gets its error. The
     /// later ones then confirm for themselves, in the time that they have left.

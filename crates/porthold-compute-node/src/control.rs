@@ -46,6 +46,15 @@ impl ControlCommand {
         Ok(Some(command))
     }
 
+    /// Returns a bound on the reply's length, or 0 if it is negligible.
+    pub(crate) fn get_max_reply_bytes(self) -> usize {
+        const MAX_PIN_BYTES: usize = "*3\r\n".len() + 3 * ":18446744073709551615\r\n".len();
+        match self {
+            Self::ListPins => porthold_compute::MAX_PIN_COUNT * MAX_PIN_BYTES,
+            _ => 0,
+        }
+    }
+
     pub(crate) fn needs_write_access(self) -> bool {
         !matches!(self, Self::ListPins)
     }

@@ -192,16 +192,15 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
 }
 
 /// Lists the cluster's computes. The primary is the log's writer as this compute last heard. It is
-/// listed at its own address, even if the cluster file has another or none.
+/// listed even if the cluster file lacks it.
 fn put_computes(port: &PortState, output: &mut Vec<u8>) {
     let writer = port.compute.get_status().log.writer.unwrap_or_default();
     let computes = port.computes.lock();
     let mut members = Vec::from_iter(computes.iter().map(|node| (&node.name, &node.address)));
-    if let Some(address) = &writer.address {
-        match members.iter_mut().find(|(name, _)| **name == writer.name) {
-            Some(member) => member.1 = address,
-            None => members.push((&writer.name, address)),
-        }
+    if let Some(address) = &writer.address
+        && members.iter().all(|(name, _)| **name != writer.name)
+    {
+        members.push((&writer.name, address));
     }
     output.put_array_header(members.len());
     for (name, address) in members {

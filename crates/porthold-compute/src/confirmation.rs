@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::Compute;
 
 /// Replacing a failed relay or log node takes less, and must not take a replica out of service.
-const MIN_BEHIND_TIME: Duration = Duration::from_millis(500);
+pub(crate) const MIN_BEHIND_TIME: Duration = Duration::from_millis(500);
 
 /// The last status that a compute received from the log's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -135,10 +135,12 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 }
             }
         }
+        // `is_replay_behind` must find an end that is older than its limit.
+        let max_end_age = config.max_staleness.max(4 * crate::confirmation::MIN_BEHIND_TIME);
         while let Some(&(sent_at, end_lsn)) = unreached_ends.front() {
             if end_lsn <= shared.cache.visible_lsn() {
                 shared.extend_freshness(sent_at);
-            } else if shared.uptime.measure_age(sent_at) < config.max_staleness {
+            } else if shared.uptime.measure_age(sent_at) < max_end_age {
                 break;
             }
             unreached_ends.pop_front();

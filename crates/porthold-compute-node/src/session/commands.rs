@@ -185,8 +185,12 @@ impl<'a> Session<'a> {
                         if command.needs_write_access() {
                             self.state.handshake.require_access(Access::ReadWrite)?;
                         }
+                        let reply_bytes = command.get_max_reply_bytes();
+                        if !self.reserve_for_command(reply_bytes, output)? {
+                            return Ok(Admission::Deferred);
+                        }
                         let reply = command.execute(&port.compute);
-                        self.push_command(0, reply.map_ok(Outcome::Encoded));
+                        self.push_command(reply_bytes, reply.map_ok(Outcome::Encoded));
                     }
                 }
             }

@@ -224,6 +224,10 @@ impl<'a> Session<'a> {
             return Admission::Deferred;
         }
         (self.running_class, self.tag) = (running_class, tag);
+        if class != Class::Read {
+            // The reads behind this command have not waited for the confirmation.
+            self.confirmation.take_if(|confirmation| confirmation.has_failed());
+        }
         let result = match class {
             Class::Read => self.start_read(arguments, is_pipelined, scratch),
             Class::Commit => self.start_commit(arguments, request_bytes, scratch),
