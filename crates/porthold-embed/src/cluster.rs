@@ -69,6 +69,7 @@ impl ClusterHandle {
             admin_address,
             credentials_directory,
             credentials_directory.is_some(),
+            DEFAULT_TIMEOUT,
         )
         .await
     }
@@ -82,7 +83,8 @@ impl ClusterHandle {
         admin_address: &str,
         credentials_directory: &Path,
     ) -> Result<Self> {
-        Self::fetch_description(admin_address, Some(credentials_directory), false).await
+        Self::fetch_description(admin_address, Some(credentials_directory), false, DEFAULT_TIMEOUT)
+            .await
     }
 
     /// Blocking [`Self::discover`].
@@ -111,17 +113,36 @@ impl ClusterHandle {
         BackgroundRuntime::new(1)?.handle.block_on(discovery)
     }
 
+    /// Like [`Self::discover_blocking`], with `timeout` instead of 10 s. Unless `uses_tls` is set,
+    /// the token in `credentials_directory` is sent in clear.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::discover_without_tls_blocking`].
+    pub fn discover_within_blocking(
+        admin_address: &str,
+        credentials_directory: Option<&Path>,
+        uses_tls: bool,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let uses_tls = uses_tls && credentials_directory.is_some();
+        let discovery =
+            Self::fetch_description(admin_address, credentials_directory, uses_tls, timeout);
+        BackgroundRuntime::new(1)?.handle.block_on(discovery)
+    }
+
     async fn fetch_description(
         admin_address: &str,
         credentials_directory: Option<&Path>,
         uses_tls: bool,
+        timeout: Duration,
     ) -> Result<Self> {
         let credentials = match credentials_directory {
             Some(directory) if uses_tls => Credentials::load_from_directory(directory)?,
             Some(directory) => Credentials::load_without_tls(directory)?,
             None => Credentials::default(),
         };
-        match fetch_cluster_config(admin_address, &credentials, DEFAULT_TIMEOUT).await {
+        match fetch_cluster_config(admin_address, &credentials, timeout).await {
             Ok(cluster) => Ok(Self::new(cluster, credentials)),
             Err(CallError::Unavailable(text)) if uses_tls => Err(Error::Unavailable(text)),
             Err(CallError::Unavailable(text)) => Err(Error::Unavailable(format!(

@@ -1,11 +1,12 @@
 //! Handles to a database, and the process's table of open computes.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error};
 use porthold_embed::{BlockingCompute, ClusterHandle, Compute, LEASE_DURATION, OpenMode, Position};
 use rusqlite::Connection;
@@ -18,12 +19,19 @@ use crate::store::Store;
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
 const REMEMBERED_COMMIT_IDS: usize = 1024;
-const RESIGN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The open compute of each cluster, by database id. Held while one is opened.
-static STORES: Mutex<BTreeMap<u128, Weak<Store>>> = Mutex::new(BTreeMap::new());
+static STORES: Mutex<Vec<Arc<StoreSlot>>> = Mutex::new(Vec::new());
 /// The targets of the `handle` parameter.
 static HANDLES: Mutex<BTreeMap<u64, Weak<Handle>>> = Mutex::new(BTreeMap::new());
+
+/// The open compute of one cluster.
+struct StoreSlot {
+    database_id: u128,
+    /// A restored copy has the same id as its original, and other addresses if both run.
+    log_addresses: Vec<String>,
+    /// Held while a compute is opened.
+    store: Mutex<Weak<Store>>,
+}
 
 /// A database that is open in this process. Clones share it.
 ///
@@ -34,8 +42,8 @@ pub struct Database(Arc<Handle>);
 struct Handle {
     id: u64,
     store: Arc<Store>,
-    /// Whether `store.primary_count` includes this handle.
-    holds_primary_role: AtomicBool,
+    /// Set if `store.primary_count` includes this handle.
+    resign_timeout: OnceLock<Duration>,
     is_read_only: bool,
 }
 
@@ -105,11 +113,15 @@ impl Database {
             }
             Location::Path(path) => ClusterHandle::load(path)?,
             Location::Address(address) => {
-                run_outside_runtime(|| match options.credentials_directory.as_deref() {
-                    Some(directory) if !options.uses_tls => {
-                        ClusterHandle::discover_without_tls_blocking(address, directory)
-                    }
-                    directory => ClusterHandle::discover_blocking(address, directory),
+                let (directory, timeout) =
+                    (options.credentials_directory.as_deref(), options.connection.timeout);
+                run_outside_runtime(|| {
+                    ClusterHandle::discover_within_blocking(
+                        address,
+                        directory,
+                        options.uses_tls,
+                        timeout,
+                    )
                 })?
             }
         };
@@ -128,7 +140,7 @@ impl Database {
     pub(crate) fn acquire_role(&self, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
         if mode != OpenMode::Replica {
             acquire_primary_role(self.store(), mode, timeout)?;
-            self.0.holds_primary_role.store(true, Ordering::Relaxed);
+            self.0.resign_timeout.get_or_init(|| timeout);
         }
         Ok(())
     }
@@ -136,8 +148,8 @@ impl Database {
     fn create_handle(store: Arc<Store>, is_read_only: bool) -> Self {
         static HANDLE_COUNT: AtomicU64 = AtomicU64::new(0);
         let id = HANDLE_COUNT.fetch_add(1, Ordering::Relaxed);
-        let holds_primary_role = AtomicBool::new(false);
-        let handle = Arc::new(Handle { id, store, holds_primary_role, is_read_only });
+        let resign_timeout = OnceLock::new();
+        let handle = Arc::new(Handle { id, store, resign_timeout, is_read_only });
         HANDLES.lock().insert(id, Arc::downgrade(&handle));
         Self(handle)
     }
@@ -156,15 +168,33 @@ impl Drop for Handle {
             return std::mem::forget(self.store.clone());
         }
         HANDLES.lock().remove(&self.id);
-        if *self.holds_primary_role.get_mut() {
+        if let Some(&timeout) = self.resign_timeout.get() {
             let mut primary_count = self.store.primary_count.lock();
             *primary_count -= 1;
             if *primary_count == 0 {
                 self.store.lease.release();
-                self.store.block_on(self.store.compute().resign(Deadline::now() + RESIGN_TIMEOUT));
+                self.store.block_on(self.store.compute().resign(Deadline::now() + timeout));
             }
         }
     }
+}
+
+/// Returns the slot with the id of `cluster` and any of its log nodes, which may be replaced one by one.
+fn get_store_slot(cluster: &ClusterConfig) -> Arc<StoreSlot> {
+    let database_id = cluster.database.0;
+    let log_addresses: Vec<_> =
+        cluster.list_nodes(Role::Log).map(|node| node.address.clone()).collect();
+    let mut slots = STORES.lock();
+    slots.retain(|slot| Arc::strong_count(slot) > 1 || slot.store.lock().strong_count() > 0);
+    let slot = slots.iter().find(|slot| {
+        slot.database_id == database_id
+            && slot.log_addresses.iter().any(|address| log_addresses.contains(address))
+    });
+    slot.cloned().unwrap_or_else(|| {
+        let slot = Arc::new(StoreSlot { database_id, log_addresses, store: Mutex::default() });
+        slots.push(slot.clone());
+        slot
+    })
 }
 
 /// Returns this process's running compute for `cluster`. A new one starts as a replica.
@@ -174,24 +204,30 @@ fn open_store(
     options: &UriOptions,
     fork_guard: ForkGuard,
 ) -> VfsResult<Arc<Store>> {
-    let key = cluster.cluster().database.0;
-    let mut stores = STORES.lock();
-    stores.retain(|_, store| store.strong_count() > 0);
-    if let Some(store) = stores.get(&key).and_then(Weak::upgrade)
+    let timeout = options.connection.timeout;
+    let (slot, deadline) = (get_store_slot(cluster.cluster()), Deadline::now() + timeout);
+    let mut open_store = slot.store.try_lock_until(deadline.into_std()).ok_or_else(|| {
+        Error::Unavailable(format!(
+            "another connection is still waiting for the log after timeout_ms={}",
+            timeout.as_millis()
+        ))
+    })?;
+    if let Some(store) = open_store.upgrade()
         && !store.compute().is_stopped()
     {
         return Ok(store);
     }
-    cluster.timeout = options.connection.timeout;
+    cluster.timeout = deadline.saturating_duration_since(Deadline::now());
     cluster.config.remembered_commit_ids = REMEMBERED_COMMIT_IDS;
     // Each transaction reads ahead at its own LSN (`scan_buffer`).
     cluster.config.cache.readahead = false;
     if let Some(cache_size) = options.cache_size {
         cluster.config.cache.capacity_bytes = cache_size.as_u64();
     }
-    let compute = run_outside_runtime(|| cluster.open_blocking(OpenMode::Replica))?;
+    let compute =
+        run_outside_runtime(|| BlockingCompute::start(timeout, cluster.open(OpenMode::Replica)))?;
     let store = Arc::new(Store::new(name, compute, fork_guard)?);
-    stores.insert(key, Arc::downgrade(&store));
+    *open_store = Arc::downgrade(&store);
     Ok(store)
 }
 
@@ -214,7 +250,8 @@ fn check_store(store: &Store, name: &str, options: &UriOptions) -> VfsResult<()>
 
 fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
     let (compute, deadline) = (store.compute(), Deadline::now() + timeout);
-    let mut primary_count = store.primary_count.lock();
+    let mut primary_count = (store.primary_count.try_lock_until(deadline.into_std()))
+        .ok_or_else(|| store.create_timeout_error("role-change"))?;
     store.lease.require();
     let result = match mode {
         OpenMode::TakeOver => store.block_on(compute.promote(deadline + LEASE_DURATION)),
@@ -233,7 +270,7 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
     }
     if result.is_err() && *primary_count == 0 {
         // An interrupted promotion may still complete.
-        store.block_on(compute.resign(Deadline::now() + RESIGN_TIMEOUT));
+        store.block_on(compute.resign(Deadline::now() + timeout));
     }
     result?;
     *primary_count += 1;

@@ -48,6 +48,13 @@ pub(crate) enum VfsError {
     Cluster(#[from] porthold_core::Error),
 }
 
+impl VfsError {
+    /// Returns whether SQLite may call its busy handler and try again.
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Locked | Self::StaleSnapshot)
+    }
+}
+
 impl From<VfsError> for Error {
     fn from(error: VfsError) -> Self {
         Self::Cluster(match error {

@@ -6,27 +6,34 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use porthold_core::{Deadline, Error, Lsn, Result};
+use porthold_core::{Deadline, Error, Lsn};
 use porthold_embed::ReadOptions;
 use tempfile::NamedTempFile;
 
+use crate::Result;
 use crate::layout::{BLOCK_BYTES, get_block_page};
 use crate::store::{Store, fetch_page};
 
 const CONCURRENT_READS: usize = 256;
 
 /// Writes a new, durable SQLite file at `path`. After an error, nothing is at `path`.
-pub(crate) fn export_file(store: &Store, lsn: Lsn, path: &Path, timeout: Duration) -> Result<()> {
+pub(crate) fn export_file(
+    store: &Store,
+    lsn: Lsn,
+    path: &Path,
+    timeout: Duration,
+    check_interrupt: impl Fn() -> Result<()>,
+) -> Result<()> {
     let describe = |error| Error::Invalid(format!("cannot write {}: {error}", path.display()));
     if path.exists() {
-        return Err(describe(std::io::ErrorKind::AlreadyExists.into()));
+        return Err(describe(std::io::ErrorKind::AlreadyExists.into()).into());
     }
     let snapshot = store.take_past_snapshot(lsn, timeout)?;
     let file_size = store.read_version(snapshot, timeout)?.view.file_size;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let directory = parent.unwrap_or(Path::new("."));
     let file = NamedTempFile::new_in(directory).map_err(describe)?;
-    store.block_on(async {
+    let copy_blocks = async {
         let reads = (0..file_size.div_ceil(BLOCK_BYTES)).map(|index| async move {
             let mut block = vec![0; (file_size - index * BLOCK_BYTES).min(BLOCK_BYTES) as usize];
             let options = ReadOptions::new(Deadline::now() + timeout);
@@ -39,9 +46,10 @@ pub(crate) fn export_file(store: &Store, lsn: Lsn, path: &Path, timeout: Duratio
             output.write_all(&block?).map_err(describe)?;
         }
         output.flush().map_err(describe)
-    })?;
+    };
+    store.block_on_cancellable(copy_blocks, check_interrupt)??;
     store.check_running()?;
     file.as_file().sync_all().map_err(describe)?;
     file.persist_noclobber(path).map_err(|error| describe(error.error))?;
-    File::open(directory).and_then(|directory| directory.sync_all()).map_err(describe)
+    Ok(File::open(directory).and_then(|directory| directory.sync_all()).map_err(describe)?)
 }

@@ -41,8 +41,6 @@ pub(crate) struct Session<'a> {
     changes: Option<WriteSet>,
     /// Present during a write transaction, except in a writer queue.
     writer: Option<Writer>,
-    /// Kept from a failed attempt at the write lock until one succeeds.
-    ticket: Option<Ticket>,
     /// The write lock, if it was taken ahead of the next write transaction.
     pub reserved_guard: Option<WriteGuard>,
     /// Whether a write transaction is refused if the file has any content, as an import is.
@@ -87,7 +85,6 @@ impl<'a> Session<'a> {
             preloaded_bytes: Vec::new(),
             changes: None,
             writer: None,
-            ticket: None,
             reserved_guard: None,
             requires_empty_file: false,
             pipeline: None,
@@ -104,8 +101,10 @@ impl<'a> Session<'a> {
         self.commit_lsn
     }
 
-    pub fn get_ticket(&self) -> Option<Ticket> {
-        self.ticket
+    /// Returns the number of changed blocks that are not durable yet.
+    pub fn count_pending_blocks(&self) -> usize {
+        let layers = self.list_own_layers().chain(self.view.layers.iter().map(AsRef::as_ref));
+        layers.map(|layer| layer.blocks.len()).sum()
     }
 
     pub fn get_file_size(&self) -> u64 {
@@ -228,18 +227,16 @@ impl<'a> Session<'a> {
         snapshot.try_read_page(get_block_page(offset / BLOCK_BYTES))
     }
 
-    pub fn begin_write(&mut self) -> VfsResult<()> {
+    pub fn begin_write(&mut self, ticket: Ticket) -> VfsResult<()> {
         self.preloaded_bytes = Vec::new();
         if self.pipeline.is_none() {
             let lock = &self.store.write_lock;
-            let ticket = *self.ticket.get_or_insert_with(|| lock.issue_ticket());
             let guard = self.reserved_guard.take().or_else(|| lock.try_acquire(ticket));
             let guard = guard.ok_or(VfsError::Locked)?;
             let (chain, version) = self.store.begin_chain(self.options.timeout)?;
             if self.commit_lsn != Some(version.commit_lsn) {
                 return Err(VfsError::StaleSnapshot);
             }
-            self.ticket = None;
             if self.requires_empty_file && version.view.file_size > 0 {
                 return Err(VfsError::Refused("the database is not empty".into()));
             }

@@ -1,5 +1,6 @@
 //! One SQLite file on one compute: the state that all its connections share.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ use crate::view::View;
 use crate::write_lock::{WriteGuard, WriteLock};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// The longest wait for the write lock before checking whether a reservation has expired.
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Neither an interrupt nor the expiry of a lock's reservation wakes a waiter, so it checks this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit may take one second longer for each this many bytes.
 const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
 
@@ -82,6 +83,21 @@ impl Store {
             let _context = self.runtime().enter();
             pollster::block_on(tokio::task::unconstrained(future))
         })
+    }
+
+    /// Like [`Self::block_on`], but drops `future` once `check_cancellation` fails.
+    pub fn block_on_cancellable<T: Send, E>(
+        &self,
+        future: impl Future<Output = T> + Send,
+        check_cancellation: impl Fn() -> Result<(), E>,
+    ) -> Result<T, E> {
+        let mut future = pin!(future);
+        loop {
+            match self.block_on(async { tokio::time::timeout(POLL_INTERVAL, &mut future).await }) {
+                Ok(output) => return Ok(output),
+                Err(_) => check_cancellation()?,
+            }
+        }
     }
 
     /// Fails once the compute has stopped. Its cached pages may be of another history (invariant 12).
@@ -153,16 +169,21 @@ impl Store {
         Ok(Version { view: View { lsn: snapshot.lsn(), file_size, ..View::default() }, commit_lsn })
     }
 
-    pub fn acquire_write_lock(&self, deadline: Deadline) -> Result<WriteGuard> {
+    pub fn acquire_write_lock<E: From<Error>>(
+        &self,
+        deadline: Deadline,
+        check_cancellation: impl Fn() -> Result<(), E>,
+    ) -> Result<WriteGuard, E> {
         let ticket = self.write_lock.issue_ticket();
         loop {
             let timeout = deadline.saturating_duration_since(Deadline::now());
             if timeout.is_zero() {
-                return Err(self.create_timeout_error("write-lock"));
+                return Err(self.create_timeout_error("write-lock").into());
             } else if let Some(guard) = self.write_lock.try_acquire(ticket) {
                 return Ok(guard);
             }
-            self.write_lock.wait_for_turn(ticket, timeout.min(LOCK_POLL_INTERVAL));
+            check_cancellation()?;
+            self.write_lock.wait_for_turn(ticket, timeout.min(POLL_INTERVAL));
         }
     }
 

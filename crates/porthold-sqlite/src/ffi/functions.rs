@@ -6,7 +6,7 @@ use std::path::Path;
 use std::ptr::{null, null_mut};
 use std::time::Duration;
 
-use porthold_core::Lsn;
+use porthold_core::{Deadline, Lsn};
 use porthold_embed::Position;
 use rusqlite::ffi::{
     SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_FLOAT, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK,
@@ -150,6 +150,17 @@ impl Call<'_> {
         })
     }
 
+    pub fn check_interrupt(&self) -> Result<()> {
+        Ok(self.connection.check_interrupt()?)
+    }
+
+    /// Waits until `position` is visible, or the call is interrupted, and returns the visible LSN.
+    pub fn wait_for_position(&self, position: Position, timeout: Duration) -> Result<Lsn> {
+        let store = self.database.store();
+        let snapshot = store.compute().snapshot(position, Deadline::now() + timeout);
+        Ok(store.block_on_cancellable(snapshot, || self.check_interrupt())??.lsn())
+    }
+
     pub fn get_visible_lsn(&self) -> Lsn {
         self.database.compute().cache().visible_lsn()
     }
@@ -164,6 +175,8 @@ fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {
     let timeout_ms = call.get_number(1, "timeout_ms")?;
     let timeout =
         timeout_ms.map_or(call.options.timeout, |ms| Duration::from_millis(ms.min(1 << 32)));
+    // A snapshot after a restore is above the tokens that it has dropped, and lacks their commits.
+    call.database.compute().check_token(token)?;
     match call.snapshot_lsn {
         Some(lsn) if lsn >= token => Ok(lsn),
         Some(lsn) => Err(VfsError::Refused(format!(
@@ -172,7 +185,7 @@ fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {
         ))
         .into()),
         // The visible LSN never decreases, so every later transaction includes the token.
-        None => Ok(call.database.store().take_snapshot(Position::Min(token), timeout)?.lsn()),
+        None => call.wait_for_position(Position::Min(token), timeout),
     }
 }
 
@@ -195,9 +208,10 @@ fn export_database(call: &Call<'_>) -> Result<Lsn> {
     check_file_permission(call, path)?;
     let lsn = match call.get_number(1, "lsn")?.map(Lsn).or(call.snapshot_lsn) {
         Some(lsn) => lsn,
-        None => store.take_snapshot(Position::Latest, call.options.timeout)?.lsn(),
+        None => call.wait_for_position(Position::Latest, call.options.timeout)?,
     };
-    export_file(store, lsn, Path::new(OsStr::from_bytes(path.to_bytes())), call.options.timeout)?;
+    let path = Path::new(OsStr::from_bytes(path.to_bytes()));
+    export_file(store, lsn, path, call.options.timeout, || call.check_interrupt())?;
     Ok(lsn)
 }
 

@@ -9,7 +9,7 @@ use rusqlite::ffi::{sqlite3, sqlite3_file};
 use super::connection::RawConnection;
 use super::refusals::is_exclusive_locking_compiled_in;
 use super::script::{SharedQueue, VerifiedScripts};
-use super::vfs::set_contended_lock;
+use super::vfs::{set_contended_lock, take_retry_ticket};
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
@@ -129,6 +129,9 @@ impl OpenFile {
 
     /// Records the failure of a file method, and the result code that SQLite gets for it.
     pub fn record_failure(&mut self, error: VfsError, code: c_int) {
+        if !error.is_busy() {
+            take_retry_ticket(&self.session.store.write_lock);
+        }
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
         } else if std::mem::take(&mut self.returns_rows_early) {
@@ -188,9 +191,11 @@ impl OpenFile {
             return Err(VfsError::Refused(reason.into()));
         }
         self.is_commit_allowed = None;
-        self.session.begin_write().inspect_err(|_| {
-            if let Some(ticket) = self.session.get_ticket() {
-                set_contended_lock(self.session.store.write_lock.clone(), ticket);
+        let lock = &self.session.store.write_lock;
+        let ticket = take_retry_ticket(lock).unwrap_or_else(|| lock.issue_ticket());
+        self.session.begin_write(ticket).inspect_err(|error| {
+            if error.is_busy() {
+                set_contended_lock(lock.clone(), ticket);
             }
         })?;
         self.returns_rows_early = refusal.is_some();

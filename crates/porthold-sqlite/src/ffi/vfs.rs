@@ -27,14 +27,28 @@ const PATH_PREFIX: &str = "porthold:";
 const DATABASE_PARAMETERS: [&CStr; 6] =
     [c"vfs", c"dir", c"cluster", c"address", c"handle", c"role"];
 
+struct LockAttempt {
+    lock: Arc<WriteLock>,
+    ticket: Ticket,
+    /// Whether the busy handler has slept since, which it does only before another attempt.
+    has_waited: bool,
+}
+
 thread_local! {
     /// The lock that this thread last failed to take. SQLite's busy handler sleeps next.
-    static CONTENDED_LOCK: RefCell<Option<(Arc<WriteLock>, Ticket)>> = const { RefCell::new(None) };
+    static CONTENDED_LOCK: RefCell<Option<LockAttempt>> = const { RefCell::new(None) };
 }
 
 pub(super) fn set_contended_lock(lock: Arc<WriteLock>, ticket: Ticket) {
     // In an exit handler the thread's locals are destroyed, and the busy handler only sleeps.
-    let _ = CONTENDED_LOCK.try_with(|contended| contended.replace(Some((lock, ticket))));
+    let attempt = LockAttempt { lock, ticket, has_waited: false };
+    let _ = CONTENDED_LOCK.try_with(|contended| contended.replace(Some(attempt)));
+}
+
+/// Returns the ticket of this thread's last attempt at `lock`, if the busy handler is repeating it.
+pub(super) fn take_retry_ticket(lock: &Arc<WriteLock>) -> Option<Ticket> {
+    let attempt = CONTENDED_LOCK.try_with(RefCell::take).ok()??;
+    (attempt.has_waited && Arc::ptr_eq(&attempt.lock, lock)).then_some(attempt.ticket)
 }
 
 /// Registers the VFS, not as the default. Call it once.
@@ -185,8 +199,11 @@ unsafe extern "C" fn check_access(
 unsafe extern "C" fn sleep_or_wait(_: *mut sqlite3_vfs, microseconds: c_int) -> c_int {
     let duration = Duration::from_micros(microseconds.max(0) as u64);
     match CONTENDED_LOCK.try_with(RefCell::take).ok().flatten() {
-        Some((lock, ticket)) => lock.wait_for_turn(ticket, duration),
-        None => std::thread::sleep(duration),
+        Some(attempt) if !attempt.has_waited => {
+            attempt.lock.wait_for_turn(attempt.ticket, duration);
+            CONTENDED_LOCK.set(Some(LockAttempt { has_waited: true, ..attempt }));
+        }
+        _ => std::thread::sleep(duration),
     }
     microseconds
 }

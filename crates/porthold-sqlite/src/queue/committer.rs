@@ -1,7 +1,6 @@
 //! Sends groups of transactions to the log in order, and replies when each is durable.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -51,7 +50,6 @@ pub(super) struct Committer {
     pub chain: CommitChain,
     /// The LSN of the version that the next group builds on.
     pub base_lsn: Lsn,
-    pub timeout: Duration,
     pub progress: Arc<Mutex<Progress>>,
     pub writer: mpsc::Sender<Message>,
 }
@@ -62,26 +60,27 @@ impl Committer {
         let mut pending_groups = FuturesOrdered::new();
         loop {
             tokio::select! {
-                biased;
-                Some(Group { base, changes, jobs }) = groups.recv() => {
-                    // A group with no changes commits too: that proves its reads were current.
-                    let is_unchanged = changes.is_unchanged(base.file_size);
-                    let encode = if is_unchanged { encode_blocks } else { encode_version };
-                    let transaction = encode(&self.store, &base, self.base_lsn, &changes);
-                    let deadline = create_commit_deadline(self.timeout, changes.blocks.len());
-                    match self.chain.submit(transaction, deadline).await {
-                        Ok(pending) => {
-                            self.base_lsn = pending.get_lsn().expect("the chain accepted it");
-                            pending_groups.push_back(async { (jobs, pending.wait().await) });
+                            biased;
+                            Some(Group { base, changes, jobs }) = groups.recv() => {
+                                // A group with no changes commits too: that proves its reads were current.
+                                let is_unchanged = changes.is_unchanged(base.file_size);
+                                let encode = if is_unchanged { encode_blocks } else { encode_version };
+                                let transaction = encode(&self.store, &base, self.base_lsn, &changes);
+                                let timeout = jobs.iter().map(|job| job.timeout).max().expect("a group has a job");
+            let deadline = create_commit_deadline(timeout, changes.blocks.len());
+                                match self.chain.submit(transaction, deadline).await {
+                                    Ok(pending) => {
+                                        self.base_lsn = pending.get_lsn().expect("the chain accepted it");
+                                        pending_groups.push_back(async { (jobs, pending.wait().await) });
+                                    }
+                                    Err(error) => self.finish_group(jobs, Err(error), pending_groups.is_empty()),
+                                }
+                            }
+                            Some((jobs, result)) = pending_groups.next() => {
+                                self.finish_group(jobs, result, pending_groups.is_empty());
+                            }
+                            else => return,
                         }
-                        Err(error) => self.finish_group(jobs, Err(error), pending_groups.is_empty()),
-                    }
-                }
-                Some((jobs, result)) = pending_groups.next() => {
-                    self.finish_group(jobs, result, pending_groups.is_empty());
-                }
-                else => return,
-            }
         }
     }
 

@@ -99,7 +99,7 @@ impl WriterQueue {
             .name("porthold-writer".into())
             .spawn(move || {
                 let (store, sender, counters) = arguments;
-                run_writer(&connection, &store, &counters, (sender, receiver), options.timeout);
+                run_writer(&connection, &store, &counters, (sender, receiver));
             })
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
         Ok(Self {
@@ -144,7 +144,8 @@ impl WriterQueue {
         // Every holder of a permit has a deadline, which bounds this wait.
         let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
         let (sender, reply) = oneshot::channel();
-        let job = Job::new(Box::new(TypedWork::new(transaction, sender)), deadline, permit);
+        let job =
+            Job::new(Box::new(TypedWork::new(transaction, sender)), deadline, timeout, permit);
         // A stopped writer drops the job, and with it the sender.
         let _ = self.messages.send(Message::Run(job));
         match reply.await {

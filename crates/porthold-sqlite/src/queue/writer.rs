@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, PageId};
@@ -39,7 +38,6 @@ struct Writer<'a> {
     counters: &'a Counters,
     sender: mpsc::Sender<Message>,
     misses: UnboundedSender<(Job, PageId)>,
-    timeout: Duration,
 }
 
 /// One hold of the write lock. It lasts while any group is in flight.
@@ -59,10 +57,9 @@ pub(super) fn run_writer(
     store: &Arc<Store>,
     counters: &Counters,
     (sender, receiver): (mpsc::Sender<Message>, mpsc::Receiver<Message>),
-    timeout: Duration,
 ) {
     let misses = spawn_fetcher(store, sender.clone());
-    let writer = Writer { connection, store, counters, sender, misses, timeout };
+    let writer = Writer { connection, store, counters, sender, misses };
     loop {
         match receiver.recv().expect("the writer holds a sender") {
             Message::Run(job) => match writer.acquire_lock(job.deadline) {
@@ -90,7 +87,7 @@ impl Writer<'_> {
                 "a statement of the queue's connection is not reset".into(),
             ));
         }
-        let guard = self.store.acquire_write_lock(deadline)?;
+        let guard = self.store.acquire_write_lock(deadline, || Ok::<_, Error>(()))?;
         let timeout = deadline.saturating_duration_since(Deadline::now());
         let (chain, version) = self.store.begin_chain(timeout)?;
         let progress = Arc::<Mutex<Progress>>::default();
@@ -98,7 +95,6 @@ impl Writer<'_> {
             store: self.store.clone(),
             chain,
             base_lsn: version.view.lsn,
-            timeout: self.timeout,
             progress: progress.clone(),
             writer: self.sender.clone(),
         };
@@ -229,7 +225,10 @@ impl Writer<'_> {
         if may_fetch {
             self.counters.blocking_runs.fetch_add(1, Ordering::Relaxed);
         }
-        self.with_pipeline(|pipeline| {
+        let timeout = job.timeout;
+        self.connection.with_session(|session| {
+            session.options.timeout = timeout;
+            let pipeline = get_pipeline(&mut session.pipeline);
             (pipeline.may_fetch, pipeline.has_discarded_changes) = (may_fetch, false);
         });
         let result = self.run_transaction(&mut job);

@@ -4,6 +4,7 @@ use std::ffi::CStr;
 use std::rc::Rc;
 
 use porthold_core::{Deadline, Lsn};
+use porthold_embed::Position;
 use rusqlite::ffi::SQLITE_ERROR;
 
 use super::keyword::split_keyword;
@@ -25,9 +26,9 @@ pub(super) fn execute_directly(
 ) -> Result<Lsn> {
     let (store, timeout) = (call.database.store(), call.options.timeout);
     // `BEGIN IMMEDIATE` would wait for `busy_timeout` instead, and write every attached database.
-    let guard = store.acquire_write_lock(Deadline::now() + timeout)?;
+    let guard = store.acquire_write_lock(Deadline::now() + timeout, || call.check_interrupt())?;
     // The snapshot must follow any commit whose outcome was unknown.
-    store.begin_chain(timeout)?;
+    call.wait_for_position(Position::Min(store.compute().begin_chain()?.get_start_lsn()), timeout)?;
     call.with_file(|file| file.session.reserved_guard = Some(guard));
     let mut abort_statement = None;
     let result = run_transaction(call.connection, script, arguments, &mut abort_statement);

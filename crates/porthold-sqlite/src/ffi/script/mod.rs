@@ -96,5 +96,5 @@ fn verify_script(
         Ok(program) => program,
         mismatch => return Ok(mismatch),
     };
-    Ok(queue.check_program(script, &program)?.map(|()| program))
+    Ok(queue.check_program(script, &program, call.options.timeout)?.map(|()| program))
 }

@@ -2,34 +2,31 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::hash::{BuildHasher, RandomState};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_core::Lsn;
+use porthold_core::{Deadline, Error, Lsn};
 use rusqlite::ffi::{
     SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH,
 };
-use tokio::time::timeout;
 
 use super::cancellation::Cancellation;
 use super::program::{Mismatch, Program};
 use crate::ffi::QueueConnection;
 use crate::ffi::functions::Call;
 use crate::ffi::statement::OwnedValue;
+use crate::store::create_commit_deadline;
 use crate::{Result, WriterQueue};
 
-/// SQLite has no callback for an interrupt, so a waiting caller checks this often.
-const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DIGEST_SLOT_COUNT: usize = 1024;
 /// The caller's connection has applied the other limits, as it compiled the script.
 const RUN_TIME_LIMITS: [c_int; 3] =
     [SQLITE_LIMIT_LENGTH, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, SQLITE_LIMIT_TRIGGER_DEPTH];
 
 pub(crate) struct SharedQueue {
-    uri: CString,
+    uri: String,
     /// A direct-mapped cache of the digests of scripts with what the queue's connection compiles them
     /// to. It has no lock, because scripts with literal values would all write it.
     digests: [AtomicU64; DIGEST_SLOT_COUNT],
@@ -46,14 +43,15 @@ impl SharedQueue {
         if let Some(queue) = call.with_file(|file| file.script_queue.clone()) {
             return Ok(queue);
         }
-        let mut shared_queue = call.database.store().script_queue.lock();
+        let store = call.database.store();
+        let mut shared_queue = (store.script_queue.try_lock_for(call.options.timeout))
+            .ok_or_else(|| store.create_timeout_error("writer-queue"))?;
         let queue = match shared_queue.upgrade() {
             Some(queue) => queue,
             None => {
-                let timeout_ms = call.options.timeout.as_millis();
-                let uri = format!("{}&timeout_ms={timeout_ms}", call.database.get_uri());
-                let uri = CString::new(uri).expect("the name is percent-encoded");
-                let queue = WriterQueue::start_thread(QueueConnection::open(&uri)?)?;
+                let uri = call.database.get_uri();
+                let queue =
+                    WriterQueue::start_thread(open_connection(&uri, call.options.timeout)?)?;
                 let (hasher, references) = Default::default();
                 let digests = [const { AtomicU64::new(0) }; _];
                 Arc::new(Self { uri, digests, hasher, references, queue })
@@ -68,6 +66,7 @@ impl SharedQueue {
         &self,
         script: &CStr,
         program: &Program,
+        timeout: Duration,
     ) -> Result<Result<(), Mismatch>> {
         let digest = self.hasher.hash_one((script, program));
         let slot = &self.digests[digest as usize % DIGEST_SLOT_COUNT];
@@ -75,7 +74,8 @@ impl SharedQueue {
             return Ok(Ok(()));
         }
         let reference = self.references.lock().pop();
-        let reference = reference.map_or_else(|| QueueConnection::open(&self.uri), Ok)?;
+        let reference = reference.map_or_else(|| open_connection(&self.uri, timeout), Ok)?;
+        reference.with_session(|session| session.options.timeout = timeout);
         reference.set_foreign_keys(program.enforces_foreign_keys);
         let compare = || -> Result<_> {
             let expected = Program::compile(reference.get_raw(), script)?;
@@ -109,9 +109,10 @@ impl SharedQueue {
         let limits =
             RUN_TIME_LIMITS.map(|category| (category, call.connection.get_limit(category)));
         call.connection.check_interrupt()?;
-        let cancellation = Arc::new(Cancellation::default());
+        let timeout = call.options.timeout;
+        let cancellation = Arc::new(Cancellation::new(Deadline::now() + timeout));
         let job_cancellation = cancellation.clone();
-        let transaction = self.queue.submit_job(call.options.timeout, move |connection| {
+        let transaction = self.queue.submit_job(timeout, move |connection| {
             connection.set_foreign_keys(enforces_foreign_keys);
             if schema_version.is_some() && connection.read_schema_version()? != schema_version {
                 return Ok(None);
@@ -120,25 +121,41 @@ impl SharedQueue {
             let replace_limit = |(category, value)| (category, raw.replace_limit(category, value));
             let own_limits = limits.map(replace_limit);
             raw.set_last_rowid(last_rowid);
-            let result =
-                job_cancellation.run_script(raw, || connection.execute_script(&script, &arguments));
+            let create_reply_deadline = || {
+                let block_count = connection.with_session(|session| session.count_pending_blocks());
+                create_commit_deadline(timeout, block_count)
+            };
+            let run_script = || connection.execute_script(&script, &arguments);
+            let result = job_cancellation.run_script(raw, run_script, create_reply_deadline);
             let _ = own_limits.map(replace_limit);
             result.map(|()| Some(raw.get_last_rowid()))
         });
-        let mut transaction = pin!(transaction);
-        let committed = loop {
-            let reply = async { timeout(INTERRUPT_POLL_INTERVAL, &mut transaction).await };
-            if let Ok(result) = call.database.store().block_on(reply) {
-                break result?;
-            } else if let Err(error) = call.connection.check_interrupt()
+        let store = call.database.store();
+        let committed = store.block_on_cancellable(transaction, || {
+            if let Err(error) = call.check_interrupt()
                 && cancellation.cancel_script()
             {
-                return Err(error.into());
+                return Err(error);
             }
-        };
+            // The queue may be waiting on behalf of a caller with a longer timeout.
+            match cancellation.cancel_if_expired() {
+                None => Ok(()),
+                Some(false) => Err(store.create_timeout_error("writer-queue").into()),
+                Some(true) => {
+                    let text =
+                        format!("no acknowledgement within timeout_ms={}", timeout.as_millis());
+                    Err(Error::Unknown(text).into())
+                }
+            }
+        })??;
         Ok(committed.value.map(|last_rowid| {
             call.connection.set_last_rowid(last_rowid);
             committed.token
         }))
     }
+}
+
+fn open_connection(uri: &str, timeout: Duration) -> rusqlite::Result<QueueConnection> {
+    let uri = format!("{uri}&timeout_ms={}", timeout.as_millis());
+    QueueConnection::open(&CString::new(uri).expect("the name is percent-encoded"))
 }
