@@ -13,7 +13,7 @@ pub struct LogOptions {
     pub tail_bytes: u64,
     /// How much log one complete run of the per-page index covers.
     pub index_run_bytes: u64,
-    /// The memory bound of the per-page index, which takes about 22 bytes for each page change.
+    /// The memory bound of the per-page index, which takes about 24 bytes for each page change.
     /// Beyond it, the oldest intervals are answered with `TOOOLD`.
     pub max_index_bytes: usize,
     /// The memory bound of the cached results of per-page reads.

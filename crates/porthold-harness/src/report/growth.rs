@@ -15,8 +15,8 @@ const COMPUTE_OVERHEAD_BYTES: f64 = (128 << 20) as f64;
 const COMMIT_ID_BYTES: f64 = 210e6;
 const LOG_DISK_OVERHEAD_BYTES: f64 = 400e6;
 const LOG_MEMORY_OVERHEAD_BYTES: f64 = 500e6;
-/// The index's 22 bytes for a change, over the 79 bytes of log of a change of 64 bytes.
-const LOG_INDEX_SHARE: f64 = 22.0 / 79.0;
+/// The index's 24 bytes for a change, over the 79 bytes of log of a change of 64 bytes.
+const LOG_INDEX_SHARE: f64 = 24.0 / 79.0;
 const PAGE_MEMORY_OVERHEAD_BYTES: f64 = 400e6;
 const PAGE_INDEX_SHARE: f64 = 0.04;
 

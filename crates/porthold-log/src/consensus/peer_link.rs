@@ -66,6 +66,11 @@ impl PeerLink {
         self.has_lost_entries.swap(false, Ordering::Relaxed)
     }
 
+    /// Returns whether an append or a snapshot waits for the stream.
+    pub fn has_queued_entries(&self) -> bool {
+        self.bulk.capacity() < MAX_QUEUED_MESSAGES
+    }
+
     /// Queues `message`, whose entries have `payload_bytes`, without waiting.
     pub fn send(&mut self, mut message: Message, payload_bytes: u64, sender_commit: u64) {
         if self.is_repeat(&message, payload_bytes) {

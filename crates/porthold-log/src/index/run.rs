@@ -9,7 +9,7 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use porthold_core::{
-    LogBatch, Lsn, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
+    LogBatch, Lsn, PAGE_SIZE, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
 };
 use porthold_server::yield_cpu_if_due;
 
@@ -25,6 +25,9 @@ const MIN_UNFOLDED_CHANGES: usize = 16;
 const MAX_UNFOLDED_CHANGES: usize = 256;
 /// Within those limits, a fold is kept if it replaces this many times its length in patches.
 const MIN_FOLD_GAIN: usize = 3;
+/// It must also have at most this many bytes for each change, so that the index's size follows the
+/// number of changes and not their length. One in `MAX_UNFOLDED_CHANGES` costs about as much.
+const MAX_FOLD_BYTES_PER_CHANGE: usize = PAGE_SIZE / MAX_UNFOLDED_CHANGES;
 const PREFETCHED_CHANGES: usize = 16;
 /// The most bytes between two payloads of one extent.
 const MAX_SKIPPED_BYTES: u64 = 256;
@@ -204,10 +207,11 @@ impl RunBuilder {
             unfolded_bytes += usize::from(change.patch_bytes);
             let bytes = patch.view().as_bytes();
             let has_gain = unfolded_bytes >= MIN_FOLD_GAIN * bytes.len();
+            let min_change_count = bytes.len().div_ceil(MAX_FOLD_BYTES_PER_CHANGE);
             let is_kept = if index + 1 == group.len() {
-                has_gain || unfolded_count < group.len()
+                (has_gain || unfolded_count < group.len()) && group.len() >= min_change_count
             } else {
-                has_gain && unfolded_count >= MIN_UNFOLDED_CHANGES
+                has_gain && unfolded_count >= MIN_UNFOLDED_CHANGES.max(min_change_count)
             };
             if is_kept || unfolded_count == MAX_UNFOLDED_CHANGES {
                 keep_fold(index, patch.view());

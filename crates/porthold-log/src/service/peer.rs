@@ -63,6 +63,10 @@ impl LogPeer for PeerService {
                     if let Some(mut packet) = packets.read_fragment().await? {
                         check_node_id(shared.id, packet.0.to)?;
                         notice.peer_id = Some(packet.0.from);
+                        // The Raft task would drop it, after its files had used up disk space.
+                        if packet.0.snapshot.is_some() && !shared.accepts_entries() {
+                            continue;
+                        }
                         let snapshot = complete_snapshot(&shared, &mut packet.0).await?;
                         consensus.send_event(Event::Message(packet, snapshot)).await?;
                     }

@@ -347,6 +347,11 @@ impl EntryTable {
             self.restore_ids = self.restore_ids.split_off(&(checkpoint.index + 1));
             self.checkpoint = checkpoint;
         }
+        self.release_segments_before(start)
+    }
+
+    /// Returns the files before `start`, which hold no retained entry, to be closed outside the lock.
+    pub(super) fn release_segments_before(&mut self, start: Position) -> impl Sized + use<> {
         let retained = self.segments.split_off(&start.get_segment());
         std::mem::replace(&mut self.segments, retained)
     }

@@ -42,7 +42,7 @@ pub(crate) fn load_storage(
     }
     // A log that ends at the synced position has at worst a torn tail or an old disk's. One that
     // ends before it has lost data, which counts against the failure budget.
-    let marked_position = read_synced_marker(&directory).unwrap_or_default();
+    let marked_position = read_synced_marker(&directory)?.unwrap_or_default();
     if table.get_cursor() < marked_position.max(Position(manifest.synced_position)) {
         let (segment, offset) = (table.get_cursor().get_segment(), table.get_cursor().get_offset());
         tracing::warn!(segment, offset, "the log is damaged, so the disk counts as lost");
@@ -64,7 +64,7 @@ pub(crate) fn load_storage(
 
 /// Fails if `error` is that of an intact file of another version or database, which recovery would
 /// delete as damaged.
-fn reject_foreign_file(error: &Error, path: &Path) -> Result<()> {
+pub(super) fn reject_foreign_file(error: &Error, path: &Path) -> Result<()> {
     match error {
         Error::Invalid(text) => Err(Error::Invalid(format!("{}: {text}", path.display()))),
         _ => Ok(()),
@@ -164,12 +164,11 @@ mod tests {
         // This read also puts the clean pages back in the cache.
         rustix::fs::fadvise(File::open(&path).unwrap(), 0, None, rustix::fs::Advice::DontNeed)
             .unwrap();
-        if count_device_reads(|| drop(fs::read(&path))) < PAYLOAD_BYTES {
-            return eprintln!(
-                "skipped: reads of {} are not counted as device reads",
-                path.display()
-            );
-        }
+        assert!(
+            count_device_reads(|| drop(fs::read(&path))) >= PAYLOAD_BYTES,
+            "the test needs /proc/thread-self/io, and a block device under {}",
+            path.display()
+        );
         let manifest = LogManifest { start_position: start.0, ..LogManifest::default() };
         let device_bytes = count_device_reads(|| {
             let storage = load_storage(directory, manifest, RestartRecord::default()).unwrap();

@@ -13,6 +13,7 @@ use porthold_core::{FileFormat, Result};
 use porthold_net::retry_open;
 
 use super::directory::describe_io;
+use super::load::reject_foreign_file;
 use super::{Directory, Position};
 
 const MARKER_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGEND", version: 1 };
@@ -22,10 +23,15 @@ fn encode_marker(directory: &Directory, position: Position) -> Vec<u8> {
 }
 
 /// Returns `None` if the file is damaged, or missing as in a directory of version 0.1.0.
-pub(super) fn read_synced_marker(directory: &Directory) -> Option<Position> {
-    let bytes = retry_open(|| std::fs::read(directory.locate_synced_marker())).ok()?;
-    let body = MARKER_FORMAT.decode_file(&bytes, directory.database).ok()?;
-    Some(Position(u64::from_le_bytes(body.try_into().ok()?)))
+///
+/// Fails if it belongs to another database or format version.
+pub(super) fn read_synced_marker(directory: &Directory) -> Result<Option<Position>> {
+    let path = directory.locate_synced_marker();
+    let Ok(bytes) = retry_open(|| std::fs::read(&path)) else { return Ok(None) };
+    match MARKER_FORMAT.decode_file(&bytes, directory.database) {
+        Ok(body) => Ok(body.try_into().ok().map(|body| Position(u64::from_le_bytes(body)))),
+        Err(error) => reject_foreign_file(&error, &path).map(|()| None),
+    }
 }
 
 pub(super) struct SyncedMarker<'a> {

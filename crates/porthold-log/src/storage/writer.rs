@@ -124,6 +124,10 @@ impl<'a> SegmentOutput<'a> {
             self.update_manifest(request)?;
             self.update_restart_record()?;
         }
+        if let Some((_, start)) = request.snapshot {
+            let closed_files = self.storage.table.write().release_segments_before(start);
+            drop(closed_files);
+        }
         for frame in &request.frames {
             if self.file.is_none() || frame.position != self.end {
                 self.start_segment(frame.position)?;

@@ -89,6 +89,8 @@ pub struct TestCluster {
     processes: Vec<Option<Process>>,
     cuts: watch::Sender<Cuts>,
     pub client_link: Arc<ClientLink>,
+    /// The same for the proxies between nodes.
+    pub peer_link: Arc<ClientLink>,
 }
 
 fn bind_listener() -> TcpListener {
@@ -185,6 +187,7 @@ impl TestCluster {
             processes: (0..NODE_COUNT).map(|_| None).collect(),
             cuts: watch::Sender::default(),
             client_link: Arc::default(),
+            peer_link: Arc::default(),
         };
         for source in 0..=CLIENT {
             let addresses = (0..NODE_COUNT).map(|index| cluster.start_proxy(source, index));
@@ -198,7 +201,7 @@ impl TestCluster {
         let address = listener.local_addr().unwrap().to_string();
         let target = self.listeners[destination].local_addr().unwrap();
         let (cuts, is_running) = (self.cuts.subscribe(), self.is_running[destination].subscribe());
-        let link = if source == CLIENT { self.client_link.clone() } else { Arc::default() };
+        let link = if source == CLIENT { self.client_link.clone() } else { self.peer_link.clone() };
         tokio::spawn(async move {
             while let Ok((mut inbound, _)) = listener.accept().await {
                 link.connection_count.fetch_add(1, Ordering::Relaxed);
@@ -335,12 +338,12 @@ impl TestCluster {
         copy_directory(backup.path(), &self.locate_directory(index));
     }
 
-    /// Stalls the connections that `source` opens to `destination`.
     /// Makes `source` reach node `actual` at the address of node `intended`, from its next start.
     pub fn misdirect_link(&mut self, source: usize, intended: usize, actual: usize) {
         self.proxy_addresses[source][intended] = self.start_proxy(source, actual);
     }
 
+    /// Stalls the connections that `source` opens to `destination`.
     pub fn cut_link(&self, source: usize, destination: usize) {
         self.cuts.send_modify(|cuts| _ = cuts.insert((source, destination)));
     }

@@ -1,5 +1,6 @@
 //! Tests of three log nodes through `LogClient`.
 
+mod catch_up;
 mod cluster;
 mod commit_ids;
 mod failover;

@@ -190,3 +190,19 @@ async fn reports_per_page_reads_as_unsupported_when_they_are_off() {
     let set = log.read_changed_pages(Lsn(17), history.get_end_lsn(), create_deadline()).await;
     assert_eq!(set.unwrap().pages, [0, 1, 2].map(PageId));
 }
+
+#[tokio::test]
+async fn index_keeps_no_copy_of_a_page_that_is_rewritten_whole() {
+    const CHANGE_COUNT: u64 = 400;
+    let cluster =
+        TestCluster::start_with(|cluster| cluster.options.index_run_bytes = 1 << 20).await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    for number in 0..CHANGE_COUNT {
+        history.add_commit(&[], &[(PageId(number % 20), create_patch(0, &[number as u8; 8192]))]);
+    }
+    history.commit_batch().await;
+    let is_indexed = || cluster.get_metric(0, "log_indexed_lsn") == history.get_end_lsn().0;
+    crate::cluster::wait_until("the log is indexed", is_indexed).await;
+    let index_bytes = cluster.get_metric(0, "log_index_bytes");
+    assert!(index_bytes < 88 * CHANGE_COUNT, "index_bytes={index_bytes}");
+}

@@ -206,3 +206,17 @@ async fn does_not_count_a_peer_twice_whose_host_has_two_names() {
     cluster.start_node(0).await;
     assert_refuses_service(&cluster, &[0]).await;
 }
+
+#[tokio::test]
+async fn refuses_a_synced_marker_of_an_unknown_version() {
+    let mut cluster = TestCluster::start().await;
+    cluster.stop_node(0).await;
+    let path = cluster.locate_directory(0).join("synced");
+    let format = porthold_core::FileFormat { magic: *b"PHLOGEND", version: 2 };
+    let bytes = format.encode_file(cluster.config.database, &[0; 8]);
+    std::fs::write(&path, &bytes).unwrap();
+    cluster.start_node(0).await;
+    wait_until("loading ends", || cluster.get_status(0).state != NodeState::Loading).await;
+    assert_eq!(cluster.get_status(0).state, NodeState::Failed);
+    assert_eq!(std::fs::read(&path).unwrap(), bytes);
+}

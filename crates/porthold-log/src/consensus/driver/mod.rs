@@ -196,12 +196,19 @@ impl Driver<'_> {
 
     fn handle_tick(&mut self) {
         self.tick_count += 1;
-        self.raft.tick();
+        // The library panics in a campaign if its applied index is below the log's start.
+        let can_campaign = self.find_unapplied_snapshot().is_none();
+        if can_campaign {
+            self.raft.tick();
+        } else {
+            self.raft.raft.election_elapsed += 1;
+        }
         self.shared.applied_index.store(self.raft.raft.raft_log.applied, Ordering::Relaxed);
         let (term, state) = (self.raft.raft.term, self.raft.raft.state);
         if state != StateRole::Follower && !self.can_lead() {
             self.raft.raft.become_follower(term, INVALID_ID);
         } else if self.shared.id == 1
+            && can_campaign
             && self.tick_count < self.raft.raft.election_timeout()
             && self.tick_count % 3 == 1
             && self.raft.raft.leader_id == INVALID_ID
@@ -298,7 +305,7 @@ impl Driver<'_> {
         if message.msg_type == MessageType::MsgHeartbeat && !message.context.is_empty() {
             self.shared.awaited_lsn.send_replace(Lsn(header.committed_lsn));
         }
-        self.raft.step(message).ok();
+        self.step_message(message);
         if let Some(snapshot) = snapshot {
             let accepted_index = self.raft.snap().map(|accepted| accepted.get_metadata().index);
             if accepted_index == snapshot.checkpoint.as_ref().map(|checkpoint| checkpoint.index) {
@@ -315,6 +322,25 @@ impl Driver<'_> {
             self.leader_commit.get_or_insert((header.sender_commit, now));
         }
         Ok(())
+    }
+
+    /// The library takes a heartbeat response as a sign that appends were lost, and sends one more,
+    /// beyond `MAX_MESSAGES_IN_FLIGHT`. Each ReadIndex round is a heartbeat, so that would overflow
+    /// the queue of a slow link. It is therefore disabled while an append waits to be sent.
+    fn step_message(&mut self, message: Message) {
+        let (id, raft) = (message.from, &mut self.raft.raft);
+        let is_backlogged = message.msg_type == MessageType::MsgHeartbeatResponse
+            && message.term == raft.term
+            && (self.peers[&id].link.has_queued_entries()
+                || raft.msgs.iter().any(|sent| sent.to == id && is_bulk(sent.msg_type as i32)));
+        // In the state `Snapshot`, the library sends nothing and frees no in-flight slot.
+        let saved = raft.mut_prs().get_mut(id).filter(|_| is_backlogged).map(|progress| {
+            (std::mem::replace(&mut progress.state, ProgressState::Snapshot), progress.paused)
+        });
+        self.raft.step(message).ok();
+        if let Some((saved, progress)) = saved.zip(self.raft.raft.mut_prs().get_mut(id)) {
+            (progress.state, progress.paused) = saved;
+        }
     }
 
     fn start_read_round(&mut self) {

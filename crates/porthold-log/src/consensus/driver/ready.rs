@@ -87,6 +87,16 @@ impl Driver<'_> {
             self.raft.on_persist_ready(write.ready_number);
             self.send_messages(write.messages);
         }
+        let persisted_index = self.raft.raft.raft_log.persisted;
+        if let Some(index) = self.find_unapplied_snapshot().filter(|it| *it <= persisted_index) {
+            self.raft.advance_apply_to(index);
+        }
+    }
+
+    /// Returns the index of an installed snapshot that the library does not count as applied yet.
+    pub(super) fn find_unapplied_snapshot(&self) -> Option<u64> {
+        let index = self.storage.table.read().get_checkpoint().index;
+        (index > self.raft.raft.raft_log.applied).then_some(index)
     }
 
     fn send_messages(&mut self, messages: Vec<Message>) {

@@ -1,0 +1,112 @@
+//! A follower that is far behind: snapshots, slow links and low disks.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use porthold_core::{LogService, Lsn, PageId};
+use porthold_protocol::{AdminCommand, NodeState};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{REFUSAL_PERIOD, TestCluster, create_deadline, wait_until};
+use crate::history::{History, create_patch};
+use crate::truncation::{report_both, wait_for_truncation};
+
+/// Writes one entry that is larger than a segment.
+async fn write_large_commit(history: &mut History) {
+    let pages = Vec::from_iter((0..20).map(|page| (PageId(page), create_patch(0, &[1; 8000]))));
+    history.add_commit(&[], &pages);
+    history.commit_batch().await;
+}
+
+/// Returns a cluster and its roles. The first follower held several segments, has installed a snapshot
+/// after which the log has no entry, and is cut off. The second takes no more entries.
+/// With `stalls_disk`, the snapshot never becomes durable.
+async fn install_snapshot(stalls_disk: bool) -> (TestCluster, [usize; 3]) {
+    let cluster =
+        TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
+            .await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    for _ in 0..5 {
+        write_large_commit(&mut history).await;
+    }
+    let [leader, follower, other] = cluster.list_roles().await;
+    let has_log = |lsn| cluster.get_status(follower).lsn == lsn;
+    wait_until("the follower has the log", || has_log(history.get_end_lsn())).await;
+    cluster.get_node(follower).execute_command(AdminCommand::StopIngest).await.unwrap();
+    write_large_commit(&mut history).await;
+    // The follower gets no report, and so truncates nothing itself.
+    let logs = [leader, other].map(|index| cluster.connect_to_node(index));
+    for (index, log) in [leader, other].into_iter().zip(&logs) {
+        report_both(log, history.get_end_lsn());
+        wait_for_truncation(&cluster, index, Lsn(history.get_end_lsn().0 - 1)).await;
+    }
+    cluster.get_node(other).execute_command(AdminCommand::StopIngest).await.unwrap();
+    if stalls_disk {
+        // Opening a FIFO blocks the next write of the manifest.
+        let path = cluster.locate_directory(follower).join("temporary");
+        let create_fifo = || mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0).is_ok();
+        wait_until("the FIFO is created", create_fifo).await;
+    }
+    cluster.get_node(follower).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
+    wait_until("the snapshot is installed", || has_log(history.get_end_lsn())).await;
+    let count_entries = |index| cluster.get_metric(index, "log_entries_total");
+    wait_until("the followers are level", || count_entries(follower) >= count_entries(other)).await;
+    cluster.partition_node(follower);
+    (cluster, [leader, follower, other])
+}
+
+#[tokio::test]
+async fn follower_campaigns_directly_after_a_snapshot() {
+    let (mut cluster, [leader, follower, voter]) = install_snapshot(false).await;
+    sleep(REFUSAL_PERIOD).await;
+    assert_eq!(cluster.get_status(follower).state, NodeState::Running);
+    // Only `follower` can win, since its one peer stands for no election.
+    cluster.stop_node(leader).await;
+    let term = cluster.get_metric(voter, "log_term");
+    cluster.heal_links();
+    wait_until("the follower campaigns", || cluster.get_metric(voter, "log_term") > term).await;
+}
+
+#[tokio::test]
+async fn follower_survives_an_election_timeout_before_its_snapshot_is_durable() {
+    let (cluster, [_, follower, _]) = install_snapshot(true).await;
+    sleep(REFUSAL_PERIOD).await;
+    assert_eq!(cluster.get_status(follower).state, NodeState::Running);
+}
+
+#[tokio::test]
+async fn follower_closes_the_segments_that_a_snapshot_replaces() {
+    let (cluster, [_, follower, _]) = install_snapshot(false).await;
+    wait_until("the segments are closed", || cluster.get_metric(follower, "log_segments") <= 1)
+        .await;
+}
+
+#[tokio::test]
+async fn status_calls_make_the_leader_repeat_no_entries_on_a_slow_link() {
+    let cluster = TestCluster::start_with(|cluster| {
+        cluster.options.election_timeout = crate::cluster::TIMEOUT;
+        cluster.options.segment_bytes = 64 << 20;
+    })
+    .await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    let [_, follower, _] = cluster.list_roles().await;
+    cluster.peer_link.nanoseconds_per_byte[follower].store(1000, Relaxed);
+    for _ in 0..60 {
+        write_large_commit(&mut history).await;
+    }
+    // More rounds than the link's queue has messages.
+    for _ in 0..1500 {
+        history.write_commits(1).await;
+        log.read_status(create_deadline()).await.unwrap();
+    }
+    let (end_lsn, deadline) = (history.get_end_lsn(), create_deadline());
+    while cluster.get_status(follower).lsn < end_lsn {
+        assert!(Instant::now() < deadline, "the follower does not reach end_lsn={end_lsn}");
+        log.read_status(create_deadline()).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+    }
+    let sent_bytes = cluster.peer_link.byte_counts[follower].load(Relaxed);
+    assert!(sent_bytes < end_lsn.0 * 3 / 2, "sent_bytes={sent_bytes} for end_lsn={end_lsn}");
+}

@@ -1,0 +1,12 @@
+# Whole-page writes cost the index 2,500 bytes a change
+
+The log's tester found it: 454 MB of index for 1,400 MiB of log, where the sizing rule gave 4 MB.
+
+**Cause.** A fold was kept whenever it was a third as long as its patches, so the index grew with the log's bytes and not with its changes.
+Not counting overwritten patches would have mended only some patterns.
+
+**Fix.** A fold must also have at most 32 bytes for each change that it replaces, as one that is forced after 256 changes has. With a run's last fold, a change costs at most 88 bytes.
+
+**Test.** `index_keeps_no_copy_of_a_page_that_is_rewritten_whole`.
+
+**Cost.** A read of a page with a few large, partly overlapping changes reads more patches from the log. The limit is still 255 for each run. Not timed.
