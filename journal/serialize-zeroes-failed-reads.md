@@ -4,5 +4,5 @@
 - **Symptom:** With the page nodes paused, the image had zeroed pages and the call succeeded.
 - **Cause:** SQLite 3.40 discards the read's error. The source of 3.55 returns NULL.
 - **Fix:** Before 3.55, the VFS loads the file under the call's shared lock, whose failure is reported. Inside an open transaction there is no such lock, so the image can still have zeros, and only the next transaction fails.
-- **Test:** `tests/bugs/fixed/serialize_zeroes_failed_reads.py`. The case of an open transaction has none.
+- **Test:** `tests/bugs/fixed/serialize_zeroes_failed_reads.py`. The case of an open transaction is `serialize_in_transaction_zeroes_pages`.
 - **Cost:** A second copy of the file in memory during the call. Not measured.

@@ -82,7 +82,7 @@ Reading the schema's version once for each hold of the lock, instead of for each
 
 Hooks can be replaced but not read. A replaced built-in collation could be detected exactly by registering our
 own with a destructor, but that would overwrite one that an earlier automatic extension had installed, and
-corrupt its indexes. Its order on sample strings is compared instead.
+corrupt its indexes. Both are now [read from the connection](queue-skips-hooks.md).
 
 ## Import and export
 

@@ -49,11 +49,13 @@ macro_rules! declare_api {
 declare_api! {
     7 bind_parameter_count / sqlite3_bind_parameter_count (*mut sqlite3_stmt) -> c_int;
     12 bind_value / sqlite3_bind_value (*mut sqlite3_stmt, c_int, *const sqlite3_value) -> c_int;
+    13 busy_handler / sqlite3_busy_handler (*mut sqlite3, *const c_void, *mut c_void) -> c_int;
     14 busy_timeout / sqlite3_busy_timeout (*mut sqlite3, c_int) -> c_int;
     16 close / sqlite3_close (*mut sqlite3) -> c_int;
     22 column_count / sqlite3_column_count (*mut sqlite3_stmt) -> c_int;
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
+    40 commit_hook / sqlite3_commit_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
     57 finalize / sqlite3_finalize (*mut sqlite3_stmt) -> c_int;
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
@@ -64,7 +66,9 @@ declare_api! {
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
     83 result_int64 / sqlite3_result_int64 (*mut sqlite3_context, i64);
     85 result_text / sqlite3_result_text (*mut sqlite3_context, *const c_char, c_int, isize);
+    90 rollback_hook / sqlite3_rollback_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     94 step / sqlite3_step (*mut sqlite3_stmt) -> c_int;
+    100 update_hook / sqlite3_update_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     103 value_bytes / sqlite3_value_bytes (*mut sqlite3_value) -> c_int;
     105 value_double / sqlite3_value_double (*mut sqlite3_value) -> f64;
     107 value_int64 / sqlite3_value_int64 (*mut sqlite3_value) -> i64;
@@ -72,6 +76,8 @@ declare_api! {
     109 value_text / sqlite3_value_text (*mut sqlite3_value) -> *const c_char;
     116 prepare_v2 / sqlite3_prepare_v2
         (*mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char) -> c_int;
+    126 create_collation_v2 / sqlite3_create_collation_v2
+        (*mut sqlite3, *const c_char, c_int, *mut c_void, *const c_void, *const c_void) -> c_int;
     127 file_control / sqlite3_file_control
         (*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
     135 open_v2 / sqlite3_open_v2 (*const c_char, *mut *mut sqlite3, c_int, *const c_char) -> c_int;
@@ -103,6 +109,7 @@ declare_api! {
     185 stmt_readonly / sqlite3_stmt_readonly (*mut sqlite3_stmt) -> c_int;
     189 uri_parameter / sqlite3_uri_parameter (*const c_char, *const c_char) -> *const c_char;
     192 auto_extension / sqlite3_auto_extension (EntryPoint) -> c_int;
+    198 msize / sqlite3_msize (*mut c_void) -> u64;
     204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
     205 value_free / sqlite3_value_free (*mut sqlite3_value);
     212 db_cacheflush / sqlite3_db_cacheflush (*mut sqlite3) -> c_int;

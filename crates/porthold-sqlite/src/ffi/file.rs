@@ -155,6 +155,7 @@ unsafe extern "C" fn read_file(
         }
         let mut is_complete = true;
         let read = |file: &mut OpenFile| {
+            file.check_held_lock()?;
             is_complete = file.read_bytes(offset as u64, output)?;
             Ok(())
         };
@@ -210,8 +211,18 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         // Readers have snapshots, so an exclusive lock has nobody to wait for.
         _ => Ok(()),
     };
-    // SAFETY: SQLite passes an open file.
-    unsafe { run_method(file, get_code, lock) }
+    // SAFETY: SQLite passes an open file. Its state is not borrowed while the pragma calls a method.
+    unsafe {
+        // It fails while `ATTACH` loads the schema, and succeeds in the first transaction.
+        let state = get_state_for_release(file).filter(|state| state.must_enable_fetch);
+        if let Some(connection) = state.map(|state| state.get_connection())
+            && connection.enable_fetch(file)
+            && let Ok(state) = get_state(file)
+        {
+            state.must_enable_fetch = false;
+        }
+        run_method(file, get_code, lock)
+    }
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
@@ -303,6 +314,7 @@ unsafe extern "C" fn fetch_page(
     unsafe {
         *output = std::ptr::null_mut();
         let fetch = |file: &mut OpenFile| {
+            file.check_held_lock()?;
             if let Some(page) = file.try_pin_page(offset as u64, length as usize) {
                 *output = page.cast_mut().cast();
             }

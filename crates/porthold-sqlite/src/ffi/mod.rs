@@ -13,6 +13,7 @@ mod library;
 mod mistaken_file;
 mod open_file;
 mod permissions;
+mod private_state;
 mod queue_connection;
 mod refusals;
 mod report;

@@ -7,7 +7,8 @@ use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
-use super::refusals::is_exclusive_locking_compiled_in;
+use super::private_state::Layout;
+use super::refusals::{EXCLUSIVE_LOCKING_REASON, is_exclusive_locking_compiled_in};
 use super::script::{SharedQueue, VerifiedScripts};
 use super::vfs::{set_contended_lock, take_retry_ticket};
 use crate::Database;
@@ -53,6 +54,10 @@ pub(super) struct OpenFile {
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
     may_inherit_locking_mode: bool,
+    /// Present if the file is attached, so that the mode can change while SQLite holds its lock.
+    layout: Option<&'static Layout>,
+    /// Whether an attached file has yet to be read through `xFetch`, which checks the mode.
+    pub must_enable_fetch: bool,
     /// Whether the connection has compiled `PRAGMA page_count`, as `sqlite3_serialize` does.
     pub may_serialize: bool,
 }
@@ -92,11 +97,13 @@ impl OpenFile {
             is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
+            layout: None,
+            must_enable_fetch: false,
             may_serialize: false,
         })
     }
 
-    fn get_connection(&self) -> RawConnection {
+    pub fn get_connection(&self) -> RawConnection {
         // SAFETY: SQLite sends `SQLITE_FCNTL_PDB` as it opens the file, and calls a method of the
         // file only on the thread that is using that connection.
         unsafe { RawConnection::new(*self.connection.as_ref().expect("SQLite named the owner")) }
@@ -113,6 +120,12 @@ impl OpenFile {
                 connection.check_attach()?;
             }
             self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
+            if is_attached && options.allows_attach {
+                let describe =
+                    |error| VfsError::Refused(format!("cannot open a scratch connection: {error}"));
+                (self.layout, self.must_enable_fetch) =
+                    (Some(Layout::get().map_err(describe)?), true);
+            }
         }
         self.check_locking_mode()?;
         self.database.acquire_role(mode, options.timeout)?;
@@ -123,6 +136,15 @@ impl OpenFile {
     fn check_locking_mode(&self) -> VfsResult<()> {
         match self.may_inherit_locking_mode {
             true => self.get_connection().check_locking_mode(),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses a read under a lock that SQLite no longer releases, since it may be a later transaction's.
+    #[inline]
+    pub fn check_held_lock(&self) -> VfsResult<()> {
+        match self.layout.is_some_and(|layout| layout.is_locking_exclusive(self.get_connection())) {
+            true => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
             false => Ok(()),
         }
     }

@@ -3,7 +3,7 @@
 //! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
 //! inherited by attached databases.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, CString, c_int};
 
 use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file};
 
@@ -29,6 +29,16 @@ impl RawConnection {
                 Err(VfsError::Refused(format!("cannot run PRAGMA locking_mode: {error}")))
             }
         }
+    }
+
+    /// Makes SQLite call `xFetch` for the pages of `file`, even those that it has cached, and returns
+    /// whether it does. No method of `file` may be borrowing its state.
+    pub fn enable_fetch(self, file: *mut sqlite3_file) -> bool {
+        self.list_schemas().find(|schema| self.get_file(schema) == file).is_some_and(|schema| {
+            let name = schema.to_string_lossy().replace('"', "\"\"");
+            let sql = CString::new(format!("PRAGMA \"{name}\".mmap_size=1073741824"));
+            self.query_rows(&sql.expect("the name has no NUL"), |_| {}).is_ok()
+        })
     }
 
     /// Refuses a file that is being attached, unless it is the target of `VACUUM INTO`, which ends
@@ -122,7 +132,7 @@ const BLOB_REASON: &str = "a writable blob would commit as it closes, where driv
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
     which can still fail; put the statement between BEGIN and COMMIT, or add autocommit_returning=1";
-const EXCLUSIVE_LOCKING_REASON: &str =
+pub(super) const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 

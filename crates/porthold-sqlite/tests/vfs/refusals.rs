@@ -337,3 +337,17 @@ fn refuses_count_changes_outside_a_transaction() {
     assert_fails(&connection, DEPOSIT, SQLITE_PERM);
     assert_eq!(get_total(&connection), 200);
 }
+
+#[test]
+fn refuses_a_read_after_an_attached_database_becomes_exclusive_inside_a_transaction() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, reader) = (primary.create_accounts(10), attach_database(&primary));
+    reader.execute_batch("BEGIN").unwrap();
+    assert_eq!(get_total(&reader), 1_000);
+    query_value::<String>(&reader, "PRAGMA locking_mode=EXCLUSIVE");
+    reader.execute_batch("COMMIT").unwrap();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
+    assert_last_error("locking_mode=EXCLUSIVE");
+}

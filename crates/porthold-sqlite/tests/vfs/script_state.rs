@@ -447,3 +447,38 @@ fn queues_compile_for_the_schema_after_a_migration() {
     queue.execute_blocking(|queued| queued.execute_batch(script)).unwrap();
     assert_eq!(get_total(&connection), 222);
 }
+
+#[test]
+fn follows_a_commit_hook() {
+    check_meaning(INCREMENT, |connection| connection.commit_hook(Some(|| true)).unwrap());
+}
+
+#[test]
+fn runs_the_update_hook_and_shares_commits_once_it_is_removed() {
+    let primary = Cluster::new().start_primary();
+    let mut connection = primary.connect();
+    connection.execute_batch(SCHEMA).unwrap();
+    let (sender, row_ids) = std::sync::mpsc::channel();
+    let hook = move |_, _: &str, _: &str, row_id| sender.send(row_id).unwrap();
+    connection.update_hook(Some(hook)).unwrap();
+    execute_script(&connection, INCREMENT).unwrap();
+    assert_eq!(row_ids.try_iter().collect::<Vec<_>>(), [1, 2, 3, 4]);
+    connection.update_hook(None::<fn(_, &str, &str, i64)>).unwrap();
+    assert_eq!(explain_script(&connection, INCREMENT), "group commit");
+}
+
+#[test]
+fn follows_a_collation_that_differs_from_the_built_in_one_on_one_string() {
+    let normalizers = [
+        ("NOCASE", str::to_ascii_lowercase as fn(&str) -> String),
+        ("RTRIM", |text| text.trim_end_matches(' ').into()),
+        ("BINARY", str::to_owned),
+    ];
+    for (name, normalize) in normalizers {
+        check_meaning(&format!("{INCREMENT} WHERE name = 'alias' COLLATE {name}"), |connection| {
+            let get_key = move |text: &str| normalize(&text.replace("alias", "alice"));
+            let compare = move |left: &str, right: &str| get_key(left).cmp(&get_key(right));
+            connection.create_collation(name, compare).unwrap();
+        });
+    }
+}

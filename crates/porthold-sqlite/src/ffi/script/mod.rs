@@ -24,6 +24,7 @@ use self::program::{Mismatch, Program};
 pub(crate) use self::shared_queue::SharedQueue;
 pub(super) use self::verified::VerifiedScripts;
 use super::functions::Call;
+use super::private_state::Layout;
 use super::statement::OwnedValue;
 use crate::Result;
 use crate::error::VfsError;
@@ -39,6 +40,10 @@ pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
     // SAFETY: the values are arguments of the running call.
     let arguments = call.values[1..].iter().map(|&value| unsafe { OwnedValue::new(value) });
     let copy_arguments = || arguments.clone().collect::<rusqlite::Result<Vec<_>>>();
+    // Setting a hook compiles no statement again.
+    if Layout::get()?.may_have_hooks(call.connection) {
+        call.with_file(|file| file.verified_scripts.clear());
+    }
     for _ in 0..MAX_ATTEMPT_COUNT {
         let schema_version = match call.with_file(|file| file.verified_scripts.find(script)) {
             Some(schema_version) => schema_version,
@@ -91,6 +96,8 @@ fn verify_script(
 ) -> Result<Result<Program, Mismatch>> {
     if call.schema != c"main" {
         return Ok(Err(Mismatch("the database is attached".into())));
+    } else if Layout::get()?.may_have_hooks(call.connection) {
+        return Ok(Err(Mismatch("the connection has a commit, rollback or update hook".into())));
     }
     let program = match Program::compile(call.connection, script)? {
         Ok(program) => program,

@@ -12,6 +12,7 @@ use rusqlite::ffi::SQLITE_ERROR;
 
 use super::keyword::split_keyword;
 use crate::ffi::connection::{RawConnection, create_sql_error};
+use crate::ffi::private_state::Layout;
 use crate::ffi::report::add_vfs_reason;
 use crate::ffi::statement::Instruction;
 use crate::ffi::transaction::is_interruption;
@@ -32,7 +33,7 @@ const FUNCTION_OPCODES: [&str; 6] =
 /// The built-in functions that depend on the connection, other than `last_insert_rowid` and `changes`.
 const STATEFUL_FUNCTIONS: [&str; 2] = ["total_changes", "load_extension"];
 const BUILT_IN_COLLATIONS: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
-/// SQLite does not tell whether a built-in collation was replaced, so its order on these is compared.
+/// If the function of a built-in collation cannot be read, its order on these is compared.
 /// They differ by case, accents, normalization, padding, punctuation, digits, length and script.
 const COLLATION_SAMPLES: &str = "('a'),('A'),('b'),('B'),('a '),(' a'),('a-b'),('ab'),('_'),('2'),\
     ('10'),('02'),('é'),('É'),('e'),('e\u{301}'),('ß'),('ss'),('я'),('Я'),('')";
@@ -226,7 +227,8 @@ fn normalize_transactions(instructions: &mut [Instruction]) -> Result<Option<i64
     Ok(schema_version)
 }
 
-/// Requires that only built-in collations are used, and returns the order of the samples in each.
+/// Requires that only built-in collations are used, and returns the functions of each, or else its
+/// order of the samples.
 fn sample_collations(
     connection: RawConnection,
     instructions: &[Instruction],
@@ -246,6 +248,11 @@ fn sample_collations(
     for name in names {
         if !BUILT_IN_COLLATIONS.contains(&name.as_str()) {
             return Err(Failure::Mismatch(format!("the collation {name} is not built in")));
+        } else if let Some(comparators) =
+            Layout::get()?.list_comparators(connection, name.as_bytes())
+        {
+            orders.push(format!("{name},{comparators:?}"));
+            continue;
         }
         let sql = format!(
             "SELECT column1 FROM (VALUES {COLLATION_SAMPLES}) GROUP BY column1 COLLATE {name}"
