@@ -69,6 +69,7 @@ impl Cluster {
         timeout: Duration,
     ) -> Result<T> {
         let database = self.config.database;
+        self.credentials.prefetch_address(&node.admin_address).await;
         admin::call_admin(database, node, &self.credentials, path, body, timeout).await
     }
 

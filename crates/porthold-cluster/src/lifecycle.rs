@@ -134,7 +134,9 @@ impl Cluster {
         let log = fs::create_dir_all(layout.log_directory())
             .and_then(|()| File::options().create(true).append(true).open(&log_path))
             .describe("open", &log_path)?;
-        let mut supervisor = Command::new(&options.executable)
+        let mut command = Command::new(&options.executable);
+        porthold_server::pass_original_umask(command.as_std_mut());
+        let mut supervisor = command
             .args(["supervise", "--dir"])
             .arg(&layout.0)
             .args(options.is_temporary.then_some("--temporary"))

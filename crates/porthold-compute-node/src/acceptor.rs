@@ -26,7 +26,9 @@ pub(crate) async fn bind_unix_socket(path: &Path) -> io::Result<UnixListener> {
     {
         std::fs::remove_file(path)?;
     }
-    UnixListener::bind(path)
+    let listener = UnixListener::bind(path)?;
+    porthold_server::apply_original_umask(path)?;
+    Ok(listener)
 }
 
 pub(crate) async fn accept_clients(

@@ -9,14 +9,18 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogStatus, Lsn, Result};
-use porthold_routing::Rounds;
+use porthold_routing::{ATTEMPT_TIMEOUT, Rounds};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::shared::{RETRY_DELAY, Shared};
 use crate::uptime::Expiry;
 
-/// The deadline of one `read_status` call. Its waiters then join the next round.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The timeout of one `read_status` call is twice the duration of the last, within these bounds. Its
+/// waiters then join the next round.
+const MIN_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_STATUS_TIMEOUT: Duration = ATTEMPT_TIMEOUT;
+/// A failure that lasts is logged again after this time, since its cause can change.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct LogMonitor {
@@ -100,13 +104,20 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
     let mut unreached_ends: VecDeque<(Duration, Lsn)> = VecDeque::new();
     let (mut last_sample_at, mut interval) = (None, Duration::ZERO);
+    let (mut status_timeout, mut warned_at) = (MIN_STATUS_TIMEOUT, Instant::now());
     loop {
         // A timeout starts a periodic round.
         let round = timeout(interval, monitor.rounds.wait_for_round()).await;
         interval = config.status_interval;
         monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
         let sent_at = shared.uptime.read();
-        let result = shared.feed.read_status(Instant::now() + STATUS_TIMEOUT).await;
+        let result = shared.feed.read_status(Instant::now() + status_timeout).await;
+        let duration = shared.uptime.measure_age(sent_at);
+        status_timeout = (2 * duration).clamp(MIN_STATUS_TIMEOUT, MAX_STATUS_TIMEOUT);
+        if duration > MIN_STATUS_TIMEOUT {
+            // The reply is already old, so the next round is due.
+            interval = Duration::ZERO;
+        }
         let result = shared.divergence.check_result(result);
         shared.counters.status_rounds.fetch_add(1, Ordering::Relaxed);
         let has_failed = result.is_err();
@@ -130,7 +141,9 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 }
             }
             Err(error) => {
-                if monitor.last_status.lock().1.replace(error.clone()).is_none() {
+                let is_first = monitor.last_status.lock().1.replace(error.clone()).is_none();
+                if is_first || warned_at.elapsed() >= WARNING_INTERVAL {
+                    warned_at = Instant::now();
                     tracing::warn!(%error, "cannot read the log's status");
                 }
             }

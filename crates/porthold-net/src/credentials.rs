@@ -16,6 +16,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::dialer::Dialer;
 use crate::{Socket, Stream, configure_socket, convert_unix_stream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,6 +38,7 @@ pub struct Credentials {
     tokens: Vec<(Access, String)>,
     connector: Option<TlsConnector>,
     pub(crate) acceptor: Option<TlsAcceptor>,
+    pub(crate) dialer: Dialer,
 }
 
 impl fmt::Debug for Credentials {
@@ -167,12 +169,27 @@ impl Credentials {
     ///
     /// The connection's or handshake's error, or `TimedOut` after 5 s.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
+        self.connect_within(address, HANDSHAKE_TIMEOUT).await
+    }
+
+    /// Waits for the lookup of the host of `address`, so that it does not count against the timeout
+    /// of a single call. [`Self::connect`] reports a failure.
+    pub async fn prefetch_address(&self, address: &str) {
+        let _ = self.dialer.resolve_address(address).await;
+    }
+
+    /// As [`Self::connect`], with at most `tcp_timeout` for the name lookup and TCP's handshake.
+    pub(crate) async fn connect_within(
+        &self,
+        address: &str,
+        tcp_timeout: Duration,
+    ) -> io::Result<Stream> {
         let connect = async {
             if address.starts_with('/') {
                 let socket = convert_unix_stream(UnixStream::connect(address).await?)?;
                 return Ok(Stream::Plain(Socket::new(TcpStream::from_std(socket)?)));
             }
-            let socket = TcpStream::connect(address).await?;
+            let socket = timeout(tcp_timeout, self.dialer.connect(address)).await??;
             configure_socket(&socket)?;
             let socket = Socket::new(socket);
             let Some(connector) = &self.connector else {

@@ -5,6 +5,7 @@ mod contact;
 mod credentials;
 mod delay;
 mod descriptors;
+mod dialer;
 mod framed;
 mod handshake;
 mod isolation;

@@ -25,7 +25,10 @@ pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 /// It allows about 200 MB/s at a round trip of 2 ms, and queues for 4 ms at 1 Gbit/s.
 const BACKGROUND_WINDOW_BYTES: u32 = 512 << 10;
 pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
+/// Bounds TCP's handshake, and so the round trip between nodes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The round trips before a connection's first request: TCP, TLS and the versions.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 /// A connection that has received nothing for this long sends an HTTP/2 ping.
 pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// It is closed if the reply takes this long, which allows for a starved peer on a busy machine.
@@ -179,6 +182,18 @@ impl Transport {
         Ok(InterceptedService::new(channel, Authorization { header, is_node: self.is_node }))
     }
 
+    /// Returns the time that the network adds to a new connection to `address`, judging by the last.
+    /// A timeout that covers a connection must be extended by it.
+    pub fn estimate_connect_time(&self, address: &str) -> Duration {
+        let connection = self.credentials.dialer.get_last_connection(&self.apply_redirect(address));
+        connection
+            .map_or(Duration::ZERO, |(_, time)| time.min(CONNECT_TIMEOUT) * HANDSHAKE_ROUND_TRIPS)
+    }
+
+    fn apply_redirect(&self, address: &str) -> String {
+        self.redirects.lock().get(address).cloned().unwrap_or_else(|| address.into())
+    }
+
     /// Connects within `connect_timeout`, and exchanges versions, for which the peer has as long as
     /// for a ping.
     pub(crate) async fn connect_peer(
@@ -186,12 +201,9 @@ impl Transport {
         address: &str,
         connect_timeout: Duration,
     ) -> io::Result<PeerStream> {
-        let address = self.redirects.lock().get(address).cloned().unwrap_or_else(|| address.into());
-        let connect = async {
-            self.isolation.wait_until_healed().await;
-            self.credentials.connect(&address).await
-        };
-        let stream = timeout(connect_timeout, connect).await??;
+        let address = self.apply_redirect(address);
+        timeout(connect_timeout, self.isolation.wait_until_healed()).await?;
+        let stream = self.credentials.connect_within(&address, connect_timeout).await?;
         let mut stream = PeerStream::new(stream, self.isolation.clone(), None);
         timeout(KEEPALIVE_TIMEOUT, negotiate_version(&mut stream, &address)).await??;
         Ok(stream)

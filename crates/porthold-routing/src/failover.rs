@@ -1,5 +1,6 @@
 //! Runs a call that has its own connection, such as a gRPC call, on the endpoints of a set.
 
+use std::fmt;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -15,16 +16,40 @@ use crate::{EndpointSet, ErrorClass};
 pub const ATTEMPT_TIMEOUT: Duration = MAX_SILENCE_TIMEOUT;
 
 /// An [`EndpointSet`] that the tasks of one client share.
-#[derive(Debug)]
 pub struct Failover {
     endpoints: Mutex<EndpointSet>,
     rejection_quorum: usize,
+    estimate_connect_time: Box<dyn Fn(usize) -> Duration + Send + Sync>,
+}
+
+impl fmt::Debug for Failover {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Failover")
+            .field("endpoints", &self.endpoints)
+            .finish_non_exhaustive()
+    }
 }
 
 impl Failover {
     /// Wraps `endpoints`. A call fails once `rejection_quorum` of them have rejected it.
     pub fn new(endpoints: EndpointSet, rejection_quorum: usize) -> Self {
-        Self { endpoints: Mutex::new(endpoints), rejection_quorum }
+        let estimate_connect_time = Box::new(|_| Duration::ZERO);
+        Self { endpoints: Mutex::new(endpoints), rejection_quorum, estimate_connect_time }
+    }
+
+    /// Extends each attempt by `estimate` of its endpoint's index: the time to connect to it.
+    #[must_use]
+    pub fn with_connect_time(
+        self,
+        estimate: impl Fn(usize) -> Duration + Send + Sync + 'static,
+    ) -> Self {
+        Self { estimate_connect_time: Box::new(estimate), ..self }
+    }
+
+    /// Returns the limit of an attempt on endpoint `index`.
+    pub fn get_attempt_timeout(&self, index: usize) -> Duration {
+        ATTEMPT_TIMEOUT + (self.estimate_connect_time)(index)
     }
 
     /// Locks the endpoints. Do not hold the guard across an `await`.
@@ -38,7 +63,7 @@ impl Failover {
     ///
     /// # Errors
     ///
-    /// That of `attempt`, or [`Error::Unavailable`] after [`ATTEMPT_TIMEOUT`].
+    /// That of `attempt`, or [`Error::Unavailable`] after [`Self::get_attempt_timeout`].
     pub async fn run_attempt<T>(
         &self,
         index: usize,
@@ -48,7 +73,7 @@ impl Failover {
         if !backoff.is_zero() {
             sleep(backoff).await;
         }
-        let result = run_with_timeout(ATTEMPT_TIMEOUT, attempt).await;
+        let result = run_with_timeout(self.get_attempt_timeout(index), attempt).await;
         match &result {
             Ok(_) => self.lock_endpoints().record_success(index),
             Err(error) => _ = self.lock_endpoints().record_failure(index, error, Instant::now()),

@@ -14,7 +14,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use porthold_core::{Error, Lsn, Result};
 use tokio::time::Instant;
 
-use crate::{ATTEMPT_TIMEOUT, EndpointSet, ErrorClass, Failover, Liveness, run_with_timeout};
+use crate::{EndpointSet, ErrorClass, Failover, Liveness, run_with_timeout};
 
 /// With no source, the time that the first candidate has before the second is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
@@ -275,7 +275,7 @@ impl<S: Sources> Subscription<S> {
         let Some(index) = candidates.into_iter().find(is_eligible) else { return };
         (self.trial_times[index], self.trial_lag) = (None, self.lag);
         let source = Source::open(self.sources.clone(), index, self.position);
-        let source = run_with_timeout(ATTEMPT_TIMEOUT, source);
+        let source = run_with_timeout(self.failover.get_attempt_timeout(index), source);
         self.openings.push(source.map(move |source| (index, source)).boxed());
     }
 

@@ -32,9 +32,17 @@ pub struct Target {
 }
 
 impl Target {
-    /// Returns the local cluster's directory if it does not exist.
-    pub fn get_missing_directory(&self) -> Option<&Path> {
-        (self.cluster.is_none() && !self.directory.dir.exists()).then_some(&self.directory.dir)
+    /// Returns the local cluster's directory if it is missing or empty, as a new volume is.
+    pub fn get_unused_directory(&self) -> Option<&Path> {
+        let directory = self.directory.dir.as_path();
+        let is_ignored = |entry: std::fs::DirEntry| {
+            entry.file_name() == "lost+found"
+                || entry.file_name().as_encoded_bytes().starts_with(b".")
+        };
+        let is_empty = directory
+            .read_dir()
+            .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_ignored)));
+        (self.cluster.is_none() && (is_empty || !directory.exists())).then_some(directory)
     }
 
     pub fn open_cluster(&self) -> porthold_cluster::Result<Cluster> {

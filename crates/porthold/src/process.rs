@@ -6,8 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use porthold_cluster::Error;
-use rustix::fs::Mode;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -22,7 +21,7 @@ const MAX_RESERVED_DESCRIPTORS: u64 = 16_384;
 /// Makes new files private to their owner, raises the open-file limit, and grows the descriptor
 /// table. Call it before starting any thread.
 pub fn configure_process() {
-    umask(Mode::RWXG | Mode::RWXO);
+    porthold_server::restrict_umask();
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this fails, a node budgets its descriptors from the soft limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

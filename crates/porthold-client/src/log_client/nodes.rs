@@ -69,10 +69,9 @@ impl Nodes {
         let spread = compute_checksum(prefix.as_bytes()).wrapping_add(number) as usize;
         let names = || cluster.list_nodes(Role::Log).map(|node| node.name.clone());
         let route_names = names().chain(names().map(|name| format!("through {name}")));
-        let majority = addresses.len() / 2 + 1;
         Ok(Self {
-            readers: Failover::new(EndpointSet::new(names(), rand::random()), majority),
-            leader_routes: Failover::new(EndpointSet::new(route_names, rand::random()), majority),
+            readers: create_failover(names(), &transport, &addresses),
+            leader_routes: create_failover(route_names, &transport, &addresses),
             cluster,
             transport,
             addresses,
@@ -149,6 +148,19 @@ impl Nodes {
         let texts = sets.filter_map(|failover| failover.lock_endpoints().describe_failures());
         texts.reduce(|first, second| format!("{first}; {second}"))
     }
+}
+
+/// Returns a failover over the routes `names`, which cycle through the log nodes' `addresses`.
+pub(super) fn create_failover(
+    names: impl IntoIterator<Item = impl Into<String>>,
+    transport: &Transport,
+    addresses: &[String],
+) -> Failover {
+    let (transport, addresses) = (transport.clone(), addresses.to_vec());
+    Failover::new(EndpointSet::new(names, rand::random()), addresses.len() / 2 + 1)
+        .with_connect_time(move |route| {
+            transport.estimate_connect_time(&addresses[route % addresses.len()])
+        })
 }
 
 pub(super) fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {

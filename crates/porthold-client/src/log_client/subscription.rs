@@ -11,11 +11,11 @@ use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipp
 use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
 use porthold_protocol::wire::{LogInterval, LogMethod};
-use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
+use porthold_routing::{EndpointSet, ProgressStream, Sources, follow_sources};
 use tokio::time::{Instant, sleep};
 
 use super::call::{create_request, describe_lost_stream};
-use super::nodes::{Nodes, count_bytes};
+use super::nodes::{Nodes, count_bytes, create_failover};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -63,8 +63,7 @@ fn stream_intervals(
 ) -> impl Stream<Item = Result<(Lsn, Packet<LogInterval>)>> {
     let sources = LogNodes { nodes: nodes.clone(), shard, busy_lsn: Arc::default() };
     let names = nodes.cluster.list_nodes(Role::Log).map(|node| &node.name);
-    let endpoints = EndpointSet::new(names, rand::random());
-    let failover = Failover::new(endpoints, nodes.addresses.len() / 2 + 1);
+    let failover = create_failover(names, &nodes.transport, &nodes.addresses);
     let delay = Delay::new(nodes.cluster.injection.log_stream_delay);
     let packets = follow_sources(sources, failover, start_lsn);
     let delayed = async move { delay.delay_stream(packets, MAX_DELAYED_BATCHES) };

@@ -42,7 +42,8 @@ pub(super) async fn maintain_connection<R: WireRequest>(
 ) {
     loop {
         let opening = transport.connect_framed(&node.address, lane.database);
-        let error = match tokio::time::timeout(CONNECT_TIMEOUT, opening).await {
+        let connect_timeout = CONNECT_TIMEOUT + transport.estimate_connect_time(&node.address);
+        let error = match tokio::time::timeout(connect_timeout, opening).await {
             Ok(Ok(frames)) => {
                 let mut connection = Connection::new(&lane, index, frames);
                 let Err(error) = poll_fn(|context| connection.poll_frames(context)).await;

@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use porthold_cluster::{Cluster, ImportFile, StartOptions, TransferProgress};
-use porthold_config::ClusterSpec;
+use porthold_config::{CLUSTER_FILE_NAME, ClusterSpec};
 use porthold_core::Lsn;
 
 use super::output::{create_progress_bar, print_line};
@@ -96,7 +96,7 @@ pub async fn run_import(
         input = input.with_no_open_commits();
     }
     input.check_open_commits()?;
-    if let Some(directory) = target.get_missing_directory() {
+    if let Some(directory) = target.get_unused_directory() {
         import_into_new_database(directory, &input, first_page).await?;
         print_line(format_args!(
             "Created {0}; start it with: porthold up --dir {0}",
@@ -124,7 +124,7 @@ pub async fn run_import(
     Ok(())
 }
 
-/// Builds the database under a temporary name, so that `directory` is whole if it exists.
+/// Builds the database under a temporary name, so that `directory` is whole if it has a cluster file.
 async fn import_into_new_database(
     directory: &Path,
     input: &ImportFile,
@@ -139,9 +139,15 @@ async fn import_into_new_database(
             spec.page_count = spec.page_count.max(first_page.saturating_add(input.count_pages()))
         }
     }
-    let parent = std::path::absolute(directory)?.with_file_name(".");
+    // An existing directory may be a mount point, which a rename can neither replace nor enter.
+    let is_existing = directory.exists();
+    let (parent, prefix) = if is_existing {
+        (std::path::absolute(directory)?, ".porthold-import-")
+    } else {
+        (std::path::absolute(directory)?.with_file_name("."), "porthold-import-")
+    };
     std::fs::create_dir_all(&parent)?;
-    let staging = tempfile::Builder::new().prefix("porthold-import-").tempdir_in(parent)?;
+    let staging = tempfile::Builder::new().prefix(prefix).tempdir_in(parent)?;
     let cluster = Cluster::create_local(&staging, &spec)?;
     let options = StartOptions { executable: std::env::current_exe()?, is_temporary: false };
     let result = run_until_interrupted(async {
@@ -151,6 +157,24 @@ async fn import_into_new_database(
     .await;
     cluster.stop().await?;
     result?;
+    if is_existing {
+        return move_cluster_files(staging.path(), directory);
+    }
     std::fs::rename(&staging, directory)?;
     Ok(std::fs::File::open(staging.keep().with_file_name("."))?.sync_all()?)
+}
+
+/// Moves the entries of `source` to `target`, the cluster file last. Until then, `up` refuses `target`.
+fn move_cluster_files(source: &Path, target: &Path) -> Result<()> {
+    let entries = source.read_dir()?.map(|entry| Ok(entry?.file_name()));
+    let mut names = entries.collect::<Result<Vec<_>>>()?;
+    // Of two concurrent imports, the second fails at its first entry.
+    names.sort_by_key(|name| (name == CLUSTER_FILE_NAME, name.clone()));
+    for name in names {
+        let path = target.join(&name);
+        ensure!(!path.exists(), "cannot create {}: it exists", path.display());
+        std::fs::rename(source.join(&name), path)?;
+        std::fs::File::open(target)?.sync_all()?;
+    }
+    Ok(())
 }
