@@ -11,8 +11,10 @@ use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use porthold_core::{Deadline, Error, Result};
 use porthold_net::{Credentials, Transport};
 use porthold_protocol::CallError;
+use tokio::sync::watch;
 
 use crate::BlockingCompute;
+use crate::addresses::follow_addresses;
 use crate::blocking::BackgroundRuntime;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,6 +39,8 @@ pub struct ClusterHandle {
     /// The time allowed for opening, and for each call on a [`BlockingCompute`]. Default: 10 s.
     pub timeout: Duration,
     cluster: Arc<ClusterConfig>,
+    /// `cluster`, with the addresses that its nodes last advertised. Clones share it.
+    current_cluster: watch::Sender<ClusterConfig>,
     credentials: Credentials,
 }
 
@@ -159,6 +163,7 @@ impl ClusterHandle {
         Self {
             config: ComputeConfig::for_cluster(&cluster, &name),
             timeout: DEFAULT_TIMEOUT,
+            current_cluster: watch::Sender::new(cluster.clone()),
             cluster: Arc::new(cluster),
             credentials,
         }
@@ -167,6 +172,12 @@ impl ClusterHandle {
     /// Returns the cluster's description.
     pub fn cluster(&self) -> &ClusterConfig {
         &self.cluster
+    }
+
+    /// Returns the description with the log and page nodes' current addresses, which a compute that
+    /// was opened from this handle or a clone keeps up to date.
+    pub fn get_current_cluster(&self) -> ClusterConfig {
+        self.current_cluster.borrow().clone()
     }
 
     /// Starts a compute on the current Tokio runtime, and waits until it serves in `mode`.
@@ -179,10 +190,15 @@ impl ClusterHandle {
     pub async fn open(mut self, mode: OpenMode) -> Result<Compute> {
         self.config.identity.name += &format!("-{:08x}", rand::random::<u32>());
         let deadline = Deadline::now() + self.timeout;
+        let cluster = Arc::new(self.get_current_cluster());
         let (name, transport) = (&self.config.identity.name, Transport::new(self.credentials));
-        let log = LogClient::new(self.cluster, transport, name)?;
+        let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), name)?);
         let pages = log.connect_pages()?;
-        let compute = Compute::start(self.config, Arc::new(log), Arc::new(pages))?;
+        let weak_log = Arc::downgrade(&log);
+        tokio::spawn(async move {
+            follow_addresses(weak_log, transport, &cluster, self.current_cluster).await
+        });
+        let compute = Compute::start(self.config, log, Arc::new(pages))?;
         match mode {
             OpenMode::Replica => compute.wait_until_ready(deadline).await?,
             OpenMode::Primary => compute.promote_if_vacant(deadline).await?,

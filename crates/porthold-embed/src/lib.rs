@@ -22,6 +22,7 @@
 //! # }
 //! ```
 
+mod addresses;
 mod blocking;
 mod cluster;
 

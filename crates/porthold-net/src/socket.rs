@@ -1,5 +1,7 @@
 //! A TCP socket whose writes raise no signal.
 
+mod fork;
+
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
@@ -9,6 +11,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use self::fork::CloseOnFork;
 use crate::TrafficGuard;
 
 /// A connected socket on which a write after the peer's close fails without `SIGPIPE`, whose
@@ -16,13 +19,19 @@ use crate::TrafficGuard;
 #[derive(Debug)]
 pub struct Socket {
     traffic: TrafficGuard,
+    _close_on_fork: CloseOnFork,
     pub(crate) stream: TcpStream,
     is_polled: bool,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream) -> Self {
-        Self { traffic: TrafficGuard::new(&stream), stream, is_polled: false }
+        Self {
+            traffic: TrafficGuard::new(&stream),
+            _close_on_fork: CloseOnFork::new(&stream),
+            stream,
+            is_polled: false,
+        }
     }
 
     /// While `is_polled`, input wakes no thread until 64 KiB are unread, and each read is a system
@@ -44,6 +53,7 @@ impl Socket {
     pub(crate) fn move_to_current_runtime(&mut self) -> io::Result<()> {
         let duplicate = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
         self.traffic.replace_descriptor(&duplicate);
+        self._close_on_fork = CloseOnFork::new(&duplicate);
         self.stream = duplicate;
         Ok(())
     }

@@ -26,9 +26,8 @@ static HANDLES: Mutex<BTreeMap<u64, Weak<Handle>>> = Mutex::new(BTreeMap::new())
 
 /// The open compute of one cluster.
 struct StoreSlot {
-    database_id: u128,
-    /// A restored copy has the same id as its original, and other addresses if both run.
-    log_addresses: Vec<String>,
+    /// A clone of the handle that the compute was opened from.
+    cluster: Mutex<ClusterHandle>,
     /// Held while a compute is opened.
     store: Mutex<Weak<Store>>,
 }
@@ -179,19 +178,23 @@ impl Drop for Handle {
     }
 }
 
-/// Returns the slot with the id of `cluster` and any of its log nodes, which may be replaced one by one.
-fn get_store_slot(cluster: &ClusterConfig) -> Arc<StoreSlot> {
-    let database_id = cluster.database.0;
-    let log_addresses: Vec<_> =
-        cluster.list_nodes(Role::Log).map(|node| node.address.clone()).collect();
+/// A restored copy has the id of its original, and none of its log nodes if both run. One of a
+/// cluster's own may be moving.
+fn is_same_cluster(left: &ClusterConfig, right: &ClusterConfig) -> bool {
+    left.database == right.database
+        && left
+            .list_nodes(Role::Log)
+            .any(|node| right.list_nodes(Role::Log).any(|other| other.address == node.address))
+}
+
+fn get_store_slot(cluster: &ClusterHandle) -> Arc<StoreSlot> {
     let mut slots = STORES.lock();
     slots.retain(|slot| Arc::strong_count(slot) > 1 || slot.store.lock().strong_count() > 0);
     let slot = slots.iter().find(|slot| {
-        slot.database_id == database_id
-            && slot.log_addresses.iter().any(|address| log_addresses.contains(address))
+        is_same_cluster(&slot.cluster.lock().get_current_cluster(), cluster.cluster())
     });
     slot.cloned().unwrap_or_else(|| {
-        let slot = Arc::new(StoreSlot { database_id, log_addresses, store: Mutex::default() });
+        let slot = Arc::new(StoreSlot { cluster: cluster.clone().into(), store: Mutex::default() });
         slots.push(slot.clone());
         slot
     })
@@ -205,7 +208,7 @@ fn open_store(
     fork_guard: ForkGuard,
 ) -> VfsResult<Arc<Store>> {
     let timeout = options.connection.timeout;
-    let (slot, deadline) = (get_store_slot(cluster.cluster()), Deadline::now() + timeout);
+    let (slot, deadline) = (get_store_slot(&cluster), Deadline::now() + timeout);
     let mut open_store = slot.store.try_lock_until(deadline.into_std()).ok_or_else(|| {
         Error::Unavailable(format!(
             "another connection is still waiting for the log after timeout_ms={}",
@@ -217,6 +220,7 @@ fn open_store(
     {
         return Ok(store);
     }
+    *slot.cluster.lock() = cluster.clone();
     cluster.timeout = deadline.saturating_duration_since(Deadline::now());
     cluster.config.remembered_commit_ids = REMEMBERED_COMMIT_IDS;
     // Each transaction reads ahead at its own LSN (`scan_buffer`).
