@@ -37,7 +37,7 @@ def write_source(cluster):
     """Returns commits, each with the reply that a resend must get."""
     primary, _ = cluster.create_clients()
     commits = {
-        name: (words, reply if name.endswith("undated") else "EXPIRED")
+        name: (words, "EXPIRED" if name.endswith("UUIDv7") else reply)
         for name, (words, reply) in commit_each_kind(primary, "old").items()
     }
     # A UUIDv7 must be from a later second than the forgotten ones.

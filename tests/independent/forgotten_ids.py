@@ -72,7 +72,7 @@ def check_resends(cluster, run_command, verdict):
     first = {kind: settle_command(primary, "TXN.COMMIT", *words) for kind, words in commits.items()}
     assert [isinstance(reply, int) for reply in first.values()] == [True, False, True, True], first
     settle_command(primary, "TXN.COMMIT", "deposit", "ADD", 2, 0, 1)
-    expected = first | {"UUIDv7": "EXPIRED", "SINCE": "EXPIRED"}
+    expected = first | {"UUIDv7": "EXPIRED"}
     run_filler_phases(cluster)
 
     def check_node(label, client):

@@ -23,6 +23,8 @@ use crate::{Compute, Transaction};
 
 /// How long past its deadline a commit whose read failed waits for the lookup of its id.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(2);
+/// The age from which a UUIDv7 is stale. It is far below the 24 hours of the log's archive.
+const STALE_ID_SECONDS: u64 = 3600;
 
 impl Compute {
     /// Commits `transaction` and returns its LSN once it is durable and visible here.
@@ -131,11 +133,13 @@ impl<'a> Attempt<'a> {
         // A check usually precedes a change of the same bytes, and a miss is paid for each slice.
         slices.dedup();
         let age = transaction.outcome.age;
+        let unix_seconds = age.has_time().then(|| shared.get_unix_ms() / 1000);
         let commit = PreparedCommit {
             transaction,
             deadline,
             has_capacity: chain_epoch.is_some(),
-            is_id_ahead: age.has_time() && age.is_ahead_of(shared.get_unix_ms() / 1000),
+            is_id_ahead: unix_seconds.is_some_and(|now| age.is_ahead_of(now)),
+            is_id_stale: unix_seconds.is_some_and(|now| u64::from(age.0) + STALE_ID_SECONDS < now),
             read_error: None,
             search: Some(CommitIdSearch::default()),
             pages: PageList::new(),

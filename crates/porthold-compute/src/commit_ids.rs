@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use futures::StreamExt;
 use porthold_cache::PrefaultedArray;
-use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAge, Lsn, Result};
+use porthold_core::{CommitId, CommitIdEntry, Deadline, Error, IdAgeSet, Lsn, Result};
 
 use crate::shared::Shared;
 
@@ -37,9 +37,9 @@ pub(crate) struct CommitIdTable {
     /// The table holds every commit in `(after_lsn, through_lsn]`.
     after_lsn: Lsn,
     through_lsn: Lsn,
-    /// The greatest age at or below `after_lsn`.
-    forgotten_age: IdAge,
-    /// No undated id in `(forgotten_undated_lsn, after_lsn]` was forgotten.
+    /// The times of the ids at or below `after_lsn`.
+    forgotten_times: IdAgeSet,
+    /// No archived id in `(forgotten_undated_lsn, after_lsn]` was forgotten.
     forgotten_undated_lsn: Lsn,
     /// The same for the ids that the next `capacity / 2` inserts will forget.
     aging_undated_lsn: Lsn,
@@ -60,7 +60,7 @@ impl CommitIdTable {
             next_index: 0,
             after_lsn: Lsn(0),
             through_lsn: Lsn(0),
-            forgotten_age: IdAge::UNDATED,
+            forgotten_times: IdAgeSet::default(),
             forgotten_undated_lsn: Lsn(0),
             aging_undated_lsn: Lsn(0),
         }
@@ -77,12 +77,12 @@ impl CommitIdTable {
         self.after_lsn
     }
 
-    /// Returns the greatest age of a forgotten id. An id of a greater age that is absent never ran.
-    pub fn get_forgotten_age(&self) -> IdAge {
-        self.forgotten_age
+    /// Returns the times of the forgotten ids. An absent id of another time never ran as a dated one.
+    pub fn get_forgotten_times(&self) -> &IdAgeSet {
+        &self.forgotten_times
     }
 
-    /// Returns the LSN through which the log must have been searched for an undated id.
+    /// Returns the LSN through which the log must have been searched for an archived id.
     pub fn get_forgotten_undated_lsn(&self) -> Lsn {
         self.forgotten_undated_lsn
     }
@@ -133,15 +133,16 @@ impl CommitIdTable {
         let middle_age = self.capacity.div_ceil(2);
         if self.slot_count >= middle_age
             && let middle = CommitIdEntry::decode(&self.get_slot(middle_age).entry)
-            && middle.outcome.age == IdAge::UNDATED
+            && middle.outcome.age.is_archived()
         {
             self.aging_undated_lsn = middle.lsn;
         }
         let slot = &mut self.slots[self.next_index];
         if self.slot_count == self.capacity {
             let CommitIdEntry { outcome, lsn } = CommitIdEntry::decode(&slot.entry);
-            (self.after_lsn, self.forgotten_age) = (lsn, self.forgotten_age.max(outcome.age));
-            if outcome.age == IdAge::UNDATED {
+            self.after_lsn = lsn;
+            self.forgotten_times.insert_age(outcome.age);
+            if outcome.age.is_archived() {
                 self.forgotten_undated_lsn = lsn;
             }
         } else {
@@ -186,8 +187,9 @@ impl CommitIdTable {
                 // The log has forgotten the commits in between.
                 *self = Self::new(self.capacity);
                 (self.after_lsn, self.through_lsn) = (batch.after_lsn, batch.after_lsn);
-                (self.forgotten_undated_lsn, self.forgotten_age) =
-                    (batch.after_lsn, batch.forgotten_age);
+                (self.forgotten_undated_lsn, self.forgotten_times) =
+                    (batch.after_lsn, batch.forgotten_times);
+                self.forgotten_times.extend_to_greatest(batch.forgotten_age);
             }
             for chunk in batch.entries.chunks(LOAD_CHUNK_ENTRIES) {
                 for &entry in chunk {

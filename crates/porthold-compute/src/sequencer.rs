@@ -54,10 +54,13 @@ pub(crate) struct PreparedCommit {
     pub has_capacity: bool,
     /// Whether the id is dated in the future of this compute's clock.
     pub is_id_ahead: bool,
+    /// Whether the id is dated so long before this compute's clock that an attempt that was stored as
+    /// undated may have left the archive.
+    pub is_id_stale: bool,
     /// Why the commit cannot run, as when its slices could not be read. A resend is still answered,
     /// so that it settles its outcome while the page service is down.
     pub read_error: Option<Error>,
-    /// What the log has of an undated id. `None` if the search failed with `read_error`.
+    /// What the log has of an archived id. `None` if the search failed with `read_error`.
     pub search: Option<CommitIdSearch>,
     /// The page of each slice. They were added as readers before the LSN was chosen.
     pub pages: PageList,
@@ -159,10 +162,13 @@ impl Sequencer {
         Some(Decision { durability: self.queue.watch_lsn(lsn), verdict })
     }
 
-    /// Fails if an earlier attempt of an id with an age may have been forgotten. No clock decides
-    /// that: the ids that were forgotten do.
-    fn check_id_age(&self, transaction: &CheckedTransaction) -> Result<()> {
-        let (age, forgotten_age) = (transaction.outcome.age, self.ids.get_forgotten_age());
+    /// Fails if an earlier attempt of an id with an age may have been forgotten. The ids that were
+    /// forgotten decide that, and a clock can only add refusals.
+    fn check_id_age(&self, commit: &PreparedCommit) -> Result<()> {
+        let (transaction, times) = (&commit.transaction, self.ids.get_forgotten_times());
+        let (age, forgotten_age) = (transaction.outcome.age, times.get_greatest());
+        let is_too_old =
+            || times.contains(age) || (commit.is_id_stale && transaction.since.is_none());
         let forgotten_lsn = self.ids.get_forgotten_lsn();
         let reason = match transaction.since {
             Some(since) if since < forgotten_lsn => {
@@ -170,7 +176,7 @@ impl Sequencer {
                     "since={since} is too old to check: ids are remembered after lsn={forgotten_lsn}"
                 )
             }
-            _ if age > IdAge::SINCE && age <= forgotten_age => format!(
+            _ if age.has_time() && age <= forgotten_age && is_too_old() => format!(
                 "id_unix_seconds={} is too old to check: ids are remembered after unix_seconds={}",
                 age.0, forgotten_age.0
             ),
@@ -278,7 +284,7 @@ impl Sequencer {
             return Err(OVERLOADED);
         }
         // This precedes every final error, which would imply that no attempt has committed.
-        self.check_id_age(&commit.transaction)?;
+        self.check_id_age(commit)?;
         // A deposed primary lacks its successor's LSNs, so the rejection has to confirm the epoch.
         if let Err(error) = commit.transaction.check_lsns(self.queue.end_lsn, &self.gaps) {
             return Ok(self.reject_request(error));

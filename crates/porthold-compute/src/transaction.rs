@@ -25,6 +25,7 @@ pub struct Transaction {
     /// check. The log keeps the outcome of any other id for 24 hours, on disk.
     pub id: Bytes,
     /// An LSN from before the first attempt. Store it with `id`: every attempt must pass it.
+    /// A later one is harmless for up to 24 hours, but only while the log's id budget has room.
     ///
     /// An LSN past the log's end gives [`Error::Invalid`], and one that a restore has skipped gives
     /// [`Error::TooOld`].
@@ -217,7 +218,11 @@ pub(crate) struct CheckedTransaction {
 
 impl CheckedTransaction {
     pub fn new(transaction: Transaction, page_count: u64) -> Result<Self> {
-        let can_be_forgotten = transaction.since.is_some() || transaction.is_without_resend();
+        let default_age = match transaction.since {
+            _ if transaction.is_without_resend() => IdAge::WITHOUT_RESEND,
+            Some(_) => IdAge::SINCE,
+            None => IdAge::UNDATED,
+        };
         let Transaction { id, since, operations } = transaction;
         if id.is_empty() {
             return Err(Error::Invalid("the commit id is empty".into()));
@@ -232,20 +237,16 @@ impl CheckedTransaction {
                 .map_err(|reason| Error::Invalid(format!("operation={index} {reason}")))?;
             digest = operation.compute_digest(digest);
         }
-        let age = parse_id_age(&id).unwrap_or(if can_be_forgotten {
-            IdAge::SINCE
-        } else {
-            IdAge::UNDATED
-        });
+        let age = parse_id_age(&id).unwrap_or(default_age);
         let (stored_id, lookup_ids) = hash_spellings(&id);
         let outcome = Outcome { age, ..Outcome::new(stored_id, digest) };
         Ok(Self { outcome, lookup_ids, since, operations })
     }
 
-    /// Returns whether the log may hold an earlier attempt as an undated id. That includes a
+    /// Returns whether the log may hold an earlier attempt in its archive. That includes a
     /// UUIDv7 that was dated in the future then, or that format 1 stored.
     pub fn may_be_archived(&self) -> bool {
-        self.outcome.age != IdAge::SINCE
+        self.outcome.age != IdAge::WITHOUT_RESEND
     }
 
     /// Checks that a log with `gaps` that ends at `end_lsn` has issued each LSN of the transaction

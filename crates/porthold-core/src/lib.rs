@@ -1,6 +1,7 @@
 //! Types, log records and service traits shared by every Porthold crate.
 
 mod affinity;
+mod age_set;
 mod counters;
 mod divergence;
 mod error;
@@ -24,6 +25,7 @@ mod source;
 mod wall_clock;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
+pub use age_set::IdAgeSet;
 pub use divergence::DivergenceLatch;
 pub use error::{Error, Result};
 pub use file_format::FileFormat;

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::{CommitId, Lsn};
+use crate::{CommitId, IdAgeSet, Lsn};
 
 /// The minimum number of recent outcomes that a log service and a primary remember.
 pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
@@ -18,8 +18,11 @@ pub struct IdAge(pub u32);
 impl IdAge {
     /// The id is undated or dated in the future, so the log keeps its outcome for a day.
     pub const UNDATED: Self = Self(0);
-    /// Each attempt names an LSN from before the first.
+    /// Each attempt names an LSN from before the first. The log keeps the outcome like an undated
+    /// id's while its budget has room, in case a resend names a later LSN.
     pub const SINCE: Self = Self(1);
+    /// The id has only one attempt.
+    pub const WITHOUT_RESEND: Self = Self(2);
 
     /// Returns the age of an id that contains its own time, unless that is out of range.
     pub fn from_unix_seconds(seconds: u64) -> Option<Self> {
@@ -28,7 +31,12 @@ impl IdAge {
 
     /// Returns whether this is a result of [`Self::from_unix_seconds`].
     pub fn has_time(self) -> bool {
-        self > Self::SINCE
+        self > Self::WITHOUT_RESEND
+    }
+
+    /// Returns whether the log keeps the outcome of such an id for a search.
+    pub fn is_archived(self) -> bool {
+        self <= Self::SINCE
     }
 
     /// Returns whether this is a time over 10 s after `unix_seconds`.
@@ -103,7 +111,7 @@ impl CommitIdEntry {
 
 /// Every outcome in `(after_lsn, through_lsn]`, oldest first.
 ///
-/// In a backup, they follow the unexpired undated ones between the previous batch and `after_lsn`.
+/// In a backup, they follow the archived ones between the previous batch and `after_lsn`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommitIdBatch {
     /// The exclusive start of the interval.
@@ -114,6 +122,9 @@ pub struct CommitIdBatch {
     pub entries: Vec<CommitIdEntry>,
     /// In a first batch that starts later than requested: the greatest age of all earlier outcomes.
     pub forgotten_age: IdAge,
+    /// The times of those outcomes. If it is empty, as in a backup, every time through
+    /// `forgotten_age` counts.
+    pub forgotten_times: IdAgeSet,
 }
 
 impl CommitIdBatch {
@@ -135,7 +146,7 @@ impl CommitIdBatch {
         let (entries, []) = bytes.as_chunks() else { return None };
         let entries = Vec::from_iter(entries.iter().map(CommitIdEntry::decode));
         let is_ordered = entries.iter().map(|entry| entry.lsn).chain([through_lsn]).is_sorted();
-        let batch = Self { after_lsn, through_lsn, entries, forgotten_age };
+        let batch = Self { after_lsn, through_lsn, entries, forgotten_age, ..Self::default() };
         (is_ordered && after_lsn <= through_lsn).then_some(batch)
     }
 }

@@ -5,9 +5,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use porthold_core::{
-    Change, CommitId, Epoch, EpochId, EpochStart, Error, IdAge, Lineage, LogBatch, LogStatus, Lsn,
-    LsnGap, PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS,
-    Record, Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_epoch_after_gap,
+    Change, CommitId, Epoch, EpochId, EpochStart, Error, Lineage, LogBatch, LogStatus, Lsn, LsnGap,
+    PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record,
+    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_epoch_after_gap,
     encode_retention,
 };
 
@@ -368,13 +368,13 @@ impl MemoryLog {
         self.state.modify(|state| state.unix_seconds = Some(unix_seconds));
     }
 
-    /// Returns the LSN just below the first undated id, or else the log's end. No id expires here.
+    /// Returns the LSN just below the first archived id, or else the log's end. No id expires here.
     pub fn get_archive_start_lsn(&self) -> Lsn {
         let state = &mut *self.state.lock();
         let entries = &state.history.commit_ids;
         let unchecked = entries[state.dated_prefix_count..].iter();
         state.dated_prefix_count +=
-            unchecked.take_while(|entry| entry.outcome.age != IdAge::UNDATED).count();
+            unchecked.take_while(|entry| !entry.outcome.age.is_archived()).count();
         let first_undated = entries.get(state.dated_prefix_count);
         first_undated.map_or(state.history.end_lsn(), |entry| Lsn(entry.lsn.0 - 1))
     }

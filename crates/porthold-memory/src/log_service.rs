@@ -4,9 +4,9 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, IdAge, Lineage,
-    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
-    PageRecord, Patch, PatchView, Result, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, IdAge, IdAgeSet,
+    Lineage, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges,
+    PageChangesRequest, PageRecord, Patch, PatchView, Result, WriterIdentity,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -82,6 +82,8 @@ impl MemoryLog {
         let ids = &ids[ids.partition_point(|entry| entry.lsn <= after_lsn)..];
         let forgotten_age =
             forgotten.iter().map(|entry| entry.outcome.age).max().unwrap_or_default();
+        let mut forgotten_times = IdAgeSet::default();
+        forgotten.iter().for_each(|entry| forgotten_times.insert_age(entry.outcome.age));
         let mut batches = Vec::new();
         for entries in ids.chunks(state.options.max_batch_records) {
             let through_lsn = entries[entries.len() - 1].lsn;
@@ -90,6 +92,7 @@ impl MemoryLog {
                 through_lsn,
                 entries: entries.to_vec(),
                 forgotten_age,
+                forgotten_times: forgotten_times.clone(),
             });
             after_lsn = through_lsn;
         }
@@ -100,6 +103,7 @@ impl MemoryLog {
                 through_lsn,
                 entries: Vec::new(),
                 forgotten_age,
+                forgotten_times,
             }),
         }
         batches
@@ -199,10 +203,14 @@ impl LogService for MemoryLog {
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
         let call = self.gates().id_search.call(id, async move {
             self.wait_for_lsn(through_lsn).await;
-            let history = &self.state.lock().history;
-            let mut undated =
-                history.commit_ids.iter().filter(|entry| entry.outcome.age == IdAge::UNDATED);
-            let entry = undated.find(|entry| entry.outcome.id == id).copied();
+            let state = self.state.lock();
+            let history = &state.history;
+            // A full budget leaves no room for ids with `SINCE`.
+            let mut archived = history.commit_ids.iter().filter(|entry| match entry.outcome.age {
+                IdAge::SINCE => !state.is_id_budget_full,
+                age => age.is_archived(),
+            });
+            let entry = archived.find(|entry| entry.outcome.id == id).copied();
             Ok(CommitIdSearch { entry, through_lsn: history.end_lsn() })
         });
         self.enforce_deadline(deadline, through_lsn, call).boxed()

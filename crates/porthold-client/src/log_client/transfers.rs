@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use async_stream::try_stream;
 use futures::Stream;
-use porthold_core::{CommitIdBatch, CompactChangedPages, Deadline, Error, IdAge, Lsn, Result};
+use porthold_core::{
+    CommitIdBatch, CompactChangedPages, Deadline, Error, IdAge, IdAgeSet, Lsn, Result,
+};
 use porthold_protocol::log_codec::{Packet, decode_commit_id_entries, decode_page_set};
 use porthold_protocol::wire::{LogInterval, LogMethod, LogRequest};
 use porthold_routing::ErrorClass;
@@ -76,6 +78,7 @@ impl Nodes {
                     through_lsn: after_lsn,
                     entries: decode_commit_id_entries(&payload).collect(),
                     forgotten_age: IdAge(interval.earlier_age),
+                    forgotten_times: IdAgeSet::from_bounds(&interval.forgotten_times),
                 };
             }
         }

@@ -145,7 +145,8 @@ pub(super) async fn restore_backup(
     // It also keeps the records of pages from counting as outcomes.
     let build_last_ids = |through_lsn| {
         let (after_lsn, entries) = (backup_lsn, Vec::new());
-        let batch = CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age };
+        let batch =
+            CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age, ..Default::default() };
         build_record(|output| encode_imported_ids(output, 0, &batch))
     };
     // An import's gap has a `restored_lsn` above its start, even if the backup is the shorter log.

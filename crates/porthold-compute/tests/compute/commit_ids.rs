@@ -91,6 +91,10 @@ async fn since_refuses_a_retry_older_than_the_remembered_ids() {
             cluster.log.set_options(LogOptions { commit_id_limit: 3, ..LogOptions::default() });
             primary = cluster.start_primary().await;
         }
+        assert_eq!(retry_since(&primary, "2", lsns[1]).await, Ok(lsns[2]));
+        assert_eq!(retry_since(&primary, "2", lsns[5]).await, Ok(lsns[2]));
+        assert_eq!(primary.run_commit("2", &[create_add(1, 1)]).await, Ok(lsns[2]));
+        cluster.log.set_id_budget_full(true);
         assert_error!(retry_since(&primary, "2", lsns[1]).await, Error::Expired(_));
         assert_error!(retry_since(&primary, "2", Lsn(lsns[2].0 - 1)).await, Error::Expired(_));
         assert_eq!(retry_since(&primary, "3", Lsn(0)).await, Ok(lsns[3]));
@@ -227,7 +231,8 @@ async fn forgotten_undated_id_is_found_in_the_log() {
             Error::Timeout { .. }
         );
         assert_eq!(primary.run_commit(&ids[9], &create_operations(9)).await, outcomes[9]);
-        retry_since(primary, "new", primary.cache().visible_lsn()).await.unwrap();
+        let transaction = Transaction::without_resend(vec![create_add(1, 1)]);
+        primary.commit(transaction, create_deadline()).await.unwrap();
     })
     .await;
 }
@@ -313,4 +318,17 @@ async fn full_id_budget_refuses_only_new_undated_ids() {
     retry_since(&primary, "b", lsn).await.unwrap();
     primary.run_commit(&format_dated_id(1000, 0), &deposit).await.unwrap();
     primary.commit(Transaction::without_resend(deposit.to_vec()), create_deadline()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_uuid_with_since_runs_unless_an_id_of_its_second_is_forgotten() {
+    let ids = Vec::from_iter((0..8).map(|index| format_dated_id(1000 + 10 * index, 0)));
+    check_after_forgetting(&ids, async |primary, _| {
+        let since = primary.cache().visible_lsn();
+        assert_error!(retry_since(primary, &ids[0], since).await, Error::Expired(_));
+        let id = format_dated_id(1005, 0);
+        assert_error!(primary.run_commit(&id, &[create_add(1, 1)]).await, Error::Expired(_));
+        retry_since(primary, &id, since).await.unwrap();
+    })
+    .await;
 }

@@ -128,3 +128,18 @@ async fn kept_id_is_not_expired_by_a_search_that_failed() {
     primary.log.gates().id_search.requests.open();
     assert_eq!(commit_deposit(&primary, id_seconds).await, Ok(lsn));
 }
+
+#[tokio::test(start_paused = true)]
+async fn id_from_a_time_when_every_clock_was_ahead_expires_no_other() {
+    let (cluster, now, ahead) =
+        (create_cluster(), START_UNIX_SECONDS, START_UNIX_SECONDS + SKEW_SECONDS);
+    cluster.log.set_unix_seconds(ahead);
+    commit_deposit(&start_primary_at(&cluster, ahead).await, ahead).await.unwrap();
+    cluster.log.set_unix_seconds(now);
+    commit_correct_ids(&start_primary_at(&cluster, now).await).await;
+    let successor = start_primary_at(&cluster, now).await;
+    commit_deposit(&successor, now + 1).await.unwrap();
+    for id_seconds in [now - 9, ahead] {
+        assert_error!(commit_deposit(&successor, id_seconds).await, Error::Expired(_));
+    }
+}

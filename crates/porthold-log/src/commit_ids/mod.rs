@@ -1,9 +1,9 @@
 //! Keeps outcomes past the truncation of their records: the most recent ones of any id, in log
-//! order, and a day of undated ones, sorted. See `journal/commit-ids.md`.
+//! order, and a day of undated ones and those with `SINCE`, sorted. See `journal/commit-ids.md`.
 
 mod archive;
 mod recorder;
 mod search;
 
-pub(crate) use self::recorder::Recorder;
+pub(crate) use self::recorder::{Recorder, collect_forgotten_times};
 pub(crate) use self::search::{ArchiveIndex, search_commit_ids};

@@ -3,11 +3,14 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, Lsn, Result};
+use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Result};
+use porthold_protocol::log_codec::decode_commit_id_entries;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 use porthold_server::yield_cpu_if_due;
 
-use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
+use super::archive::{
+    FILES_PER_RETENTION, archive_recent_files, evict_since_ids, remove_expired_files,
+};
 use crate::shared::Shared;
 use crate::storage::{
     EncodedEntry, Storage, read_commit_id_entries, scan_until_import, write_commit_id_file,
@@ -42,10 +45,8 @@ impl Recorder {
             }
             archive_recent_files(shared, storage, &mut snapshot)?;
             remove_expired_files(shared, &mut snapshot.archive_files);
-            drop_oldest_files(
-                &mut snapshot.commit_id_files,
-                shared.options.remembered_commit_ids as u64,
-            );
+            evict_since_ids(shared, storage, &mut snapshot.archive_files, self.undated_count)?;
+            drop_oldest_files(storage, &mut snapshot, shared.options.remembered_commit_ids as u64)?;
             if snapshot != saved {
                 storage.manifest.update(|manifest| {
                     // A snapshot from the leader may have replaced the files.
@@ -61,7 +62,8 @@ impl Recorder {
             }
         }
         let snapshot = storage.manifest.pin_snapshot(None);
-        let archived_count: u64 = snapshot.archive_files.iter().map(|file| file.entry_count).sum();
+        let archived_count: u64 =
+            snapshot.archive_files.iter().map(|file| file.entry_count - file.since_count).sum();
         let used_bytes = (archived_count + self.undated_count) * CommitIdEntry::BYTES as u64;
         let is_full = used_bytes >= shared.cluster.settings.commit_id_budget.as_u64();
         shared.is_id_budget_full.store(is_full, Ordering::Relaxed);
@@ -136,10 +138,10 @@ fn add_imported_file(
     storage: &Storage,
     files: &mut Vec<LogCommitIdFile>,
     Lsn(import_lsn): Lsn,
-    CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age }: CommitIdBatch,
+    CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age, .. }: CommitIdBatch,
 ) -> Result<()> {
     if files.last().is_some_and(|last| last.through_lsn != after_lsn.0) {
-        // The source had forgotten the outcomes in between. The archive keeps the undated ones.
+        // The source had forgotten the outcomes in between. The archive keeps some of them.
         files.clear();
     }
     let ages = entries.iter().map(|entry| entry.outcome.age);
@@ -174,10 +176,39 @@ fn add_recent_file(
 }
 
 /// Keeps a quarter more than `remembered_count`, for a reader whose `through_lsn` is not the end.
-fn drop_oldest_files(files: &mut Vec<LogCommitIdFile>, remembered_count: u64) {
+fn drop_oldest_files(
+    storage: &Storage,
+    snapshot: &mut LogSnapshot,
+    remembered_count: u64,
+) -> Result<()> {
+    let files = &snapshot.commit_id_files;
     let mut count: u64 = files.iter().map(|file| file.entry_count).sum();
-    while files.len() > 1 && count - files[0].entry_count >= remembered_count + remembered_count / 4
-    {
-        count -= files.remove(0).entry_count;
+    let is_dropped = |file: &&LogCommitIdFile| {
+        count -= file.entry_count;
+        count >= remembered_count + remembered_count / 4
+    };
+    let dropped_count =
+        files[..files.len().saturating_sub(1)].iter().take_while(is_dropped).count();
+    if let Some(last) = files[..dropped_count].last() {
+        snapshot.forgotten_times = collect_forgotten_times(storage, snapshot, last.through_lsn)?;
+        snapshot.commit_id_files.drain(..dropped_count);
     }
+    Ok(())
+}
+
+/// Returns the bounds of the times of the ids at or below the file boundary `through_lsn`.
+pub(crate) fn collect_forgotten_times(
+    storage: &Storage,
+    snapshot: &LogSnapshot,
+    through_lsn: u64,
+) -> Result<Vec<u32>> {
+    let mut times = IdAgeSet::from_bounds(&snapshot.forgotten_times);
+    for file in snapshot.commit_id_files.iter().take_while(|file| file.through_lsn <= through_lsn) {
+        times.extend_to_greatest(IdAge(file.earlier_age));
+        for entry in decode_commit_id_entries(&read_commit_id_entries(&storage.directory, file)?) {
+            times.insert_age(entry.outcome.age);
+        }
+        times.extend_to_greatest(IdAge(file.greatest_age));
+    }
+    Ok(times.list_bounds())
 }

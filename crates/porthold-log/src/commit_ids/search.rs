@@ -1,4 +1,4 @@
-//! Finds undated ids: in the archive through an index in memory, and past it in the log.
+//! Finds archived ids: in the archive through an index in memory, and past it in the log.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -81,7 +81,7 @@ impl ArchiveIndex {
     }
 }
 
-/// Returns the entries of those `ids` that are undated and unexpired, and the LSN that the search
+/// Returns the entries of those `ids` that are archived, and the LSN that the search
 /// reached, which is at least the committed `through_lsn`. It may block.
 pub(crate) fn search_commit_ids(
     shared: &Shared,

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{CommitId, CommitIdEntry, Error, Lsn, Result};
+use porthold_core::{CommitId, CommitIdBatch, CommitIdEntry, Error, Lsn, Result};
 use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::{LogCommitIdFile, LogInterval, LogRequest, LogSnapshot};
 
 use super::replies::Replies;
 use super::subscribe::wait_for_lsn;
-use crate::commit_ids::search_commit_ids;
+use crate::commit_ids::{collect_forgotten_times, search_commit_ids};
 use crate::shared::Shared;
 use crate::storage::{
-    Storage, describe_unfinished_import, read_commit_id_entries, scan_commit_ids,
+    EncodedEntry, Storage, describe_unfinished_import, read_commit_id_entries, scan_commit_ids,
 };
 
-/// Returns an LSN at or below which every undated id has expired.
+/// Returns an LSN at or below which every archived id has expired.
 pub(super) fn get_archive_start_lsn(storage: &Storage) -> u64 {
     storage.manifest.get_contents().snapshot.as_ref().map_or(0, |snapshot| {
         snapshot
@@ -26,7 +26,7 @@ pub(super) fn get_archive_start_lsn(storage: &Storage) -> u64 {
     })
 }
 
-/// Answers each request with the entries of the undated ids in its payload.
+/// Answers each request with the entries of the archived ids in its payload.
 pub(super) async fn serve_searches(
     shared: Arc<Shared>,
     (mut request, mut ids): Packet<LogRequest>,
@@ -74,14 +74,22 @@ pub(super) async fn serve_commit_ids(
     let requested = accept_request(&shared, after_lsn, through_lsn, &replies).await?;
     let plan = shared.run_blocking(move |shared, storage| {
         let snapshot = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
-        plan_reply(storage, &snapshot, requested, shared.options.remembered_commit_ids)
+        let plan = plan_reply(storage, &snapshot, requested, shared.options.remembered_commit_ids)?;
+        let start_lsn = plan.0.first().map_or(plan.1.after_lsn, |file| file.after_lsn);
+        let times = (start_lsn > after_lsn.0)
+            .then(|| collect_forgotten_times(storage, &snapshot, start_lsn));
+        Ok((plan, times.transpose()?.unwrap_or_default()))
     });
-    let (files, last_interval, last_entries) = plan.await?;
+    let ((files, last_interval, last_entries), mut forgotten_times) = plan.await?;
+    let mut add_times = |interval| LogInterval {
+        forgotten_times: std::mem::take(&mut forgotten_times),
+        ..interval
+    };
     for file in files {
         let (interval, entries) = read_recent_file(&shared, file, after_lsn).await?;
-        replies.send(interval, entries).await?;
+        send_batches(&replies, add_times(interval), entries).await?;
     }
-    replies.send(last_interval, last_entries).await
+    send_batches(&replies, add_times(last_interval), last_entries).await
 }
 
 /// Returns the part of `file` above `after_lsn`.
@@ -162,4 +170,25 @@ fn select_entries(entries: Bytes, interval: &LogInterval) -> Bytes {
     };
     let end = find_offset(interval.through_lsn);
     entries.slice(find_offset(interval.after_lsn).min(end)..end)
+}
+
+pub(super) fn get_lsn(entry: &EncodedEntry) -> u64 {
+    CommitIdEntry::decode(entry).lsn.0
+}
+
+/// Sends `entries`, which are every outcome of `interval`, as adjacent batches of bounded size.
+pub(super) async fn send_batches(
+    replies: &Replies,
+    mut interval: LogInterval,
+    mut entries: Bytes,
+) -> Result<()> {
+    const BATCH_BYTES: usize = CommitIdBatch::MAX_EXPORTED_ENTRIES * CommitIdEntry::BYTES;
+    while entries.len() > BATCH_BYTES {
+        let batch = entries.split_to(BATCH_BYTES);
+        let through_lsn = get_lsn(batch.last_chunk().expect("the batch is not empty"));
+        replies.send(LogInterval { through_lsn, ..interval.clone() }, batch).await?;
+        interval.after_lsn = through_lsn;
+        interval.forgotten_times.clear();
+    }
+    replies.send(interval, entries).await
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{CommitIdBatch, CommitIdEntry, Lsn, Result};
+use porthold_core::{CommitIdBatch, Lsn, Result};
 use porthold_protocol::wire::LogInterval;
 
-use super::commit_ids::{accept_request, plan_reply, read_recent_file};
+use super::commit_ids::{accept_request, get_lsn, plan_reply, read_recent_file, send_batches};
 use super::replies::Replies;
 use crate::shared::Shared;
-use crate::storage::{EncodedEntry, read_commit_id_entries};
+use crate::storage::read_commit_id_entries;
 
 /// Sends a heartbeat, then every outcome in `(after_lsn, through_lsn]` that this node keeps, by
 /// ascending LSN. It holds one file at a time, beside the outcomes that are in no file yet.
@@ -55,24 +55,4 @@ pub(super) async fn serve_export(
         send_batches(&replies, interval, entries).await?;
     }
     send_batches(&replies, last_interval, last_entries).await
-}
-
-fn get_lsn(entry: &EncodedEntry) -> u64 {
-    CommitIdEntry::decode(entry).lsn.0
-}
-
-/// Sends `entries`, which are every outcome of `interval`, as adjacent batches of bounded size.
-async fn send_batches(
-    replies: &Replies,
-    mut interval: LogInterval,
-    mut entries: Bytes,
-) -> Result<()> {
-    const BATCH_BYTES: usize = CommitIdBatch::MAX_EXPORTED_ENTRIES * CommitIdEntry::BYTES;
-    while entries.len() > BATCH_BYTES {
-        let batch = entries.split_to(BATCH_BYTES);
-        let through_lsn = get_lsn(batch.last_chunk().expect("the batch is not empty"));
-        replies.send(LogInterval { through_lsn, ..interval.clone() }, batch).await?;
-        interval.after_lsn = through_lsn;
-    }
-    replies.send(interval, entries).await
 }

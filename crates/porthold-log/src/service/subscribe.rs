@@ -142,8 +142,10 @@ pub(super) async fn serve_subscription(
         // Read after the records, so that it has their epochs.
         let lineage = sent_epochs.take_update(&shared);
         let leader_id = shared.get_leader_id();
-        replies
-            .send(LogInterval { after_lsn, through_lsn, lineage, leader_id, earlier_age: 0 }, bytes)
+        replies.send(
+            LogInterval { after_lsn, through_lsn, lineage, leader_id, ..Default::default() },
+            bytes,
+        )
     };
     let mut heartbeat_delay = None;
     loop {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use porthold_client::LogClient;
-use porthold_core::{CommitId, CommitIdEntry, IdAge, LogService, Lsn};
+use porthold_core::{CommitId, CommitIdBatch, CommitIdEntry, IdAge, LogService, Lsn};
 use porthold_protocol::{AdminCommand, NodeState};
 use tokio::time::Instant;
 
@@ -155,18 +155,76 @@ async fn writer_learns_the_time_and_the_start_of_the_archive() {
     let (cluster, _log, mut history) = start_cluster(|_| {}).await;
     let log_seconds = history.writer.get_unix_seconds().unwrap();
     assert!((start_seconds..=get_unix_seconds()).contains(&log_seconds));
-    (0..20_000).for_each(|_| history.add_outcome(IdAge::SINCE, None));
+    (0..20_000).for_each(|_| history.add_outcome(IdAge::WITHOUT_RESEND, None));
     history.commit_batch().await;
     let dated_lsn = history.get_end_lsn();
     wait_until("the archive is empty", || history.writer.get_archive_start_lsn() == dated_lsn)
         .await;
-    for age in [IdAge::UNDATED, IdAge::SINCE] {
+    for age in [IdAge::UNDATED, IdAge::WITHOUT_RESEND] {
         (0..20_000).for_each(|_| history.add_outcome(age, None));
         history.commit_batch().await;
     }
     let has_archive = |index| !list_archive_files(&cluster, index).is_empty();
     wait_until("the ids are archived", || (0..NODE_COUNT).all(has_archive)).await;
-    history.add_outcome(IdAge::SINCE, None);
+    history.add_outcome(IdAge::WITHOUT_RESEND, None);
     history.commit_batch().await;
     assert_eq!(history.writer.get_archive_start_lsn(), dated_lsn);
+}
+
+#[tokio::test]
+async fn ids_with_since_use_the_free_budget_and_are_evicted_oldest_first() {
+    let (mut cluster, _log, mut history) = start_cluster(|cluster| {
+        cluster.config.settings.commit_id_budget.0 = 100_000 * CommitIdEntry::BYTES as u64;
+    })
+    .await;
+    for index in 0..180_000 {
+        history.add_outcome(if index % 4 == 0 { IdAge::UNDATED } else { IdAge::SINCE }, None);
+        if index % 1000 == 999 {
+            history.commit_batch().await;
+        }
+    }
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    let log = cluster.connect_to_node(0);
+    wait_until("the ids are counted", || {
+        cluster.get_metric(0, "log_undated_id_bytes") == 45_000 * CommitIdEntry::BYTES as u64
+    })
+    .await;
+    let undated = Vec::from_iter(history.commits[..150_000].iter().copied().step_by(4));
+    check_searches(&log, &undated).await;
+    for (index, is_kept) in [(1, false), (80_001, false), (140_001, true), (179_999, true)] {
+        let entry = history.commits[index];
+        let search = log.find_commit_id(entry.outcome.id, entry.lsn, create_deadline()).await;
+        assert_eq!(search.unwrap().entry, is_kept.then_some(entry), "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn ids_are_sent_in_small_batches_after_the_times_of_the_forgotten_ones() {
+    let (cluster, log, mut history) = start_cluster(|cluster| {
+        cluster.options.remembered_commit_ids = 80_000;
+        cluster.options.segment_bytes = 4 << 20;
+    })
+    .await;
+    history.add_outcome(IdAge(90_000), None);
+    for index in 0..250_000 {
+        history.add_outcome(IdAge(1000 + index / 1000), None);
+        if index % 1000 == 999 {
+            history.commit_batch().await;
+        }
+    }
+    let end_lsn = history.get_end_lsn();
+    log.report_durable_lsn("page-0", end_lsn);
+    log.report_durable_lsn("page-1", end_lsn);
+    wait_until("the log is truncated", || {
+        cluster.get_metric(0, "log_start_lsn") > end_lsn.0 * 2 / 3
+    })
+    .await;
+    let log = cluster.connect_to_node(0);
+    let batches = log.read_commit_ids(Lsn(0), end_lsn, create_deadline());
+    let batches: Vec<_> = batches.try_collect().await.unwrap();
+    assert!(batches.iter().all(|batch| batch.entries.len() <= CommitIdBatch::MAX_EXPORTED_ENTRIES));
+    let last_forgotten = history.commits.iter().rfind(|entry| entry.lsn <= batches[0].after_lsn);
+    let IdAge(last_seconds) = last_forgotten.unwrap().outcome.age;
+    assert_eq!(batches[0].forgotten_times.list_bounds(), [1000, last_seconds, 90_000, 90_000]);
 }
