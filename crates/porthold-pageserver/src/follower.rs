@@ -94,8 +94,9 @@ impl Follower {
     async fn apply_batch(&mut self, mut batch: ShardBatch) -> Result<()> {
         self.store.follow_lineage(self.shared.log.get_lineage())?;
         loop {
-            while !self.store.has_room() {
+            while !self.has_room() {
                 sleep(BACKPRESSURE_INTERVAL).await;
+                self.raise_horizon();
             }
             let mode = *self.shared.ingest_mode.lock();
             let limit_lsn = match mode {
@@ -111,6 +112,11 @@ impl Follower {
             }
             self.wait_for_higher_limit().await;
         }
+    }
+
+    fn has_room(&self) -> bool {
+        let pending_horizon = self.pending_horizons.back().map_or(Lsn(0), |(_, horizon)| *horizon);
+        self.store.has_room() && !self.store.needs_space_for_collection(pending_horizon)
     }
 
     /// Applies the records of `batch` through `limit_lsn`, and removes them from it.

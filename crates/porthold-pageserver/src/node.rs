@@ -131,7 +131,8 @@ impl Node for PageNode {
             metrics.insert(name.into(), value as f64);
         }
         // A node that cannot write needs an operator, although it still serves what it has.
-        let state = if failed_flush_count > 0 { NodeState::Failed } else { *shared.state.lock() };
+        let cannot_write = failed_flush_count > 0 || store.is_blocked_by_failed_merge();
+        let state = if cannot_write { NodeState::Failed } else { *shared.state.lock() };
         NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn, metrics }
     }
 

@@ -4,17 +4,20 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Lsn, Result};
 use porthold_server::remove_file_gradually;
 
 use super::discards::Discards;
-use super::merge::{RunSummary, choose_merge, merge_entries};
+use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_entries};
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_MEMTABLES, MAX_RUNS, Store, join_lineages};
+use super::{MAX_MEMTABLES, MAX_RUNS, MEMTABLE_BYTES, Store, join_lineages};
+
+/// For this long after a merge fails, only smaller ones start.
+const MERGE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 impl Store {
     /// Makes the oldest memtable durable, freezing it first if it is the only one.
@@ -52,10 +55,37 @@ impl Store {
             return Ok(false);
         };
         let outcome = self.merge_runs(&inputs, horizon);
+        if outcome.is_err() {
+            let input_bytes = inputs.iter().map(|run| run.size_bytes).sum();
+            *self.failed_merge.lock() = Some((Instant::now(), input_bytes));
+        }
         // This closes the inputs, without which their files cannot be freed gradually.
         inputs.into_iter().for_each(|run| run.is_merging.store(false, Relaxed));
         self.remove_files(&outcome?);
         Ok(true)
+    }
+
+    /// Returns whether ingest waits for merges that fail.
+    pub fn is_blocked_by_failed_merge(&self) -> bool {
+        let failed_merge = *self.failed_merge.lock();
+        failed_merge.is_some_and(|(failed_at, _)| failed_at.elapsed() < 2 * MERGE_RETRY_DELAY)
+            && self.layers.read().runs.len() >= MAX_RUNS
+    }
+
+    /// Returns whether further flushes would take the space that is needed to fold the versions
+    /// below the horizon, or below `pending_horizon`. A full disk could then never be freed.
+    pub fn needs_space_for_collection(&self, pending_horizon: Lsn) -> bool {
+        let layers = self.layers.read().clone();
+        let horizon = pending_horizon.max(Lsn(self.horizon.load(Relaxed)));
+        let list_expired = || layers.runs.iter().take_while(|run| run.index.end_lsn <= horizon);
+        let data_bytes = list_expired().map(|run| run.index.folded_bytes).max().unwrap_or(0);
+        let reserved_bytes = 2 * data_bytes + MEMTABLE_BYTES as u64;
+        let memtable_bytes: usize = layers.memtables.iter().map(|it| it.get_size_bytes()).sum();
+        // An ordinary collection starts at twice the data, and must not stop ingest.
+        list_expired().map(|run| run.index.get_blocks_end()).sum::<u64>()
+            >= reserved_bytes + data_bytes / 4
+            && (self.directory.measure_free_bytes())
+                .is_ok_and(|free_bytes| free_bytes < reserved_bytes + 2 * memtable_bytes as u64)
     }
 
     pub(super) fn remove_files(&self, paths: &[PathBuf]) {
@@ -75,18 +105,28 @@ impl Store {
     fn claim_merge(&self, horizon: Lsn) -> Option<Vec<Arc<Run>>> {
         let _files = self.files_lock.lock();
         let runs = self.list_runs();
-        let summaries = runs.iter().map(|run| RunSummary {
+        let summaries = runs.iter().enumerate().map(|(index, run)| RunSummary {
+            start_lsn: run.index.start_lsn,
             end_lsn: run.index.end_lsn,
             horizon: run.index.horizon,
             size_bytes: run.size_bytes,
             block_bytes: run.index.get_blocks_end(),
             folded_bytes: run.index.folded_bytes,
+            discarded_bytes: estimate_discarded_bytes(&runs[index..], horizon),
             is_merging: run.is_merging.load(Relaxed),
         });
-        let rewritten_index = (runs.iter())
-            .position(|run| run.needs_rewrite.load(Relaxed) && !run.is_merging.load(Relaxed));
-        let indexes = (rewritten_index.map(|index| index..index + 1))
-            .or_else(|| choose_merge(&Vec::from_iter(summaries), horizon))?;
+        let max_input_bytes = (*self.failed_merge.lock())
+            .filter(|(failed_at, _)| failed_at.elapsed() < MERGE_RETRY_DELAY)
+            .map_or(u64::MAX, |(_, input_bytes)| input_bytes / 2);
+        let free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
+        let rewritten_index = runs.iter().position(|run| {
+            run.needs_rewrite.load(Relaxed)
+                && !run.is_merging.load(Relaxed)
+                && run.size_bytes <= max_input_bytes
+        });
+        let indexes = (rewritten_index.map(|index| index..index + 1)).or_else(|| {
+            choose_merge(&Vec::from_iter(summaries), horizon, max_input_bytes, free_bytes)
+        })?;
         let inputs = runs[indexes].to_vec();
         inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
         Some(inputs)

@@ -16,20 +16,33 @@ const MIN_RUN_BYTES: u64 = 64 << 10;
 const SIZE_RATIO: u64 = 4;
 /// With more runs than this the ratio is 1, which bounds their number by the log of their size.
 const MAX_LAZY_RUNS: usize = 24;
+/// The discarded share of a run is estimated from this many of its blocks.
+const SAMPLE_COUNT: usize = 64;
 
 /// What the merge policy knows of a run.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RunSummary {
+    pub start_lsn: Lsn,
     pub end_lsn: Lsn,
     pub horizon: Lsn,
     pub size_bytes: u64,
     pub block_bytes: u64,
     pub folded_bytes: u64,
+    pub discarded_bytes: u64,
     pub is_merging: bool,
 }
 
 /// Returns the indexes of the runs to merge next, given all of them, oldest first.
-pub(super) fn choose_merge(runs: &[RunSummary], horizon: Lsn) -> Option<Range<usize>> {
+pub(super) fn choose_merge(
+    runs: &[RunSummary],
+    horizon: Lsn,
+    max_input_bytes: u64,
+    free_bytes: u64,
+) -> Option<Range<usize>> {
+    let sum_sizes = |inputs: &[RunSummary]| inputs.iter().map(|run| run.size_bytes).sum::<u64>();
+    let can_merge = |inputs: &[RunSummary]| {
+        sum_sizes(inputs) <= max_input_bytes && !inputs.iter().any(|run| run.is_merging)
+    };
     // Collection: fold the runs below the horizon once they are twice what the oldest must keep.
     let expired = &runs[..runs.partition_point(|run| run.end_lsn <= horizon)];
     let is_folded = matches!(expired, [only] if only.horizon == only.end_lsn);
@@ -37,20 +50,42 @@ pub(super) fn choose_merge(runs: &[RunSummary], horizon: Lsn) -> Option<Range<us
     if let Some(oldest) = expired.first()
         && expired_bytes >= 2 * oldest.folded_bytes + MIN_RUN_BYTES
         && !is_folded
-        && !expired.iter().any(|run| run.is_merging)
+        && can_merge(expired)
     {
         return Some(0..expired.len());
+    }
+    // A discard frees far more than its own size, so it cannot wait for later writes.
+    let started = &runs[..runs.partition_point(|run| run.start_lsn < horizon)];
+    let discarded_bytes: u64 = started.iter().map(|run| run.discarded_bytes).sum();
+    if 2 * discarded_bytes >= sum_sizes(started) + MIN_RUN_BYTES && can_merge(started) {
+        return Some(0..started.len());
     }
     let ratio = if runs.len() > MAX_LAZY_RUNS { 1 } else { SIZE_RATIO };
     let (mut newer_bytes, mut choice) = (0, None);
     for (index, run) in runs.iter().enumerate().rev().take_while(|(_, run)| !run.is_merging) {
         let size_bytes = run.size_bytes.max(MIN_RUN_BYTES);
-        if newer_bytes >= ratio * size_bytes {
+        // These merges only speed up reads, so they leave half of the free space to flushes. With
+        // many runs, the smallest one is tried in any case.
+        let has_space = sum_sizes(&runs[index..]) <= free_bytes / 2
+            || (choice.is_none() && runs.len() > MAX_LAZY_RUNS);
+        if newer_bytes >= ratio * size_bytes && has_space && can_merge(&runs[index..]) {
             choice = Some(index..runs.len());
         }
         newer_bytes += size_bytes;
     }
     choice
+}
+
+/// Returns about how many bytes of the first of the adjacent `runs` are discarded at `horizon`.
+pub(super) fn estimate_discarded_bytes(runs: &[Arc<Run>], horizon: Lsn) -> u64 {
+    let index = &runs[0].index;
+    let step = index.block_keys.len().div_ceil(SAMPLE_COUNT).max(1);
+    let samples = index.block_keys.iter().step_by(step);
+    let sample_bytes = index.get_blocks_end() / samples.len().max(1) as u64;
+    let discarded_samples = samples.filter(|(page, lsn)| {
+        runs.iter().any(|run| run.index.discards.find_last(*page, horizon) > Some(*lsn))
+    });
+    discarded_samples.count() as u64 * sample_bytes
 }
 
 /// Passes the entries of the adjacent `runs`, oldest first, to `writer` in order of page and LSN.

@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
@@ -121,6 +122,8 @@ pub(crate) struct Store {
     /// Held for a whole flush.
     flush_lock: Mutex<()>,
     has_import: AtomicBool,
+    /// When a merge last failed, and the size of its inputs.
+    failed_merge: Mutex<Option<(Instant, u64)>>,
     pub history_state: Mutex<HistoryState>,
 }
 
@@ -148,6 +151,7 @@ impl Store {
             files_lock: Mutex::default(),
             flush_lock: Mutex::default(),
             has_import: false.into(),
+            failed_merge: Mutex::default(),
             history_state: Mutex::new(HistoryState::Unverified),
         })
     }

@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use porthold_core::{
-    BloomFilter, Lineage, Lsn, PageId, Patch, PatchView, Result, compute_checksum,
+    BloomFilter, Lineage, Lsn, PAGE_SIZE, PageId, Patch, PatchView, Result, compute_checksum,
 };
 use porthold_server::yield_cpu_if_due;
 
@@ -148,7 +148,11 @@ impl BlockWriter<'_> {
         if self.index.block_keys.last().is_some_and(|(page, _)| *page != first.page) {
             self.checkpoint.clear();
         }
-        if self.last_page == Some(first.page) {
+        let patch = PatchView::parse(first.patch)?;
+        // A read that uses the checkpoint applies `first` too.
+        if patch.is_zeroing() || patch.runs().any(|(_, bytes)| bytes.len() == PAGE_SIZE) {
+            self.checkpoint.clear();
+        } else if self.last_page == Some(first.page) {
             let entries = &self.block[self.entries_offset..];
             visit_patches(entries, first.page, first.lsn, |patch| self.checkpoint.fold(patch))?;
         }

@@ -393,3 +393,31 @@ fn a_run_that_is_folded_alone_keeps_a_name_until_it_is_removed_gradually() {
     fixture.reopen();
     fixture.check_versions();
 }
+
+#[test]
+fn frees_discarded_pages_with_no_later_write() {
+    let mut fixture = Fixture::new();
+    for page in 0..100 {
+        fixture.commit(&[], &[(page, 0, &[1; PAGE_SIZE])]);
+    }
+    fixture.store.flush().unwrap();
+    let lsn = fixture.commit(&[PageRange { first: PageId(1), count: 99 }], &[]);
+    fixture.store.flush().unwrap();
+    assert!(!fixture.store.merge().unwrap());
+    fixture.store.raise_horizon(lsn);
+    assert!(fixture.store.merge().unwrap() && !fixture.store.merge().unwrap());
+    assert!(fixture.store.list_runs()[0].size_bytes < 2 * PAGE_SIZE as u64);
+    fixture.check_versions();
+}
+
+#[test]
+fn stores_no_checkpoint_before_a_write_of_the_whole_page() {
+    let mut fixture = Fixture::new();
+    for value in 0..100 {
+        fixture.commit(&[], &[(1, 0, &[value; PAGE_SIZE])]);
+    }
+    fixture.commit(&[], &[(1, 7, b"partial")]);
+    fixture.store.flush().unwrap();
+    assert!(fixture.store.list_runs()[0].size_bytes < 103 * PAGE_SIZE as u64);
+    fixture.check_versions();
+}
