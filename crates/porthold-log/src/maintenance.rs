@@ -1,6 +1,7 @@
 //! Background work that keeps the disk level: saving commit ids, truncation, and the space check.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use porthold_config::Role;
 use porthold_core::{Lsn, Result};
@@ -10,6 +11,8 @@ use crate::commit_ids::Recorder;
 use crate::shared::Shared;
 use crate::storage::{Position, Storage};
 
+/// A page copy that has not reported for this long counts as down.
+const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 /// [`save_progress`] runs once in this many steps.
 const STEPS_PER_MANIFEST_SYNC: u64 = 8;
 /// A node whose disk is low takes this many more segments. That covers the appends in flight when
@@ -73,8 +76,20 @@ impl Maintenance {
     }
 }
 
-/// Returns the LSN that every page node has held durably for `log_retention`. A node that has not
-/// reported, or that has another history, blocks truncation.
+/// The durable LSN of a page copy, if it has reported one, and whether the copy is up.
+type CopyReport = (Option<Lsn>, bool);
+
+/// Returns the LSN that two of a shard's `copies` hold, or its only one, and so does each that is
+/// up. A copy that rebuilds would otherwise never reach the start of the log.
+fn find_shard_lsn(mut copies: Vec<CopyReport>) -> Option<Lsn> {
+    // `None` is less than every report.
+    copies.sort_unstable_by(|left, right| right.cmp(left));
+    let counted = copies.into_iter().enumerate().filter(|(rank, (_, is_up))| *rank < 2 || *is_up);
+    counted.map(|(_, (lsn, _))| lsn).min().flatten()
+}
+
+/// Returns the LSN that every shard has held durably for `log_retention`. A copy of another history
+/// holds nothing.
 fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
     let mut reports = shared.durable_reports.lock().clone();
     let (lineage, end_lsn) = shared.get_committed_lineage();
@@ -84,9 +99,15 @@ fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
             reports.insert(name, Lsn(0));
         }
     }
-    let nodes = shared.cluster.list_nodes(Role::Page);
-    // `None` is less than every report.
-    let Some(lowest) = nodes.map(|node| reports.get(&node.name).copied()).min().flatten() else {
+    let shard_lsns = (0..shared.cluster.shard_count).map(|shard| {
+        let nodes = shared.cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
+        let copies = nodes.map(|node| {
+            let is_up = shared.observations.measure_silence(&node.name) < COPY_TIMEOUT;
+            (reports.get(&node.name).copied(), is_up)
+        });
+        find_shard_lsn(copies.collect())
+    });
+    let Some(lowest) = shard_lsns.min().flatten() else {
         return Lsn(0);
     };
     let lowest = lowest.min(Lsn(storage.table.read().get_committed().end_lsn));
@@ -133,4 +154,25 @@ fn truncate_log(shared: &Shared, storage: &Storage, lsn: u64) -> Result<()> {
     let closed_files = storage.table.write().truncate(checkpoint, start);
     drop(closed_files);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ignores_a_copy_only_if_it_is_down_and_two_others_are_ahead() {
+        let [low, middle, high] = [1, 2, 3].map(|lsn| Some(Lsn(lsn)));
+        for (copies, expected) in [
+            (vec![(low, false)], low),
+            (vec![(low, false), (high, true)], low),
+            (vec![(None, false), (high, true)], None),
+            (vec![(low, false), (middle, true), (high, true)], middle),
+            (vec![(None, false), (middle, true), (high, true)], middle),
+            (vec![(low, true), (middle, true), (high, true)], low),
+            (vec![(low, false), (middle, false), (high, true)], middle),
+        ] {
+            assert_eq!(find_shard_lsn(copies.clone()), expected, "copies={copies:?}");
+        }
+    }
 }

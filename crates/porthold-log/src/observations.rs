@@ -34,6 +34,8 @@ pub(crate) struct Observations {
     pub lost_after_lsn: Mutex<Option<Lsn>>,
     /// The last position that each node of the cluster file has reported since `started_at`.
     reports: Mutex<BTreeMap<String, LogPosition>>,
+    /// When each of those nodes last reported.
+    reported_at: Mutex<BTreeMap<String, Instant>>,
     waits_for_shards: AtomicBool,
     started_at: Instant,
 }
@@ -45,9 +47,15 @@ impl Observations {
             unverified: Mutex::default(),
             lost_after_lsn: Mutex::default(),
             reports: Mutex::default(),
+            reported_at: Mutex::default(),
             waits_for_shards: options.waits_for_shards.into(),
             started_at: Instant::now(),
         }
+    }
+
+    /// Returns the time since the node `name` last reported, or else since this node started.
+    pub fn measure_silence(&self, name: &str) -> std::time::Duration {
+        self.reported_at.lock().get(name).unwrap_or(&self.started_at).elapsed()
     }
 
     /// Returns the highest LSN that is known to have been committed, in whichever history.
@@ -130,6 +138,7 @@ impl Shared {
                 Evidence { position: durable, is_from_runs: true },
             ]);
             if self.cluster.nodes.iter().any(|node| node.name == client) {
+                self.observations.reported_at.lock().insert(client.clone(), Instant::now());
                 let mut reports = self.observations.reports.lock();
                 reports.insert(
                     client.clone(),

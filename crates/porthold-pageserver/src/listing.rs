@@ -10,6 +10,7 @@ use tonic::{Request, Response, Status};
 use crate::state::{CurrentStore, run_blocking};
 
 const MAX_REPLY_PAGES: usize = 1 << 16;
+const MAX_REPLY_DISCARDS: usize = 1 << 17;
 
 pub(crate) struct PageLister(pub Arc<CurrentStore>);
 
@@ -19,8 +20,14 @@ impl PageListing for PageLister {
         &self,
         request: Request<ListPagesRequest>,
     ) -> Result<Response<ListPagesReply>, Status> {
-        let ListPagesRequest { lsn, first_page, includes_discards, epoch_id, shard } =
-            request.into_inner();
+        let ListPagesRequest {
+            lsn,
+            first_page,
+            includes_discards,
+            epoch_id,
+            shard,
+            first_discarded_page,
+        } = request.into_inner();
         let store = self.0.get();
         let reply = run_blocking(move || {
             store.check_shard(shard.as_ref())?;
@@ -29,8 +36,11 @@ impl PageListing for PageLister {
             if store.find_epoch_id(Lsn(lsn))? != EpochId(epoch_id) {
                 return Err(Error::Unavailable(format!("a node has another history at lsn={lsn}")));
             }
-            let discards =
-                if includes_discards { store.list_discards(Lsn(lsn))? } else { Vec::new() };
+            let discards = if includes_discards {
+                store.list_discards(Lsn(lsn), PageId(first_discarded_page), MAX_REPLY_DISCARDS)?
+            } else {
+                Vec::new()
+            };
             Ok(ListPagesReply {
                 remaining_page_count: pages
                     .last()

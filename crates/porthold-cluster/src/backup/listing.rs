@@ -46,20 +46,40 @@ impl ShardListing {
     /// Returns the next pages, from `first_page`, that may have been written, and an estimate of
     /// how many follow. An empty list is the end.
     pub(super) async fn list_pages(&mut self, first_page: u64) -> Result<(Vec<u64>, u64)> {
-        let reply = self.call(first_page, false).await?;
+        let reply = self.call(first_page, None).await?;
         Ok((reply.pages, reply.remaining_page_count))
     }
 
     /// Returns the discarded pages of every shard.
     pub(super) async fn list_discards(&mut self) -> Result<RangeSet<u64>> {
-        let discards = self.call(u64::MAX, true).await?.discards.into_iter();
-        Ok(discards.map(|range| range.first_page..range.first_page + range.page_count).collect())
+        let mut pages = RangeSet::<u64>::new();
+        loop {
+            let first_page = pages.last().map_or(0, |range| range.end);
+            let discards = self.call(u64::MAX, Some(first_page)).await?.discards;
+            if discards.is_empty() {
+                return Ok(pages);
+            }
+            pages.extend(
+                discards.iter().map(|range| range.first_page..range.first_page + range.page_count),
+            );
+        }
     }
 
-    async fn call(&mut self, first_page: u64, includes_discards: bool) -> Result<ListPagesReply> {
+    async fn call(
+        &mut self,
+        first_page: u64,
+        first_discarded_page: Option<u64>,
+    ) -> Result<ListPagesReply> {
         let (Lsn(lsn), EpochId(epoch_id)) = (self.lsn, self.epoch_id);
         let shard = Some(self.shard.clone());
-        let request = ListPagesRequest { lsn, first_page, includes_discards, epoch_id, shard };
+        let request = ListPagesRequest {
+            lsn,
+            first_page,
+            includes_discards: first_discarded_page.is_some(),
+            first_discarded_page: first_discarded_page.unwrap_or(0),
+            epoch_id,
+            shard,
+        };
         let deadline = Instant::now() + STALL_TIMEOUT;
         loop {
             let attempt = self.copies[0].list_pages(request.clone());

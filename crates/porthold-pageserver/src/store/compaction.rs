@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use porthold_core::{Error, Lsn, Result};
 use porthold_server::remove_file_gradually;
 
-use super::discards::Discards;
 use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_entries};
 use super::run::Run;
 use super::run_index::RunIndex;
@@ -36,7 +35,7 @@ impl Store {
             horizon: Lsn(self.horizon.load(Relaxed)),
             lineage: &lineage,
             max_page_count: memtable.count_pages(),
-            discards: &memtable.discards.read(),
+            discards: memtable.discards.read().iter().collect(),
         };
         let mut writer = RunWriter::create(&self.directory, plan)?;
         memtable.write_entries(&mut writer)?;
@@ -67,9 +66,13 @@ impl Store {
 
     /// Returns whether ingest waits for merges that fail.
     pub fn is_blocked_by_failed_merge(&self) -> bool {
+        self.has_recent_failed_merge()
+            && (self.list_runs().len() >= MAX_RUNS || self.needs_space_for_collection(Lsn(0)))
+    }
+
+    fn has_recent_failed_merge(&self) -> bool {
         let failed_merge = *self.failed_merge.lock();
         failed_merge.is_some_and(|(failed_at, _)| failed_at.elapsed() < 2 * MERGE_RETRY_DELAY)
-            && self.layers.read().runs.len() >= MAX_RUNS
     }
 
     /// Returns whether further flushes would take the space that is needed to fold the versions
@@ -84,8 +87,11 @@ impl Store {
         // An ordinary collection starts at twice the data, and must not stop ingest.
         list_expired().map(|run| run.index.get_blocks_end()).sum::<u64>()
             >= reserved_bytes + data_bytes / 4
-            && (self.directory.measure_free_bytes())
-                .is_ok_and(|free_bytes| free_bytes < reserved_bytes + 2 * memtable_bytes as u64)
+            && (self.directory.measure_free_bytes()).is_ok_and(|free_bytes| {
+                // Waiting cannot help a collection that does not fit.
+                let can_fit = free_bytes >= data_bytes || !self.has_recent_failed_merge();
+                can_fit && free_bytes < reserved_bytes + 2 * memtable_bytes as u64
+            })
     }
 
     pub(super) fn remove_files(&self, paths: &[PathBuf]) {
@@ -135,8 +141,6 @@ impl Store {
     pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<Vec<PathBuf>> {
         let lineage = join_lineages(inputs)
             .map_err(|lsn| Error::Corrupt(format!("the runs mix two histories at lsn={lsn}")))?;
-        let mut discards = Discards::default();
-        inputs.iter().for_each(|run| discards.append(&run.index.discards));
         let plan = RunPlan {
             start_lsn: inputs[0].index.start_lsn,
             end_lsn: inputs[inputs.len() - 1].index.end_lsn,
@@ -144,7 +148,7 @@ impl Store {
             horizon: inputs.iter().map(|run| run.index.horizon).fold(horizon, Lsn::max),
             lineage: &lineage,
             max_page_count: inputs.iter().map(|run| run.index.page_count).sum(),
-            discards: &discards,
+            discards: inputs.iter().flat_map(|run| run.index.discards.iter()).collect(),
         };
         let mut writer = RunWriter::create(&self.directory, plan)?;
         merge_entries(inputs, &mut writer)?;

@@ -6,8 +6,6 @@
 
 use porthold_core::{Lsn, PAGE_SIZE, PageId, PageImage, fill_initial_page};
 
-use super::discards::Discards;
-
 /// An image to which layers are applied, oldest first.
 pub(super) struct PageBuilder {
     pub page: PageId,
@@ -24,8 +22,8 @@ impl PageBuilder {
     }
 
     /// Completes a layer whose entries, the last at `entry_lsn`, have been applied to the image.
-    pub fn finish_layer(&mut self, entry_lsn: Option<Lsn>, discards: &Discards) {
-        let discard_lsn = discards.find_last(self.page, self.through_lsn);
+    /// `discard_lsn` is the layer's last discard of the page.
+    pub fn finish_layer(&mut self, entry_lsn: Option<Lsn>, discard_lsn: Option<Lsn>) {
         if discard_lsn > entry_lsn {
             self.image.fill(0);
         }

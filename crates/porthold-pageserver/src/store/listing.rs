@@ -1,11 +1,12 @@
 //! Lists the pages that a store has changes for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Error, Lsn, PageId, PageRange, Result};
 
+use super::discards::AlignedRange;
 use super::entry::Entry;
 use super::run::Block;
 use super::{IoMode, Layers, Store};
@@ -63,22 +64,35 @@ impl Store {
         run_counts.sum::<u64>() + memtable_pages.filter(|&other| other > page).count() as u64
     }
 
-    /// Returns ranges whose union is every page discarded at or below `lsn`.
-    pub fn list_discards(&self, lsn: Lsn) -> Result<Vec<PageRange>> {
+    /// Returns the lowest `limit` aligned ranges, from `first_page`, that are discarded at or below
+    /// `lsn`. Aligned ranges nest, so the next call can start at the highest end of these.
+    pub fn list_discards(
+        &self,
+        lsn: Lsn,
+        first_page: PageId,
+        limit: usize,
+    ) -> Result<Vec<PageRange>> {
         let layers = self.get_layers_at(lsn)?;
-        let mut discards: Vec<_> =
-            layers.runs.iter().flat_map(|run| run.index.discards.iter()).collect();
-        layers
-            .memtables
-            .iter()
-            .for_each(|memtable| discards.extend(memtable.discards.read().iter()));
-        Ok((discards.into_iter())
-            .filter(|(_, discard_lsn)| *discard_lsn <= lsn)
-            .map(|(range, _)| PageRange {
-                first: PageId(range.index << range.level),
-                count: 1 << range.level,
-            })
-            .collect())
+        let (mut counts, mut excluded_page) = (BTreeMap::<PageId, u64>::new(), PageId(u64::MAX));
+        let mut offer_range = |(range, discard_lsn): (AlignedRange, Lsn)| {
+            let first = PageId(range.index << range.level);
+            if discard_lsn <= lsn && (first_page..excluded_page).contains(&first) {
+                let count = counts.entry(first).or_default();
+                *count = (*count).max(1 << range.level);
+                if counts.len() > limit
+                    && let Some((last, _)) = counts.pop_last()
+                {
+                    excluded_page = last;
+                }
+            }
+        };
+        layers.runs.iter().flat_map(|run| run.index.discards.iter()).for_each(&mut offer_range);
+        for memtable in &layers.memtables {
+            // Copied, so that ingest does not wait for the lock.
+            let discards = Vec::from_iter(memtable.discards.read().iter());
+            discards.into_iter().for_each(&mut offer_range);
+        }
+        Ok(counts.into_iter().map(|(first, count)| PageRange { first, count }).collect())
     }
 
     /// Returns layers that hold the state at `lsn`. As in a read, the horizon is loaded second.

@@ -18,8 +18,10 @@ use super::run_writer::RunWriter;
 
 /// Separate locks, so that a read rarely meets the writer even while it catches up.
 const PARTITION_COUNT: usize = 256;
-/// The memory that a page or an aligned discarded range takes besides its entries.
+/// The memory that a page takes besides its entries.
 const KEY_OVERHEAD_BYTES: usize = 40;
+/// The memory of an aligned discarded range: its slot in a hash table, and its list of LSNs.
+const DISCARD_BYTES: usize = 112;
 
 #[derive(Debug)]
 pub(super) struct Memtable {
@@ -186,7 +188,7 @@ impl Memtable {
 
     pub fn insert_discard(&self, lsn: Lsn, range: PageRange) {
         let key_count = self.discards.write().insert(range, lsn);
-        self.size_bytes.fetch_add(KEY_OVERHEAD_BYTES * key_count, Relaxed);
+        self.size_bytes.fetch_add(DISCARD_BYTES * key_count, Relaxed);
     }
 
     pub fn insert_patch(&self, lsn: Lsn, page: PageId, patch: &[u8]) -> Result<()> {
@@ -201,7 +203,7 @@ impl Memtable {
     pub fn apply(&self, builder: &mut PageBuilder) -> Result<()> {
         let (page, lsn) = (builder.page, builder.through_lsn);
         let entry_lsn = self.find_partition(page).read().apply(page, lsn, &mut builder.image)?;
-        builder.finish_layer(entry_lsn, &self.discards.read());
+        builder.finish_layer(entry_lsn, self.discards.read().find_last(page, lsn));
         Ok(())
     }
 

@@ -255,7 +255,7 @@ impl Store {
                 }
                 entry_lsn = Block::parse(&buffer)?.apply(page, lsn, &mut builder.image)?;
             }
-            builder.finish_layer(entry_lsn, &run.index.discards);
+            builder.finish_layer(entry_lsn, run.index.discards.find_last(page, lsn));
         }
         for memtable in &layers.memtables {
             memtable.apply(&mut builder)?;
@@ -410,12 +410,13 @@ pub fn fuzz_run_parsers(bytes: &[u8]) {
         Block::parse(bytes).and_then(|block| block.apply(page, Lsn(u64::MAX), &mut builder.image));
     if let Ok(index) = RunIndex::decode(bytes, run::RUN_FORMAT.version) {
         index.filter.may_contain(page.0);
-        builder.finish_layer(applied.unwrap_or(None), &index.discards.collect(index.horizon));
         // The list of epochs, which comes first, is normalized.
         let measure_rest = |bytes: &[u8]| {
             bytes.first_chunk().map(|length| bytes.len() - u32::from_le_bytes(*length) as usize)
         };
         assert_eq!(measure_rest(&index.encode()), measure_rest(bytes));
         assert!(RunIndex::decode(&index.encode(), run::RUN_FORMAT.version).is_ok());
+        let discard_lsn = index.discards.collect(index.horizon).find_last(page, Lsn(u64::MAX));
+        builder.finish_layer(applied.unwrap_or(None), discard_lsn);
     }
 }

@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, TryGetError};
 use porthold_core::{BloomFilter, Error, FileFormat, Lineage, Lsn, PageId, Result};
 use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
 
-use super::discards::{AlignedRange, Discards};
+use super::discards::{AlignedRange, SortedDiscards};
 
 /// The largest checkpoint, the entries that it allows, and one more entry fit well within this.
 const MAX_BLOCK_BYTES: u32 = 1 << 20;
@@ -37,7 +37,7 @@ pub(super) struct RunIndex {
     pub block_keys: Vec<BlockKey>,
     pub block_locations: Vec<BlockLocation>,
     pub filter: BloomFilter,
-    pub discards: Discards,
+    pub discards: SortedDiscards,
 }
 
 impl RunIndex {
@@ -47,11 +47,12 @@ impl RunIndex {
         last.map_or(FileFormat::HEADER_BYTES as u64, |block| block.offset + u64::from(block.length))
     }
 
-    /// Returns the memory that the block list and the filter take.
+    /// Returns the memory that the block list, the filter and the discards take.
     pub fn count_memory_bytes(&self) -> u64 {
         let block_bytes =
             size_of_val(&self.block_keys[..]) + size_of_val(&self.block_locations[..]);
-        (block_bytes + size_of_val(&self.filter.words[..])) as u64
+        (block_bytes + size_of_val(&self.filter.words[..]) + self.discards.count_memory_bytes())
+            as u64
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -86,15 +87,17 @@ impl RunIndex {
     pub fn decode(bytes: &[u8], version: u32) -> Result<Self> {
         let describe_malformed =
             || Error::Corrupt(format!("malformed index of {} bytes", bytes.len()));
-        let (mut index, mut rest) =
+        let (mut index, rest) =
             Self::decode_fields(bytes, version).map_err(|_| describe_malformed())?;
-        while let Some(mut fields) = rest.split_off(..17) {
-            if fields[0] >= 64 {
-                return Err(describe_malformed());
-            }
-            let range = AlignedRange { level: fields.get_u8(), index: fields.get_u64_le() };
-            index.discards.insert_aligned(range, Lsn(fields.get_u64_le()));
+        let (discards, rest) = rest.as_chunks::<17>();
+        if discards.iter().any(|fields| fields[0] >= 64) {
+            return Err(describe_malformed());
         }
+        index.discards = SortedDiscards::from_iter(discards.iter().map(|fields| {
+            let mut fields = &fields[..];
+            let range = AlignedRange { level: fields.get_u8(), index: fields.get_u64_le() };
+            (range, Lsn(fields.get_u64_le()))
+        }));
         let is_valid = rest.is_empty()
             && index.start_lsn < index.end_lsn
             && index.horizon <= index.end_lsn
@@ -121,7 +124,7 @@ impl RunIndex {
             block_keys: Vec::new(),
             block_locations: Vec::new(),
             filter: BloomFilter { words: Vec::new() },
-            discards: Discards::default(),
+            discards: SortedDiscards::default(),
         };
         for _ in 0..bytes.try_get_u64_le()? {
             index.block_keys.push((PageId(bytes.try_get_u64_le()?), Lsn(bytes.try_get_u64_le()?)));

@@ -7,7 +7,7 @@ use porthold_core::{
 use porthold_server::yield_cpu_if_due;
 
 use super::directory::{Directory, PendingFile};
-use super::discards::Discards;
+use super::discards::SortedDiscards;
 use super::entry::{Entry, is_checkpoint_due, visit_patches};
 use super::run::{RUN_FORMAT, encode_trailer};
 use super::run_index::{BlockKey, BlockLocation, RunIndex};
@@ -21,7 +21,7 @@ pub(super) struct RunPlan<'a> {
     /// An upper bound, which sizes the filter.
     pub max_page_count: u64,
     /// Every discard of the interval.
-    pub discards: &'a Discards,
+    pub discards: SortedDiscards,
 }
 
 pub(super) struct RunWriter<'a> {

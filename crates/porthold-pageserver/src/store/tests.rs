@@ -421,3 +421,23 @@ fn stores_no_checkpoint_before_a_write_of_the_whole_page() {
     assert!(fixture.store.list_runs()[0].size_bytes < 103 * PAGE_SIZE as u64);
     fixture.check_versions();
 }
+
+#[test]
+fn lists_nested_discards_in_bounded_parts() {
+    let mut fixture = Fixture::new();
+    for (first, count) in [(21, 1), (3, 10), (100, 7), (16, 16), (17, 2), (4, 1)] {
+        fixture.store.flush().unwrap();
+        fixture.commit(&[PageRange { first: PageId(first), count }], &[]);
+    }
+    let mut pages = BTreeSet::<u64>::new();
+    loop {
+        let first_page = PageId(pages.last().map_or(0, |last| last + 1));
+        let ranges = fixture.store.list_discards(fixture.log.end_lsn(), first_page, 2).unwrap();
+        assert!(ranges.len() <= 2);
+        if ranges.is_empty() {
+            break;
+        }
+        pages.extend(ranges.iter().flat_map(|range| range.first.0..range.first.0 + range.count));
+    }
+    assert_eq!(pages, (3..13).chain(16..32).chain(100..107).collect());
+}

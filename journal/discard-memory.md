@@ -1,0 +1,11 @@
+# Small discards took 1.9 GB of memory
+
+**Found by** a review of the project's journal. A million discards of 100 pages took a page node to 1.9 GB.
+
+**Cause.** Runs kept a hash table with a vector for each aligned range, and a merge made two more copies. A listing returned every range in one reply.
+
+**Fix.** Runs keep sorted arrays, with 16 bytes for each aligned range, which `index_bytes` counts. Memtables count their real cost. A listing returns at most 131,072 ranges in each reply. Memory still grows with the number of separate discarded ranges, since each keeps its LSN.
+
+**Test.** `lists_nested_discards_in_bounded_parts`, and `tests/bugs/fixed/discard_memory.py`.
+
+**Cost.** A lookup is a binary search for each level. Not measured.
