@@ -80,7 +80,11 @@ with Cluster(get_binary(), *options) as cluster:
     assert isinstance(try_call(primary, "TXN.COMMIT", "drop", "DISCARD", 0, 38400), int), (
         "DISCARD failed"
     )
-    is_freed = wait_until(lambda: try_commit(primary, 50000) and measure_disks()["page-0"] < 30, 75)
+    is_freed = wait_until(
+        lambda: try_commit(primary, 50000)
+        and all(measure_disks()[name] < 30 for name in ("page-0", "page-1")),
+        75,
+    )
     after = measure_disks()
 exit_with_result(
     is_freed, f"MiB before DISCARD {before}, after it {after} (retention=2s, waited up to 75 s)"
