@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use porthold_core::{
@@ -18,7 +19,7 @@ use crate::frames::{FramePool, FrameTable};
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::miss::{FragmentPolicy, LoadTable, Prefetcher, ReplySink, ScanDetector};
+use crate::miss::{FragmentPolicy, LoadTable, Prefetcher, ScanDetector};
 use crate::sampling::{ReadSample, spawn_tuner};
 use crate::source::Sources;
 use crate::sync::{AtomicU64, Mutex};
@@ -26,6 +27,7 @@ use crate::{CacheConfig, CacheWriter, Snapshot};
 
 /// Frames visited for each hold of the lock by an operation on the whole cache.
 const SWEEP_CHUNK_FRAMES: u32 = 1024;
+const HORIZON_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What a cache talks to.
 #[derive(Clone)]
@@ -45,6 +47,8 @@ pub struct Cache(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub(crate) frames: Arc<FrameTable>,
     pub(crate) horizon: AtomicU64,
+    /// Whether replay sets `horizon`, which then alone decides whether an LSN is too old.
+    pub(crate) has_horizon: AtomicBool,
     /// The end of the last of `gaps`, so that newer snapshots take no lock.
     pub(crate) gaps_end_lsn: AtomicU64,
     pub(crate) gaps: Mutex<LsnGaps>,
@@ -113,6 +117,7 @@ impl Cache {
             Shared {
                 frames: pool.table().clone(),
                 horizon: AtomicU64::default(),
+                has_horizon: AtomicBool::new(false),
                 gaps_end_lsn: AtomicU64::default(),
                 gaps: Mutex::default(),
                 sample: ReadSample::new(),
@@ -126,7 +131,7 @@ impl Cache {
                     replayed_lsn: Lsn(0),
                     skip_count: 0,
                 })),
-                sources: Sources::new(&config, &services, ReplySink(weak_shared.clone())),
+                sources: Sources::new(&config, &services, weak_shared),
                 prefetcher: Prefetcher::new(weak_shared.clone()),
                 detectors: CachePadded::new(Mutex::new((
                     ScanDetector::new(),
@@ -195,6 +200,24 @@ impl Cache {
         tokio::time::timeout_at(deadline, wait).await.map_err(|_| self.describe_replay_timeout(lsn))
     }
 
+    /// Returns the error of a miss at `lsn`, below the page service's `service_horizon`. It is `TooOld`
+    /// only once replay has that horizon, so that a hit would fail too (invariant 10).
+    pub(crate) async fn wait_for_horizon(
+        self,
+        lsn: Lsn,
+        service_horizon: Lsn,
+        deadline: Deadline,
+    ) -> Error {
+        while lsn >= self.horizon() {
+            if Deadline::now() >= deadline {
+                let need_lsn = service_horizon.max(Lsn(self.visible_lsn().0 + 1));
+                return self.describe_replay_timeout(need_lsn);
+            }
+            tokio::time::sleep_until(deadline.min(Deadline::now() + HORIZON_POLL_INTERVAL)).await;
+        }
+        Error::TooOld { lsn, horizon: self.horizon() }
+    }
+
     fn describe_replay_timeout(&self, need_lsn: Lsn) -> Error {
         Error::Timeout { waiting_on: "replay".into(), need_lsn, have_lsn: self.visible_lsn() }
     }
@@ -244,6 +267,13 @@ impl Cache {
             pool.frame_limit()
         };
         self.sweep_frames(frame_limit, FramePool::release_frames);
+        let mut state = self.0.state.lock();
+        let mut end = state.pool.retract_committed_frames();
+        while end > frame_limit {
+            end = (end - 1) / SWEEP_CHUNK_FRAMES * SWEEP_CHUNK_FRAMES;
+            state.pool.release_unused_frames(end);
+            parking_lot::MutexGuard::bump(&mut state);
+        }
         Ok(())
     }
 

@@ -100,6 +100,8 @@ impl CatchUp {
                 PageSetReply::Loaded(set) => set,
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => {
+                    self.run_pass(|pool, start| pool.remove_stale_frames(start, CHUNK_LENGTH))
+                        .await?;
                     return self.run_step(|state| state.pool.abandon_survivors()).await;
                 }
             };

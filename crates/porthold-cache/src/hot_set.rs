@@ -26,6 +26,8 @@ pub struct CacheStatus {
     pub resident_pages: usize,
     /// Whether it started with the pages of an earlier process.
     pub is_restored: bool,
+    /// Whether it is still checking pages from before a restart or a skip, and may drop them all.
+    pub is_revalidating: bool,
     /// The moving average of the latency of successful fetches that did not queue.
     pub fetch_latency: Duration,
     /// Whether recent fetches have queued on the network or at the page service.
@@ -53,6 +55,7 @@ impl Cache {
             capacity_pages: pool.count_usable_frames() as usize,
             resident_pages: pool.resident_count() as usize,
             is_restored: pool.is_restored(),
+            is_revalidating: pool.is_revalidating(),
             fetch_latency: loads.congestion.get_fetch_latency(),
             is_overloaded: loads.congestion.are_fetches_late(Duration::ZERO),
         }

@@ -186,7 +186,10 @@ impl CacheWriter {
     }
 
     /// Raises the retention horizon. Reads below it fail whatever is cached (invariant 10).
+    ///
+    /// After the first call, a miss that only the page service finds too old waits for this horizon.
     pub fn set_horizon(&mut self, lsn: Lsn) {
+        self.cache.0.has_horizon.store(true, std::sync::atomic::Ordering::Relaxed);
         if lsn > self.cache.horizon() {
             self.cache.0.horizon.set(lsn.0);
         }

@@ -24,4 +24,10 @@ pub trait Sink<Reply>: Send + Sync {
     /// Takes results that arrived together, each with its tag. It may run on any thread, must not
     /// block, and may start more requests.
     fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<Reply>)>);
+
+    /// Returns whether a request should fail with `Timeout` before its deadline if every serving
+    /// node is behind it, because the caller can then request an older version. Default: false.
+    fn accepts_early_timeout(&self) -> bool {
+        false
+    }
 }

@@ -298,6 +298,15 @@ impl<R: Request> Dispatcher<R> {
             let error = self.router.describe_timeout(route);
             return self.finish_entry(index, Err(error));
         }
+        // Not at submission, so that a caller with an older report of progress cannot spin.
+        if let Some(have_lsn) = self.router.applied_lsn.filter(|&lsn| lsn < need_lsn)
+            && now > route.submitted_at
+            && self.entries[index].request.as_ref().is_some_and(R::accepts_early_timeout)
+        {
+            let waiting_on = self.router.endpoints.get_name(route.last_endpoint).into();
+            return self
+                .finish_entry(index, Err(Error::Timeout { waiting_on, need_lsn, have_lsn }));
+        }
         let has_queue = self.queues[..=priority as usize].iter().any(|it| !it.ids.is_empty());
         if let Some(attempt) = self.router.find_useful_attempt(route) {
             let (age, hedge_delay) =

@@ -38,6 +38,10 @@ impl<R: Request> Request for Call<R> {
     fn validate_reply(&self, reply: &R::Reply) -> Result<()> {
         self.request.validate_reply(reply)
     }
+
+    fn accepts_early_timeout(&self) -> bool {
+        self.sink.accepts_early_timeout()
+    }
 }
 
 struct State<R: Request> {

@@ -19,6 +19,11 @@ pub trait Request: Send + 'static {
     ///
     /// Any error, which is handled as if the endpoint had sent it.
     fn validate_reply(&self, reply: &Self::Reply) -> Result<()>;
+
+    /// As [`Sink::accepts_early_timeout`](porthold_core::Sink::accepts_early_timeout).
+    fn accepts_early_timeout(&self) -> bool {
+        false
+    }
 }
 
 /// How a request is queued and routed.

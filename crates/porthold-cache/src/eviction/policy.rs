@@ -36,6 +36,8 @@ pub(crate) enum Placement {
     Ordinary,
     /// As known to be in repeated use.
     Hot,
+    /// As `Hot`, but only into a free frame. Reserving that frame turns it into `Hot`.
+    HotWithoutEviction,
 }
 
 /// A frame's frequency and the low bits of the tick of its last read.

@@ -200,11 +200,15 @@ impl FramePool {
         let frame_limit = frame_count.min(MAX_FRAME_COUNT) as u32;
         let restored = self.frame_limit..frame_limit.min(self.allocated_count);
         if let Some(file) = self.file.as_ref().filter(|_| !restored.is_empty()) {
-            file.allocate_frames(restored.clone()).map_err(|error| {
-                Error::Invalid(format!(
-                    "cache_size={capacity_bytes} does not fit in shared memory: {error}"
-                ))
-            })?;
+            let uses_huge_pages = self.prefaulter.has_threads();
+            let allocation = file.allocate_frames(restored.clone());
+            allocation
+                .and_then(|()| self.writer.restore_images(restored.clone(), uses_huge_pages))
+                .map_err(|error| {
+                    Error::Invalid(format!(
+                        "cache_size={capacity_bytes} does not fit in shared memory: {error}"
+                    ))
+                })?;
         }
         self.backed_count = self.allocated_count;
         self.writer.resize_undo(undo_bytes);
@@ -245,6 +249,20 @@ impl FramePool {
         assert!(frames.start >= self.frame_limit);
         self.remove_pages(frames.clone());
         self.writer.release_images(frames);
+    }
+
+    /// Stops committing memory above the limit, and returns the end of the frames that may have some.
+    /// The caller passes those to [`Self::release_unused_frames`].
+    pub(crate) fn retract_committed_frames(&mut self) -> u32 {
+        let page_size = self.table().page_size;
+        let committed_bytes = self.prefaulter.retract(self.frame_limit as usize * page_size);
+        let committed_count = (committed_bytes / page_size).min(MAX_FRAME_COUNT as usize) as u32;
+        committed_count.max(self.allocated_count + FILE_CHUNK_FRAMES)
+    }
+
+    /// Frees the memory of the frames from `start` that are above the limit and were never allocated.
+    pub(crate) fn release_unused_frames(&mut self, start: u32) {
+        self.writer.release_unused_images(start.max(self.frame_limit).max(self.allocated_count));
     }
 
     /// Removes `page` if it is resident.
@@ -334,21 +352,21 @@ impl FramePool {
         self.policy.track(frame, usage);
     }
 
-    /// Returns an unlinked frame, or `None` if guards pin them all.
-    fn allocate(&mut self) -> Option<FrameId> {
+    /// Returns an unlinked frame, or `None` if guards pin them all, or without `may_evict` if none is free.
+    fn allocate(&mut self, may_evict: bool) -> Option<FrameId> {
         self.recycle_retired(2);
         loop {
             if let Some(frame) = self.free.pop() {
                 return Some(frame);
             }
             // Until more memory is committed, the cache counts as full.
-            let may_grow = self.resident_count == 0 || !self.is_memory_pending();
+            let may_grow = self.resident_count == 0 || !may_evict || !self.is_memory_pending();
             if may_grow && let Some(frame) = self.extend_frames() {
                 self.writer.adopt(frame);
                 self.save_marker(self.position);
                 return Some(frame);
             }
-            if !self.evict_frames() {
+            if !(may_evict && self.evict_frames()) {
                 self.recycle_retired(usize::MAX);
                 return self.free.pop();
             }
@@ -374,9 +392,9 @@ impl FramePool {
     }
 
     /// Allocates a frame, which the caller fills and then installs or cancels.
-    pub(super) fn reserve_frame(&mut self) -> Option<ReservedFrame> {
+    pub(super) fn reserve_frame(&mut self, may_evict: bool) -> Option<ReservedFrame> {
         loop {
-            let frame = self.allocate()?;
+            let frame = self.allocate(may_evict)?;
             self.policy.prefetch_ticket(frame);
             // A reader that lost a race can hold a free frame's pin for a moment.
             if let Some(reserved) = self.writer.reserve(frame) {

@@ -52,13 +52,31 @@ impl Prefaulter {
             true => limit_bytes,
             false => used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES),
         };
-        let target = (used_bytes + lead_bytes).min(limit_bytes) / HUGE_PAGE_BYTES;
-        if limit_bytes > INITIAL_BYTES && self.progress.target.swap(target, Relaxed) < target {
+        let target = match limit_bytes > INITIAL_BYTES {
+            true => (used_bytes + lead_bytes).min(limit_bytes) / HUGE_PAGE_BYTES,
+            false => 0,
+        };
+        if self.progress.target.swap(target, Relaxed) < target {
             if self.threads.is_empty() {
                 self.spawn_threads(table);
             }
             self.threads.iter().for_each(Thread::unpark);
         }
+    }
+
+    /// Counts the memory above `limit_bytes`, the limit of the last [`Self::advance`], as uncommitted.
+    /// Returns the end of the memory that may have been committed.
+    pub(super) fn retract(&mut self, limit_bytes: usize) -> usize {
+        let Progress { started, finished, inherited_count, .. } = &*self.progress;
+        // Each thread may have started a page that it has not finished.
+        let kept_count = (limit_bytes / HUGE_PAGE_BYTES).max(THREAD_COUNT);
+        let started_count = started.fetch_min(kept_count, Relaxed);
+        finished.fetch_sub(started_count.saturating_sub(kept_count), Relaxed);
+        started_count.max(*inherited_count) * HUGE_PAGE_BYTES
+    }
+
+    pub(super) fn has_threads(&self) -> bool {
+        !self.threads.is_empty()
     }
 
     /// Returns how much the threads have yet to commit.

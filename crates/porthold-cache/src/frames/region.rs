@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
+use rustix::fs::FallocateFlags;
 use rustix::mm::{MapFlags, ProtFlags};
 
 use super::atomic_copy;
@@ -35,7 +36,8 @@ pub(super) struct Region {
     /// The offset in `map` of the region's first byte, which is aligned to a huge page.
     start: usize,
     length: usize,
-    is_shared: bool,
+    /// The file of a shared region, and the offset in it.
+    file: Option<(File, u64)>,
 }
 
 impl Region {
@@ -44,27 +46,34 @@ impl Region {
             MmapOptions::new().len(length + 2 * HUGE_PAGE_BYTES).no_reserve_swap().map_anon()?,
         );
         let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        Ok(Self { map, start, length, is_shared: false })
+        Ok(Self { map, start, length, file: None })
     }
 
     /// Maps `file`, which this process has locked, from `offset`, a multiple of the huge page size.
     pub(super) fn map_file(file: &File, offset: u64, length: usize) -> io::Result<Self> {
-        let region = Self::reserve(length)?;
+        let region = Self { file: Some((file.try_clone()?, offset)), ..Self::reserve(length)? };
+        // SAFETY: nothing borrows the reservation yet.
+        unsafe { region.map_file_range(0..length) }?;
+        Ok(region)
+    }
+
+    /// Maps the region's file, if any, over the base pages that overlap `range`.
+    ///
+    /// # Safety
+    ///
+    /// No reference may overlap those of the pages that are private.
+    pub(super) unsafe fn map_file_range(&self, range: Range<usize>) -> io::Result<()> {
+        let Some((file, offset)) = &self.file else { return Ok(()) };
+        let start = range.start - range.start % rustix::param::page_size();
+        let (length, protection) = (range.end - start, ProtFlags::READ | ProtFlags::WRITE);
         let (address, flags) =
-            (region.get_pointer(0, length).cast(), MapFlags::SHARED | MapFlags::FIXED);
-        // SAFETY: it replaces part of a reservation that nothing borrows yet, and that unmaps it on
-        // drop. The lock keeps other caches from changing the file.
+            (self.get_pointer(start, length).cast(), MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: it replaces part of the reservation, which unmaps it on drop, and changes only private
+        // bytes. The lock keeps other caches from changing the file.
         unsafe {
-            rustix::mm::mmap(
-                address,
-                length,
-                ProtFlags::READ | ProtFlags::WRITE,
-                flags,
-                file,
-                offset,
-            )
+            rustix::mm::mmap(address, length, protection, flags, file, offset + start as u64)
         }?;
-        Ok(Self { is_shared: true, ..region })
+        Ok(())
     }
 
     /// Asks for huge pages. A kernel without them leaves the region on base pages.
@@ -85,7 +94,7 @@ impl Region {
         }
         let populate =
             |length| _ = self.map.advise_range(Advice::PopulateWrite, self.start + offset, length);
-        if self.is_shared && is_new {
+        if self.file.is_some() && is_new {
             // Shared memory rarely has transparent huge pages enabled. An explicit collapse works
             // regardless, given one present page.
             populate(1);
@@ -100,7 +109,8 @@ impl Region {
     pub(super) fn populate_range(&self, range: Range<usize>) {
         if let Some(length) = range.end.min(self.length).checked_sub(range.start) {
             // A read fault on shared memory maps the neighboring pages too, and for writing.
-            let advice = if self.is_shared { Advice::PopulateRead } else { Advice::PopulateWrite };
+            let advice =
+                if self.file.is_some() { Advice::PopulateRead } else { Advice::PopulateWrite };
             _ = self.map.advise_range(advice, self.start + range.start, length);
         }
     }
@@ -112,18 +122,47 @@ impl Region {
     ///
     /// No reference may overlap those bytes.
     pub(super) unsafe fn make_suffix_private(&self, offset: usize) -> io::Result<()> {
-        let length = self.length - offset;
-        if length > 0 {
-            let address = self.get_pointer(offset, length).cast();
+        // SAFETY: the caller excludes references to the range.
+        unsafe {
+            self.release(offset..self.length);
+            self.map_private_range(offset..self.length)
+        }
+    }
+
+    /// # Safety
+    ///
+    /// No reference may overlap `range`.
+    unsafe fn map_private_range(&self, range: Range<usize>) -> io::Result<()> {
+        if !range.is_empty() {
+            let address = self.get_pointer(range.start, range.len()).cast();
             let protection = ProtFlags::READ | ProtFlags::WRITE;
             let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
             // SAFETY: the range is part of the reservation, and the caller excludes references to it.
-            unsafe {
-                self.release(offset..self.length);
-                rustix::mm::mmap_anonymous(address, length, protection, flags)?;
-            }
+            unsafe { rustix::mm::mmap_anonymous(address, range.len(), protection, flags) }?;
         }
         Ok(())
+    }
+
+    /// As [`Self::release`], for bytes that optimistic readers may still copy. Reading a hole of a
+    /// full file system raises `SIGBUS`, so they become private until [`Self::map_file_range`].
+    ///
+    /// # Safety
+    ///
+    /// As [`Self::release`].
+    pub(super) unsafe fn release_under_readers(&self, range: Range<usize>) {
+        let range = self.align_inwards(range);
+        // SAFETY: the caller excludes references to the range.
+        let Some((file, offset)) = &self.file else { return unsafe { self.release(range) } };
+        // SAFETY: as above.
+        if !range.is_empty() && unsafe { self.map_private_range(range.clone()) }.is_ok() {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            _ = rustix::fs::fallocate(file, flags, offset + range.start as u64, range.len() as u64);
+        }
+    }
+
+    fn align_inwards(&self, range: Range<usize>) -> Range<usize> {
+        let end = range.end.min(self.length) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT;
+        range.start.next_multiple_of(RELEASE_ALIGNMENT)..end
     }
 
     /// Returns the memory of the whole pages in `range` to the kernel.
@@ -132,11 +171,13 @@ impl Region {
     ///
     /// No reference from [`Self::get_bytes`] may overlap `range`.
     pub(super) unsafe fn release(&self, range: Range<usize>) {
-        let start = range.start.next_multiple_of(RELEASE_ALIGNMENT);
-        let end = range.end.min(self.length) / RELEASE_ALIGNMENT * RELEASE_ALIGNMENT;
+        let Range { start, end } = self.align_inwards(range);
         if start < end {
-            let advice =
-                if self.is_shared { UncheckedAdvice::Remove } else { UncheckedAdvice::DontNeed };
+            let advice = if self.file.is_some() {
+                UncheckedAdvice::Remove
+            } else {
+                UncheckedAdvice::DontNeed
+            };
             // SAFETY: zeroing the range is a write, and the caller excludes references to it.
             let _ =
                 unsafe { self.map.unchecked_advise_range(advice, self.start + start, end - start) };

@@ -67,7 +67,22 @@ impl FramePool {
         self.survivors.is_some_and(|survivors| survivors.restore_end > 0)
     }
 
-    /// Makes every survivor unusable. Eviction reclaims the frames.
+    /// Returns whether the survivors may still be made current or be abandoned.
+    pub(crate) fn is_revalidating(&self) -> bool {
+        self.survivors.is_some_and(|survivors| !survivors.is_promoted)
+    }
+
+    /// Removes the frames of earlier generations among `count` frames from `start`. Returns the next
+    /// frame to visit, if any.
+    pub(crate) fn remove_stale_frames(&mut self, start: u32, count: usize) -> Option<u32> {
+        let end = (start + count as u32).min(self.allocated_count());
+        self.remove_frames_if(start..end, |pool, frame| {
+            get_generation(pool.table().get_header(frame).stamp.get()) != pool.table().stamp.get()
+        });
+        (end < self.allocated_count()).then_some(end)
+    }
+
+    /// Makes every survivor unusable. The caller removes the frames.
     pub(crate) fn abandon_survivors(&mut self) {
         (self.survivors, self.saved_marker) = (None, None);
     }

@@ -96,7 +96,13 @@ impl FramePool {
         page: PageId,
         placement: &mut Placement,
     ) -> Option<ReservedFrame> {
-        self.prepare_install(page, placement).then(|| self.reserve_frame())?
+        let may_evict = *placement != Placement::HotWithoutEviction;
+        if !may_evict {
+            *placement = Placement::Hot;
+        }
+        let is_missing = self.prepare_install(page, placement);
+        (is_missing && (may_evict || self.has_free_frame()))
+            .then(|| self.reserve_frame(may_evict))?
     }
 
     /// Caches a page, unless it is resident. `reserved` holds the bytes of `image`, and `records` are
@@ -156,7 +162,7 @@ impl FramePool {
             (header.load_version(), header.load_usage(), header.undo_depth.get());
         let image = self.writer.get_image(frame).to_vec();
         self.remove(frame);
-        let Some(mut reserved) = self.reserve_frame() else { return Ok(()) };
+        let Some(mut reserved) = self.reserve_frame(true) else { return Ok(()) };
         reserved.fill(self.table(), &image);
         if let Some(copy) = self.insert_version(reserved, page, version, [(lsn, record)], redo)? {
             let header = self.table().get_header(copy);
@@ -174,7 +180,7 @@ impl FramePool {
         page_lsn: Lsn,
         image: &[u8],
     ) -> Option<PageGuard<'a>> {
-        let mut reserved = self.reserve_frame()?;
+        let mut reserved = self.reserve_frame(true)?;
         reserved.fill(table, image);
         self.reserved_count -= 1;
         let frame = self.writer.cancel_reservation(reserved);

@@ -234,7 +234,8 @@ impl FrameWriter {
         };
     }
 
-    /// Returns the memory of the unused frames in `frames`, all unlinked, to the kernel.
+    /// Returns the memory of the unused frames in `frames`, all unlinked, to the kernel. They need
+    /// [`Self::restore_images`] before their next use.
     pub(super) fn release_images(&mut self, frames: Range<u32>) {
         let mut start = frames.start;
         for index in frames.start..=frames.end {
@@ -246,10 +247,26 @@ impl FrameWriter {
                     [start, index].map(|index| self.table.get_image_offset(FrameId(index)));
                 // SAFETY: `&mut self` excludes the writer's borrows, and no frame in the range is
                 // reserved, has a guard or can get one.
-                unsafe { self.table.images.release(from..to) };
+                unsafe { self.table.images.release_under_readers(from..to) };
                 start = index + 1;
             }
         }
+    }
+
+    /// Maps the shared file over `frames` again, which must have space in it.
+    pub(super) fn restore_images(
+        &mut self,
+        frames: Range<u32>,
+        uses_huge_pages: bool,
+    ) -> std::io::Result<()> {
+        let [from, to] =
+            [frames.start, frames.end].map(|index| self.table.get_image_offset(FrameId(index)));
+        // SAFETY: the private bytes are of frames that were released, and that have been unused since.
+        unsafe { self.table.images.map_file_range(from..to) }?;
+        if uses_huge_pages {
+            self.table.images.request_huge_pages();
+        }
+        Ok(())
     }
 }
 

@@ -30,7 +30,7 @@ const COMMIT_HEADROOM: usize = 8192;
 /// Limits on the misses that wait for the page service to catch up, normally and while it is stalled.
 const MAX_WAITS: usize = 8192;
 const MAX_STALLED_WAITS: usize = 32;
-/// The page service counts as stalled when no wait has finished this quickly for this long.
+/// A shard counts as stalled when no wait for it has finished this quickly for this long.
 const STALL_THRESHOLD: Duration = Duration::from_millis(50);
 /// The least that all loads together may copy from the tail, however small `log_memory` is.
 const MIN_RECORD_LIMIT_BYTES: usize = 4 << 20;
@@ -95,10 +95,9 @@ pub(super) fn admit_read(
 #[derive(Default)]
 pub(super) struct Usage {
     miss_count: usize,
-    shard_miss_counts: Box<[usize]>,
+    shards: Box<[ShardUsage]>,
     /// The misses that wait for the page service to catch up.
     pub(super) wait_count: usize,
-    last_wait_progress: Option<Instant>,
     /// By priority, when the current run of refusals counts as a standing overload.
     overloads: [Option<Range<Instant>>; 3],
     /// The LSNs of recently admitted reads, each at its remainder.
@@ -108,17 +107,26 @@ pub(super) struct Usage {
     pub(super) fetch_count: usize,
 }
 
+/// The part of [`Usage`] that is of one shard.
+#[derive(Clone, Default)]
+struct ShardUsage {
+    miss_count: usize,
+    wait_count: usize,
+    record_bytes: usize,
+    last_wait_progress: Option<Instant>,
+}
+
 impl Usage {
     pub(super) fn new(shard_count: u32) -> Self {
         Self {
-            shard_miss_counts: vec![0; shard_count.max(1) as usize].into(),
+            shards: vec![ShardUsage::default(); shard_count.max(1) as usize].into(),
             admitted_lsns: vec![Lsn(0); ADMITTED_LSN_COUNT].into(),
             ..Self::default()
         }
     }
 
     pub(super) fn locate_shard(&self, shared: &Shared, page: PageId) -> usize {
-        (shared.services.pages.locate_shard(page) as usize).min(self.shard_miss_counts.len() - 1)
+        (shared.services.pages.locate_shard(page) as usize).min(self.shards.len() - 1)
     }
 
     /// Returns how many times its expected wait the remaining time of a read at `lsn` must be.
@@ -143,15 +151,27 @@ impl Usage {
     }
 
     fn is_shard_full(&self, shared: &Shared, page: PageId, limit: usize) -> bool {
-        let counts = &self.shard_miss_counts;
-        self.miss_count >= limit && counts[self.locate_shard(shared, page)] * counts.len() >= limit
+        self.miss_count >= limit
+            && self.has_equal_share(self.shards[self.locate_shard(shared, page)].miss_count, limit)
+    }
+
+    /// A shard below an equal share of a `limit` is not refused for what other shards hold.
+    fn has_equal_share(&self, shard_amount: usize, limit: usize) -> bool {
+        shard_amount * self.shards.len() >= limit
     }
 
     /// Admits a new load's copy of the tail. Loads of different pages copy at most the whole tail, but
     /// each load of one page at another LSN copies that page's records again.
-    pub(super) fn admit_records(&self, shared: &Shared, record_bytes: usize) -> Result<()> {
+    pub(super) fn admit_records(
+        &self,
+        shared: &Shared,
+        shard_index: usize,
+        record_bytes: usize,
+    ) -> Result<()> {
         let limit_bytes = (shared.config.log_memory_bytes as usize / 2).max(MIN_RECORD_LIMIT_BYTES);
-        refuse_if(shared, record_bytes > 0 && self.record_bytes >= limit_bytes)
+        let is_full = self.record_bytes >= limit_bytes
+            && self.has_equal_share(self.shards[shard_index].record_bytes, MIN_RECORD_LIMIT_BYTES);
+        refuse_if(shared, record_bytes > 0 && is_full)
     }
 
     /// Adds what `entry` holds, or with a `sign` of -1 subtracts it.
@@ -162,8 +182,12 @@ impl Usage {
         };
         let miss_count = 1 + entry.waiters.joined.len();
         add_count(&mut self.miss_count, miss_count);
-        add_count(&mut self.shard_miss_counts[entry.shard_index], miss_count);
-        add_count(&mut self.wait_count, miss_count * usize::from(entry.is_waiting));
+        let shard = &mut self.shards[entry.shard_index];
+        let wait_count = miss_count * usize::from(entry.is_waiting);
+        add_count(&mut shard.miss_count, miss_count);
+        add_count(&mut shard.wait_count, wait_count);
+        add_count(&mut shard.record_bytes, entry.record_bytes);
+        add_count(&mut self.wait_count, wait_count);
         add_count(&mut self.record_bytes, entry.record_bytes);
         add_count(&mut self.waiter_count, miss_count - usize::from(entry.waiters.first.is_none()));
         add_count(&mut self.fetch_count, entry.load.is_fetching().into());
@@ -171,17 +195,24 @@ impl Usage {
 
     /// Admits one more miss that waits for the page service to catch up. Otherwise the readers of a
     /// few changed pages could hold every client connection until their deadlines.
-    pub(super) fn admit_wait(&mut self, shared: &Shared, now: Instant) -> Result<()> {
-        if self.wait_count == 0 {
-            self.last_wait_progress = Some(now);
+    pub(super) fn admit_wait(
+        &mut self,
+        shared: &Shared,
+        shard_index: usize,
+        now: Instant,
+    ) -> Result<()> {
+        let ShardUsage { wait_count, ref mut last_wait_progress, .. } = self.shards[shard_index];
+        if wait_count == 0 {
+            *last_wait_progress = Some(now);
         }
-        let is_stalled = self.last_wait_progress.is_some_and(|time| now > time + STALL_THRESHOLD);
-        refuse_if(shared, self.wait_count >= if is_stalled { MAX_STALLED_WAITS } else { MAX_WAITS })
+        let is_stalled = last_wait_progress.is_some_and(|time| now > time + STALL_THRESHOLD);
+        let limit = if is_stalled { MAX_STALLED_WAITS } else { MAX_WAITS };
+        refuse_if(shared, self.wait_count >= limit && self.has_equal_share(wait_count, limit))
     }
 
-    pub(super) fn record_finished_wait(&mut self, started_at: Instant, now: Instant) {
-        if now < started_at + STALL_THRESHOLD {
-            self.last_wait_progress = Some(now);
+    pub(super) fn record_finished_wait(&mut self, entry: &Entry, now: Instant) {
+        if now < entry.started_at + STALL_THRESHOLD {
+            self.shards[entry.shard_index].last_wait_progress = Some(now);
         }
     }
 }

@@ -24,18 +24,26 @@ const BATCH_LENGTH: usize = 16;
 type Batch<T> = SmallVec<[T; BATCH_LENGTH]>;
 
 /// Passes the sources' replies to the cache, unless it has been dropped.
-pub(crate) struct ReplySink(pub(crate) Weak<Shared>);
+pub(crate) struct ReplySink {
+    pub(crate) shared: Weak<Shared>,
+    /// Whether it is for the fetches that by their plans wait for no LSN.
+    pub(crate) is_for_applied_fetches: bool,
+}
 
 impl Sink<PageImage> for ReplySink {
+    fn accepts_early_timeout(&self) -> bool {
+        self.is_for_applied_fetches
+    }
+
     fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
-        let Some(cache) = self.0.upgrade().map(Cache) else { return results.for_each(drop) };
+        let Some(cache) = self.shared.upgrade().map(Cache) else { return results.for_each(drop) };
         handle_replies(&cache, results.map(|(tag, result)| (tag, Reply::Image(result))));
     }
 }
 
 impl Sink<PageChanges> for ReplySink {
     fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>) {
-        let Some(cache) = self.0.upgrade().map(Cache) else { return results.for_each(drop) };
+        let Some(cache) = self.shared.upgrade().map(Cache) else { return results.for_each(drop) };
         let create_reply = |result| Reply::Records(cache.0.divergence.check_result(result));
         handle_replies(&cache, results.map(|(tag, result)| (tag, create_reply(result))));
     }
@@ -46,19 +54,22 @@ pub(super) fn send_requests(cache: &Cache, requests: &mut RequestList) {
     let shared = &cache.0;
     for (tag, request) in requests.drain(..) {
         match request {
-            Request::Image(request) => {
+            Request::Image(request, is_applied) => {
                 shared.metrics.add(Counter::Fetches, 1);
-                shared.sources.request_image(request, tag);
+                shared.sources.request_image(request, is_applied, tag);
             }
             Request::Records(request) => {
                 shared.metrics.add(Counter::LogReads, 1);
                 shared.sources.request_records(request, tag);
             }
-            Request::DelayedImage(request, send_at) => {
+            Request::DelayedImage(request, is_applied, send_at) => {
                 let cache = cache.clone();
                 shared.runtime.spawn(async move {
                     sleep_until(send_at).await;
-                    send_requests(&cache, &mut smallvec![(tag, Request::Image(request))]);
+                    send_requests(
+                        &cache,
+                        &mut smallvec![(tag, Request::Image(request, is_applied))],
+                    );
                 });
             }
             Request::Completion => handle_batch(cache, &mut smallvec![(tag, Reply::Completion)]),
@@ -129,7 +140,11 @@ fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
     }
     for (waiters, result) in &results {
         let joined = waiters.joined.iter().map(|(_, waiter)| waiter);
-        waiters.first.iter().chain(joined).for_each(|waiter| waiter.deliver_result(result));
+        waiters
+            .first
+            .iter()
+            .chain(joined)
+            .for_each(|waiter| waiter.deliver_result(result, waiters.is_plan_outdated));
     }
     send_requests(cache, &mut requests);
 }

@@ -24,6 +24,8 @@ pub(super) enum Outcome {
     Read(Lsn, usize),
     /// The load's image is not exact at the miss's LSN.
     OtherVersion,
+    /// The load was planned for a position that the page service no longer has.
+    OutdatedPlan,
     Failed(Box<Error>),
 }
 
@@ -39,7 +41,7 @@ pub(super) struct Inbox {
 }
 
 impl Waiter {
-    pub(super) fn deliver_result(&self, result: &Result<PageImage>) {
+    pub(super) fn deliver_result(&self, result: &Result<PageImage>, is_plan_outdated: bool) {
         let mut inbox = self.inbox.lock();
         let outcome = match result {
             // Invariant 2.
@@ -48,6 +50,7 @@ impl Waiter {
                 Outcome::Read(image.page_lsn, inbox.bytes.len() - self.range.len())
             }
             Ok(_) => Outcome::OtherVersion,
+            Err(_) if is_plan_outdated => Outcome::OutdatedPlan,
             Err(error) => Outcome::Failed(Box::new(error.clone())),
         };
         let is_due = inbox.outcomes.len() + 1 >= inbox.awaited_count

@@ -25,9 +25,10 @@ use crate::{CacheServices, ReadOptions, ReadSource};
 const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
 
 pub(super) enum Request {
-    Image(ImageRequest),
+    /// With whether the plan expects that the page service has applied `not_modified_since`.
+    Image(ImageRequest, bool),
     /// To be sent at this time, because the last reply was invalid.
-    DelayedImage(ImageRequest, Instant),
+    DelayedImage(ImageRequest, bool, Instant),
     Records(PageChangesRequest),
     /// The load needs no source, and is completed once the lock is released.
     Completion,
@@ -220,15 +221,15 @@ impl Load {
     pub(super) fn poll_request(&mut self, shared: &Shared, now: Instant) -> Option<Request> {
         let plan = &self.plan;
         let after_lsn = match (&self.base, &self.log_records) {
-            (Part::Missing, _) => return Some(Request::Image(self.request_image(shared))),
+            (Part::Missing, _) => return Some(self.request_image(shared, None)),
             (Part::Invalid, _) => {
                 let send_at = plan.options.deadline.min(now + INVALID_REPLY_DELAY);
-                return Some(Request::DelayedImage(self.request_image(shared), send_at));
+                return Some(self.request_image(shared, Some(send_at)));
             }
             (_, Part::Requested(_)) => return None,
             (Part::Ready(_), _) if self.is_complete() => return None,
             (Part::Ready(_), _) if !self.may_read_log => {
-                return Some(Request::Image(self.request_image(shared)));
+                return Some(self.request_image(shared, None));
             }
             (Part::Ready(base), _) => base.through_lsn,
             // The records are read beside the image, unless its position is unknown.
@@ -243,7 +244,7 @@ impl Load {
         Some(Request::Records(plan.create_log_request(after_lsn, now)))
     }
 
-    fn request_image(&mut self, shared: &Shared) -> ImageRequest {
+    fn request_image(&mut self, shared: &Shared, send_at: Option<Instant>) -> Request {
         let plan = &self.plan;
         let (counter, not_modified_since) = if plan.is_service_ready() {
             (Counter::FetchLoads, plan.required_lsn)
@@ -257,7 +258,23 @@ impl Load {
         };
         (self.base, self.base_counter) = (Part::Requested(not_modified_since), counter);
         let request = plan.create_page_request(not_modified_since);
-        ImageRequest { request, range: plan.range.clone() }
+        let fetch = ImageRequest { request, range: plan.range.clone() };
+        match send_at {
+            Some(send_at) => Request::DelayedImage(fetch, self.is_fetch_applied(), send_at),
+            None => Request::Image(fetch, self.is_fetch_applied()),
+        }
+    }
+
+    /// Returns whether a fetch is in flight that by the plan waits for no LSN.
+    fn is_fetch_applied(&self) -> bool {
+        matches!(self.base, Part::Requested(lsn) if self.plan.applied_lsn >= Some(lsn))
+    }
+
+    /// Returns whether `reply` returns a fetch because only lagging copies remain.
+    pub(super) fn is_plan_outdated(&self, reply: &Reply, now: Instant) -> bool {
+        matches!(reply, Reply::Image(Err(Error::Timeout { need_lsn, have_lsn, .. })) if have_lsn < need_lsn)
+            && self.is_fetch_applied()
+            && now < self.plan.options.deadline
     }
 
     /// Validates and keeps `reply`, or returns false if it was not awaited. An error ends the load.

@@ -60,7 +60,11 @@ async fn load_with_retries((cache, page, placement): (Cache, PageId, Placement))
     for failure_count in 0.. {
         let delay_ms = match load_page(&cache, page, placement).await {
             // A failed prefetch costs a later miss and nothing else.
-            _ if placement != Placement::Hot || failure_count + 1 == MAX_PREWARM_ATTEMPTS => return,
+            _ if matches!(placement, Placement::Ordinary | Placement::Scan)
+                || failure_count + 1 == MAX_PREWARM_ATTEMPTS =>
+            {
+                return;
+            }
             Err(Error::Overloaded { retry_after_ms }) => retry_after_ms.clamp(5, 100),
             Err(Error::Unavailable(_)) => 100,
             _ => return,
@@ -92,7 +96,7 @@ async fn load_page(cache: &Cache, page: PageId, placement: Placement) -> Result<
     let counter = match placement {
         Placement::Ordinary => Counter::PrefetchLoads,
         Placement::Scan => Counter::ReadaheadLoads,
-        Placement::Hot => Counter::PrewarmLoads,
+        Placement::Hot | Placement::HotWithoutEviction => Counter::PrewarmLoads,
     };
     shared.metrics.add(counter, 1);
     poll_fn(|context| read.poll_result(context, &mut [], page_lsns)).await
@@ -110,7 +114,9 @@ impl Cache {
     /// displaces nothing. Cancel safe.
     pub async fn prewarm(&self, pages: impl IntoIterator<Item = PageId>, concurrency: usize) {
         let has_free_frame = |_: &PageId| self.0.state.lock().pool.has_free_frame();
-        self.load_pages(pages.into_iter().take_while(has_free_frame), concurrency).await;
+        let pages = stream::iter(pages.into_iter().take_while(has_free_frame));
+        let pages = pages.map(|page| (self.clone(), page, Placement::HotWithoutEviction));
+        load_concurrently(pages, concurrency.max(1)).await;
     }
 
     /// Loads `pages` as [`Self::prewarm`] does, but evicts other pages if the cache is full.

@@ -2,9 +2,10 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use porthold_core::{Lsn, PageId, Result};
+use porthold_core::{Error, Lsn, PageId, Priority, Result};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::admission::{MAX_CONCURRENT_MISSES, admit_read};
@@ -65,6 +66,8 @@ pub struct PendingRead {
     /// At or before the `leave_at` of each join.
     next_leave_at: Option<Instant>,
     timer: Option<Pin<Box<Sleep>>>,
+    /// Set once the page service has refused `lsn`. It gives the read's error.
+    horizon_wait: Option<Pin<Box<dyn Future<Output = Error> + Send + Sync>>>,
     has_failed: bool,
 }
 
@@ -88,6 +91,7 @@ impl PendingRead {
             inbox: Arc::default(),
             next_leave_at: None,
             timer: None,
+            horizon_wait: None,
             has_failed: false,
         };
         read.start_misses(output, page_lsns)?;
@@ -111,13 +115,37 @@ impl PendingRead {
         page_lsns: &mut [Lsn],
     ) -> Poll<Result<()>> {
         assert!(!self.has_failed, "poll_result was called after it returned an error");
-        // Each `?` below leaves it set.
-        self.has_failed = true;
+        let result = match &mut self.horizon_wait {
+            Some(wait) => wait.as_mut().poll(context).map(Err),
+            None => match self.poll_misses(context, output, page_lsns) {
+                Poll::Ready(Err(Error::TooOld { horizon, .. }))
+                    if self.cache.0.has_horizon.load(Relaxed)
+                        && self.options.priority != Priority::Prefetch =>
+                {
+                    let wait = self.cache.clone().wait_for_horizon(
+                        self.lsn,
+                        horizon,
+                        self.options.deadline,
+                    );
+                    self.horizon_wait.insert(Box::pin(wait)).as_mut().poll(context).map(Err)
+                }
+                result => result,
+            },
+        };
+        self.has_failed = matches!(result, Poll::Ready(Err(_)));
+        result
+    }
+
+    fn poll_misses(
+        &mut self,
+        context: &mut Context<'_>,
+        output: &mut [u8],
+        page_lsns: &mut [Lsn],
+    ) -> Poll<Result<()>> {
         loop {
             self.leave_late_loads(context)?;
             self.receive_outcomes(context, output, page_lsns)?;
             if !self.start_misses(output, page_lsns)? {
-                self.has_failed = false;
                 return if self.pending_count == 0 { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
         }
@@ -142,6 +170,7 @@ impl PendingRead {
                     continue;
                 }
                 (Outcome::OtherVersion, _) => JoinPolicy::Never,
+                (Outcome::OutdatedPlan, _) => JoinPolicy::NotWeaker,
                 (Outcome::Failed(error), None) => return Err(*error),
                 (Outcome::Failed(error), Some(join)) => {
                     join.choose_retry(&self.cache.0, Some(*error), self.options.deadline)?

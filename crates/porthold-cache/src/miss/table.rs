@@ -42,6 +42,8 @@ pub(super) struct WaiterKey {
 pub(super) struct Waiters {
     pub(super) first: Option<Waiter>,
     pub(super) joined: Slab<Waiter>,
+    /// Whether they plan again instead of taking the load's error.
+    pub(super) is_plan_outdated: bool,
 }
 
 pub(super) struct Entry {
@@ -90,16 +92,16 @@ impl Entry {
         requests: &mut RequestList,
     ) -> Result<()> {
         while let Some(request) = self.load.poll_request(shared, now) {
-            let (plan, Waiters { first, joined }) = (&self.load.plan, &self.waiters);
+            let (plan, Waiters { first, joined, .. }) = (&self.load.plan, &self.waiters);
             if now >= plan.options.deadline || (first.is_none() && joined.is_empty()) {
                 return Err(describe_timeout(shared, plan.page, plan.required_lsn));
             }
-            if let Request::Image(fetch) | Request::DelayedImage(fetch, _) = &request
+            if let Request::Image(fetch, _) | Request::DelayedImage(fetch, ..) = &request
                 && plan.applied_lsn.is_some_and(|lsn| lsn < fetch.request.not_modified_since)
                 && !self.is_waiting
             {
                 shared.metrics.add(Counter::Waits, 1);
-                usage.admit_wait(shared, now)?;
+                usage.admit_wait(shared, self.shard_index, now)?;
                 self.is_waiting = true;
             }
             requests.push((self.tag, request));
@@ -165,7 +167,8 @@ impl LoadTable {
         requests: &mut RequestList,
     ) -> Result<WaiterKey> {
         let record_bytes = load.count_record_bytes().saturating_sub(shared.frames.page_size());
-        self.usage.admit_records(shared, record_bytes)?;
+        let shard_index = self.usage.locate_shard(shared, load.plan.page);
+        self.usage.admit_records(shared, shard_index, record_bytes)?;
         let LoadPlan { page, applied_lsn, options, .. } = load.plan;
         if !load.plan.is_service_ready() {
             self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
@@ -181,8 +184,8 @@ impl LoadTable {
             is_latency_sample: !is_queued && !load.has_base(),
             load,
             started_at: now,
-            waiters: Waiters { first: Some(waiter), joined: Slab::new() },
-            shard_index: self.usage.locate_shard(shared, page),
+            waiters: Waiters { first: Some(waiter), ..Waiters::default() },
+            shard_index,
             record_bytes,
             is_waiting: false,
         };
@@ -212,11 +215,12 @@ impl LoadTable {
             if let Reply::Image(result) = &reply {
                 let is_sample = std::mem::take(&mut entry.is_latency_sample);
                 if result.is_ok() && entry.is_waiting {
-                    usage.record_finished_wait(entry.started_at, now);
+                    usage.record_finished_wait(entry, now);
                 } else if result.is_ok() && is_sample {
                     congestion.record_latency(entry.started_at, now);
                 }
             }
+            entry.waiters.is_plan_outdated = entry.load.is_plan_outdated(&reply, now);
             if entry.load.handle_reply(shared, reply, now)? {
                 entry.collect_requests(shared, usage, now, requests)?;
             }
@@ -248,8 +252,10 @@ impl LoadTable {
         waiter: Waiter,
         now: Instant,
     ) -> Result<WaiterKey> {
-        if self.update_entry(tag, |entry, _, _| entry.is_waiting) == Some(true) {
-            self.usage.admit_wait(shared, now)?;
+        if let Some((true, shard_index)) =
+            self.update_entry(tag, |entry, _, _| (entry.is_waiting, entry.shard_index))
+        {
+            self.usage.admit_wait(shared, shard_index, now)?;
         }
         let joined_index =
             self.update_entry(tag, |entry, _, _| entry.waiters.joined.insert(waiter));

@@ -4,7 +4,7 @@
 //! reply costs time only. A service that has only futures gets an adapter for each shard: the window,
 //! queue and retries of the bundled clients, with one endpoint.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use porthold_core::{
@@ -15,6 +15,7 @@ use porthold_routing::{Driver, EndpointSet, Request};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cache::Shared;
 use crate::miss::ReplySink;
 use crate::{CacheConfig, CacheServices};
 
@@ -22,6 +23,7 @@ pub(crate) struct Sources {
     pages: Arc<dyn PageService>,
     log: Arc<dyn LogIndex>,
     sink: Arc<ReplySink>,
+    applied_fetch_sink: Arc<ReplySink>,
     shard_adapters: Vec<Arc<Driver<ImageRequest>>>,
     log_adapter: Arc<Driver<PageChangesRequest>>,
     _tasks: JoinSet<()>,
@@ -33,7 +35,11 @@ impl LogIndex for NoIndex {}
 
 impl Sources {
     /// Must be called inside the cache's runtime.
-    pub(crate) fn new(config: &CacheConfig, services: &CacheServices, sink: ReplySink) -> Self {
+    pub(crate) fn new(
+        config: &CacheConfig,
+        services: &CacheServices,
+        shared: &Weak<Shared>,
+    ) -> Self {
         let (mut tasks, page_size) = (JoinSet::new(), config.page_size);
         let fetch_image = move |pages: Arc<dyn PageService>, ImageRequest { request, range }| async move {
             match range.len() < page_size {
@@ -49,7 +55,10 @@ impl Sources {
             .map(|_| start_adapter(&mut tasks, "page-service", config.seed, &pages, fetch_image))
             .collect();
         let log_adapter = start_adapter(&mut tasks, "log", config.seed, &log, read_changes);
-        Self { pages, log, sink: Arc::new(sink), shard_adapters, log_adapter, _tasks: tasks }
+        let [sink, applied_fetch_sink] = [false, true].map(|is_for_applied_fetches| {
+            Arc::new(ReplySink { shared: shared.clone(), is_for_applied_fetches })
+        });
+        Self { pages, log, sink, applied_fetch_sink, shard_adapters, log_adapter, _tasks: tasks }
     }
 
     fn find_adapter(&self, page: PageId) -> &Driver<ImageRequest> {
@@ -64,14 +73,15 @@ impl Sources {
         self.log.get_source().unwrap_or(&*self.log_adapter)
     }
 
-    pub(crate) fn request_image(&self, fetch: ImageRequest, tag: u64) {
+    pub(crate) fn request_image(&self, fetch: ImageRequest, is_applied: bool, tag: u64) {
         let page = fetch.request.page;
         if self.pages.find_source(page).is_none() {
             // A request that needs more than this takes no slot of the window.
             let applied_lsn = self.pages.get_applied_lsn(page).or(Some(Lsn(u64::MAX)));
             self.find_adapter(page).update(|it, now| it.handle_progress(0, applied_lsn, now));
         }
-        self.find_images(page).start_request(fetch, self.sink.clone(), tag);
+        let sink = if is_applied { &self.applied_fetch_sink } else { &self.sink };
+        self.find_images(page).start_request(fetch, sink.clone(), tag);
     }
 
     pub(crate) fn request_records(&self, request: PageChangesRequest, tag: u64) {

@@ -95,3 +95,23 @@ async fn horizon_is_checked_before_the_cache() {
     assert_eq!(fixture.read_value(7, lsn).await, Err(Error::TooOld { lsn, horizon }));
     assert_eq!(snapshot.try_read(porthold_core::PageId(7), 0, &mut [0; 8]), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_miss_is_too_old_only_when_a_hit_is() {
+    let fixture = Fixture::new(create_config(64));
+    fixture.writer.lock().set_horizon(porthold_core::Lsn(0));
+    let lsn = fixture.write_value(7, 1);
+    fixture.read_value(7, lsn).await.unwrap();
+    let horizon = fixture.write_value(8, 1);
+    fixture.pages.set_horizon(horizon);
+    assert_eq!(fixture.read_value(7, lsn).await, Ok((1, lsn)));
+    fixture.cache.clear();
+    let result = fixture.read_value(7, lsn).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    let replay_horizon = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        fixture.writer.lock().set_horizon(horizon);
+    };
+    let (result, ()) = tokio::join!(fixture.read_value(7, lsn), replay_horizon);
+    assert_eq!(result, Err(Error::TooOld { lsn, horizon }));
+}

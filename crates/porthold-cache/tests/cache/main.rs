@@ -12,5 +12,6 @@ mod overload;
 mod prefetch;
 mod restart;
 mod roll_forward;
+mod shard_lag;
 mod start_up;
 mod versions;

@@ -149,3 +149,13 @@ async fn skewed_reads_switch_to_frequency_and_estimate_other_sizes() {
         "{estimates:?} {miss_counts:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_loads_of_a_prewarm_evict_nothing() {
+    let fixture = Fixture::new(create_config(64));
+    fixture.pages.gates().replies.set_delay(std::time::Duration::from_millis(1));
+    fixture.cache.prewarm((0..200).map(|index| PageId(index * 10)), 200).await;
+    let status = fixture.cache.get_status();
+    assert_eq!(status.resident_pages, status.capacity_pages);
+    assert_eq!(fixture.get_metric("cache_evictions_total"), 0);
+}

@@ -185,3 +185,29 @@ async fn survivor_below_the_start_of_the_log_does_not_prevent_roll_forward() {
     let lsn = (0..100_000).map(|value| fixture.write_value(1, value)).max().unwrap();
     assert_eq!(fixture.read_value(0, lsn).await, Ok((77, page_lsn)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_cannot_be_revalidated_free_their_frames() {
+    let services = Services::create_warm().await;
+    services.log.commit_writes(&[(1, 0, b"later")]);
+    services.log.truncate(services.log.end_lsn());
+    let fixture = services.start(1);
+    wait_until_idle().await;
+    let status = fixture.cache.get_status();
+    assert_eq!((status.is_restored, status.resident_pages), (false, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_loaded_after_shrinking_and_growing_survive_a_restart() {
+    let services = Services::create_warm().await;
+    let fixture = services.start(1);
+    assert_eq!(count_fetches_to_read_all(&fixture).await, 0);
+    for page_count in [3, 13, 64] {
+        fixture.cache.resize(page_count * PAGE_SIZE as u64).unwrap();
+        count_fetches_to_read_all(&fixture).await;
+    }
+    assert_eq!(count_fetches_to_read_all(&fixture).await, 0);
+    fixture.write_value(1, 1);
+    drop(fixture);
+    assert_eq!(count_fetches_to_read_all(&services.start(1)).await, 0);
+}

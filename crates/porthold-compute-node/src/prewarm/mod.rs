@@ -89,7 +89,9 @@ impl Prewarmer {
 
     /// Runs until it is cancelled. Cancel safe.
     pub(crate) async fn run(self: Arc<Self>) {
-        while !self.compute.get_status().is_ready {
+        while !self.compute.get_status().is_ready
+            || self.compute.cache().get_status().is_revalidating
+        {
             sleep(READY_POLL_INTERVAL).await;
         }
         if !self.compute.cache().get_status().is_restored {
