@@ -107,7 +107,9 @@ impl Directory {
 
     fn restore_run(&self, listed: &ListedFile) -> Result<()> {
         let file = File::open(&listed.path).map_err(|error| self.describe_io_error(error))?;
-        self.load_run(file, listed)?.verify_all_blocks()?;
+        let run = self.load_run(file, listed)?;
+        run.verify_all_blocks()?;
+        run.reload_all_blocks()?;
         self.check_open()?;
         tracing::warn!(path = %listed.path.display(), "a run that was set aside is intact");
         fs::rename(&listed.path, listed.path.with_extension(RUN_EXTENSION))

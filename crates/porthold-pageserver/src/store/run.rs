@@ -133,6 +133,15 @@ impl Run {
         Ok(())
     }
 
+    /// Evicts the file from the kernel's cache, which may hold damage that the device does not, and
+    /// verifies every block as fetches read it.
+    pub(super) fn reload_all_blocks(&self) -> Result<()> {
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        let mut buffer = Vec::new();
+        (0..self.count_blocks())
+            .try_for_each(|block| self.read_block(block, IoMode::Blocking, &mut buffer).map(drop))
+    }
+
     /// Returns whether a read had an I/O error, and no retry has succeeded.
     pub fn has_failed_read(&self) -> bool {
         self.failed_range.lock().is_some()
