@@ -6,6 +6,6 @@
 
 **Fix.** Private zeros are mapped over the images before the hole is punched. Growing maps the file again, once its space is reserved.
 
-**Test.** `tests/bugs/fixed/resize_on_full_shared_memory_crashes.py`. `pages_loaded_after_shrinking_and_growing_survive_a_restart` covers the second mapping.
+**Test.** `a_late_reader_of_a_released_frame_allocates_no_shared_memory`. The script in `tests/bugs/manual` depends on a race, which a loaded machine hides. `pages_loaded_after_shrinking_and_growing_survive_a_restart` covers the second mapping.
 
 **Cost.** A descriptor for each mapped part of the file.

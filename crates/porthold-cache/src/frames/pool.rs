@@ -414,3 +414,35 @@ impl FramePool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use porthold_core::{DatabaseId, PAGE_SIZE};
+
+    use super::*;
+    use crate::SharedMemoryConfig;
+
+    /// On a full file system, that allocation would raise `SIGBUS`.
+    #[test]
+    fn a_late_reader_of_a_released_frame_allocates_no_shared_memory() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = directory.path().join("cache");
+        let shared_memory =
+            Some(SharedMemoryConfig { path: path.clone(), database: DatabaseId(1) });
+        let config =
+            CacheConfig { capacity_bytes: 1 << 20, shared_memory, ..CacheConfig::default() };
+        let mut pool = FramePool::new(&config).unwrap();
+        let frames = Vec::from_iter((0..64).map(|_| pool.reserve_frame(true).unwrap()));
+        frames.into_iter().for_each(|frame| pool.cancel_reservation(frame));
+        let count_blocks = || path.metadata().unwrap().blocks();
+        let initial_count = count_blocks();
+        pool.set_capacity(0).unwrap();
+        pool.release_frames(0..64);
+        let released_count = count_blocks();
+        assert!(released_count < initial_count);
+        pool.table().images.copy_optimistically(32 * PAGE_SIZE, &mut [0; PAGE_SIZE]);
+        assert_eq!(count_blocks(), released_count);
+    }
+}
