@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use porthold_compute::{Operation, Transaction};
-use porthold_core::{Error, PageRange, Result};
+use porthold_compute::{Compute, Operation, Transaction};
+use porthold_core::{Error, Lsn, PageRange, Result};
 use porthold_protocol::resp::Arguments;
 
 use crate::arguments::{
@@ -12,20 +12,21 @@ use crate::arguments::{
 };
 use crate::limits::{MAX_ID_BYTES, MAX_OPERATIONS};
 
-/// Returns the transaction and its timeout. `admit_commit` gets the timeout before any operation is
-/// parsed, so that a refusal is cheap.
+/// Returns the transaction, its timeout, and its `SESSION` token or 0. `admit_commit` gets the timeout
+/// before any operation is parsed, so that a refusal is cheap.
 pub(crate) fn parse_commit(
     mut arguments: Arguments<'_>,
     page_count: u64,
     admit_commit: impl FnOnce(Duration) -> Result<()>,
-) -> Result<(Transaction, Duration)> {
+) -> Result<(Transaction, Duration, Lsn)> {
     let id = arguments.take_bytes("id")?;
     check_limit("id_bytes", id.len() as u64, MAX_ID_BYTES as u64)?;
-    let (mut since, mut timeout) = (None, None);
+    let (mut since, mut timeout, mut token) = (None, None, None);
     let mut word = arguments.take_bytes("operation")?;
     loop {
         match Keyword::new(word).as_bytes() {
             b"SINCE" => set_option(&mut since, "SINCE", arguments.take_lsn()?)?,
+            b"SESSION" => set_option(&mut token, "SESSION", arguments.take_lsn()?)?,
             b"TIMEOUT" => set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?)?,
             _ => break,
         }
@@ -52,7 +53,20 @@ pub(crate) fn parse_commit(
         let id = id.escape_ascii();
         return Err(Error::Invalid(format!("the id starts with a reserved prefix: id='{id}'")));
     }
-    Ok((transaction, timeout))
+    Ok((transaction, timeout, token.unwrap_or_default()))
+}
+
+/// Returns the `result` of a commit, unless its LSN would raise `token` past a gap that `compute` has
+/// replayed since the commit arrived.
+pub(crate) fn check_commit_token(
+    compute: &Compute,
+    token: Lsn,
+    result: Result<Lsn>,
+) -> Result<Lsn> {
+    if let Ok(_) | Err(Error::Conflict { .. }) = result {
+        compute.check_token(token).map_err(|error| Error::Unknown(error.to_string()))?;
+    }
+    result
 }
 
 fn parse_operation(

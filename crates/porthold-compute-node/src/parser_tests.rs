@@ -16,6 +16,7 @@ const WORDS: &[&str] = &[
     "FORMAT",
     "I64",
     "SINCE",
+    "SESSION",
     "WRITE",
     "ADD",
     "DISCARD",

@@ -29,6 +29,8 @@ enum Format {
 pub(crate) struct ReadRequest {
     pub(crate) position: Position,
     pub(crate) timeout: Duration,
+    /// The `SESSION` token, or 0. Check it once the read's LSN is chosen.
+    pub(crate) token: Lsn,
     format: Format,
     slices: Vec<Slice>,
     total_length: usize,
@@ -55,6 +57,7 @@ impl Default for ReadRequest {
         Self {
             position: Position::Latest,
             timeout: DEFAULT_TIMEOUT,
+            token: Lsn(0),
             format: Format::Raw,
             slices: Vec::new(),
             total_length: 0,
@@ -65,7 +68,7 @@ impl Default for ReadRequest {
 impl ReadRequest {
     /// Replaces this request, reusing its memory. After an error it is unspecified.
     pub(crate) fn parse(&mut self, mut arguments: Arguments<'_>, page_count: u64) -> Result<()> {
-        let (mut position, mut timeout, mut format) = (None, None, None);
+        let (mut position, mut timeout, mut format, mut token) = (None, None, None, None);
         while let Some(option) =
             arguments.peek().filter(|word| word.first().is_some_and(u8::is_ascii_alphabetic))
         {
@@ -78,17 +81,19 @@ impl ReadRequest {
                 b"AT" => {
                     set_option(&mut position, "the position", Position::At(arguments.take_lsn()?))
                 }
+                b"SESSION" => set_option(&mut token, "SESSION", arguments.take_lsn()?),
                 b"TIMEOUT" => set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?),
                 b"FORMAT" => set_option(&mut format, "FORMAT", parse_format(&mut arguments)?),
                 _ => Err(reject_argument(
                     "page",
                     option,
-                    "a number, LATEST, MIN, AT, TIMEOUT or FORMAT",
+                    "a number, LATEST, MIN, AT, SESSION, TIMEOUT or FORMAT",
                 )),
             }?;
         }
         self.position = position.unwrap_or(Position::Latest);
         self.timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
+        self.token = token.unwrap_or_default();
         self.format = format.unwrap_or(Format::Raw);
 
         check_limit("slice_count", arguments.len().div_ceil(3) as u64, MAX_SLICES as u64)?;

@@ -65,10 +65,12 @@ impl Run {
     }
 }
 
+/// A limit on unanswered attempts that keeps their queueing delay near a target.
 #[derive(Debug, Default)]
-pub(crate) struct Window {
+pub struct Window {
+    /// The unanswered attempts.
     pub in_flight: usize,
-    pub drain_count: u64,
+    pub(crate) drain_count: u64,
     limit: f64,
     /// An attempt from before this says nothing about the current limit.
     lowered_at: Option<Instant>,
@@ -88,14 +90,21 @@ pub(crate) struct Window {
 }
 
 impl Window {
+    /// Creates an unused window with the target of `priority`.
     pub fn new(priority: Priority) -> Self {
         let target_seconds = TARGET_SECONDS[priority as usize];
         Self { limit: IDLE_LIMIT, target_seconds, ..Self::default() }
     }
 
+    /// Returns the most attempts that may be unanswered.
     #[inline]
-    pub fn has_slot(&self) -> bool {
-        self.in_flight < self.limit as usize
+    pub fn get_limit(&self) -> usize {
+        self.limit as usize
+    }
+
+    #[inline]
+    pub(crate) fn has_slot(&self) -> bool {
+        self.in_flight < self.get_limit()
     }
 
     /// Records the reply to an attempt that no longer counts in `in_flight`. It may have waited

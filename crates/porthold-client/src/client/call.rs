@@ -8,6 +8,7 @@ use std::time::Duration;
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::RespBuffer;
 use porthold_routing::ErrorClass;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::link::TARGET_BATCH_REQUESTS;
@@ -29,6 +30,13 @@ pub(super) enum Route {
         preferred_index: Option<usize>,
         failed_index: Option<usize>,
     },
+}
+
+impl Route {
+    #[inline]
+    fn count_commit_slots(self) -> u32 {
+        u32::from(matches!(self, Self::Primary))
+    }
 }
 
 impl State {
@@ -67,8 +75,13 @@ impl Shared {
             let mut state = self.state.lock();
             if let Some(node_index) = state.choose_node(route)
                 && let Ok(permits) = state.nodes[node_index].window.try_acquire_many(permit_count)
+                && let Ok(slots) = state.nodes[node_index]
+                    .commit_window
+                    .slots
+                    .try_acquire_many(route.count_commit_slots())
             {
                 permits.forget();
+                slots.forget();
                 return Ok(Reservation { shared: self, route, node_index, permit_count });
             }
         }
@@ -98,15 +111,23 @@ impl Shared {
                     state.primary_deadline = deadline.max(state.primary_deadline);
                     self.primary_requests.notify_one();
                 }
-                choice.map(|index| (index, state.nodes[index].window.clone()))
+                choice.map(|index| {
+                    let node = &state.nodes[index];
+                    (index, node.window.clone(), node.commit_window.slots.clone())
+                })
             };
             let reserve = async {
-                let (node_index, window) = choice?;
+                let (node_index, window, commit_slots) = choice?;
                 // Otherwise an overload gives every permit to a request that is about to time out.
                 let wait_end = *window_deadline.get_or_insert(now + (deadline - now) / 2);
-                let permits = timeout_at(wait_end, window.acquire_many(permit_count)).await;
-                let Ok(Ok(permits)) = permits else { return Some(Err(WINDOW_FULL)) };
-                permits.forget();
+                let acquire = async {
+                    let slots = commit_slots.acquire_many(route.count_commit_slots()).await.ok()?;
+                    Some([slots, window.acquire_many(permit_count).await.ok()?])
+                };
+                let Ok(Some(permits)) = timeout_at(wait_end, acquire).await else {
+                    return Some(Err(WINDOW_FULL));
+                };
+                permits.into_iter().for_each(SemaphorePermit::forget);
                 Some(Ok(Reservation { shared: self, route, node_index, permit_count }))
             };
             tokio::select! {
@@ -188,11 +209,20 @@ impl<'a> Reservation<'a> {
         statistics.request_count += 1;
         let (node, tag) = (&mut nodes[node_index], statistics.request_count);
         let is_commit = matches!(self.route, Route::Primary);
-        let mut request =
-            Request { deadline, permit_count: 0, is_commit, caller: Caller::Waiting(None) };
+        let mut request = Request {
+            deadline,
+            permit_count: 0,
+            is_commit,
+            sent_at: None,
+            caller: Caller::Waiting(None),
+        };
         let mut link_waker = None;
         if node.is_reachable {
             request.permit_count = std::mem::take(&mut self.permit_count);
+            if is_commit {
+                request.sent_at = Some(Instant::now());
+                node.commit_window.record_send();
+            }
             endpoints.record_request();
             endpoints.start_attempt(node_index);
             put_tag(&mut node.batch, tag, word_count);
@@ -216,8 +246,9 @@ impl Drop for Reservation<'_> {
     #[inline]
     fn drop(&mut self) {
         if self.permit_count > 0 {
-            let window = self.shared.state.lock().nodes[self.node_index].window.clone();
-            window.add_permits(self.permit_count as usize);
+            let node = &self.shared.state.lock().nodes[self.node_index];
+            node.window.add_permits(self.permit_count as usize);
+            node.commit_window.slots.add_permits(self.route.count_commit_slots() as usize);
         }
     }
 }

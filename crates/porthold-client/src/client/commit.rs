@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use uuid::Uuid;
 
 use super::call::{Route, compute_timeout_ms};
+use super::query::{count_token_words, put_token};
 use super::state::{Response, Shared};
 use super::{Client, Session, compute_deadline};
 
@@ -117,20 +118,26 @@ impl Commit {
         output
     }
 
-    fn encode_command(&self, output: &mut Vec<u8>, timeout_ms: u64) {
+    fn encode_command(&self, output: &mut Vec<u8>, token: Lsn, timeout_ms: u64) {
         output.put_bulk(b"TXN.COMMIT");
         output.put_bulk(&self.id);
         if let Some(since) = self.since {
             output.put_bulk(b"SINCE");
             output.put_bulk_number(since.0);
         }
+        put_token(output, token);
         output.put_bulk(b"TIMEOUT");
         output.put_bulk_number(timeout_ms);
         output.extend_from_slice(&self.encoded_operations);
     }
 
     /// Sends attempts until one gets an LSN, or no further one may be sent.
-    async fn send_attempts(&mut self, shared: &Shared, deadline: Deadline) -> Result<Lsn> {
+    async fn send_attempts(
+        &mut self,
+        shared: &Shared,
+        session: &Session,
+        deadline: Deadline,
+    ) -> Result<Lsn> {
         let request_bytes = self.id.len() + self.encoded_operations.len();
         if request_bytes > MAX_COMMIT_BYTES || self.operation_count > MAX_OPERATIONS {
             return Err(Error::Invalid(format!(
@@ -146,8 +153,10 @@ impl Commit {
             let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
             // Set before the wait, in which this future may be dropped.
             let was_open = std::mem::replace(&mut self.may_have_committed, true);
+            let token = session.get_token();
+            let word_count = word_count + count_token_words(token);
             let response = reservation.send_command(deadline, word_count, |output| {
-                self.encode_command(output, timeout_ms)
+                self.encode_command(output, token, timeout_ms)
             });
             let error = match response.await {
                 Response::Integer(lsn) => return Ok(Lsn(lsn)),
@@ -201,6 +210,7 @@ impl Client {
     /// | [`Error::Conflict`] | A check failed. This id never commits |
     /// | [`Error::Unknown`] | Open. Pass the same `commit` again |
     /// | [`Error::Expired`] | Open, and the id is too old to settle. Read the data |
+    /// | [`Error::TooOld`] | Not committed. A restore has lost commits that `session` saw, or an LSN of `commit` |
     /// | Any other | No attempt of this `commit` has committed, or will. It may be passed again |
     pub async fn commit(&self, session: &Session, commit: &mut Commit) -> Result<Lsn> {
         self.commit_until(session, commit, compute_deadline(self.shared.options.timeout)).await
@@ -217,7 +227,16 @@ impl Client {
         commit: &mut Commit,
         deadline: Deadline,
     ) -> Result<Lsn> {
-        let result = commit.send_attempts(&self.shared, deadline).await;
+        let (mut session, empty_session) = (session, Session::default());
+        let mut result = commit.send_attempts(&self.shared, session, deadline).await;
+        if matches!(result, Err(Error::TooOld { .. }))
+            && commit.may_have_committed
+            && session.get_token() != Lsn(0)
+        {
+            // The open attempt must be settled, and a lost token must stay, so that queries fail.
+            session = &empty_session;
+            result = Box::pin(commit.send_attempts(&self.shared, session, deadline)).await;
+        }
         match result {
             Ok(lsn) | Err(Error::Conflict { lsn, .. }) => session.advance_token(lsn),
             Err(Error::Unknown(_) | Error::Expired(_)) => {}

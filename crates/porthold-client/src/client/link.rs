@@ -41,6 +41,9 @@ const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
 const UPLOAD_TIME_PER_PERMIT: Duration = Duration::from_millis(250);
 /// A commit that stays unanswered for a whole interval starts a search for a newer primary.
 const COMMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A commit that a heartbeat has overtaken by this much waits in the node, for example for a page,
+/// and not on the link. It then no longer delays other commits.
+const MAX_OVERTAKE_TIME: Duration = Duration::from_millis(200);
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// For a node that owes replies or is not ready.
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
@@ -117,6 +120,7 @@ struct Link<'a> {
     polled_at: Option<Instant>,
     tick: Pin<Box<Sleep>>,
     ping_sent_at: Instant,
+    answered_ping_sent_at: Instant,
     is_ping_unanswered: bool,
     /// Since when the node has been [`Liveness::Lost`].
     lost_at: Option<Instant>,
@@ -158,6 +162,7 @@ impl<'a> Link<'a> {
             polled_at: None,
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             ping_sent_at: now,
+            answered_ping_sent_at: now,
             is_ping_unanswered: false,
             lost_at: None,
             commit_check: (now, 0),
@@ -270,14 +275,16 @@ impl<'a> Link<'a> {
         state.endpoints.record_progress(index, now);
         for (tag, response) in self.responses.drain(..) {
             if tag != PING_TAG {
-                permit_count += state.finish_request(index, tag, response, &mut self.wakers);
+                permit_count += state.finish_request(index, tag, response, now, &mut self.wakers);
             } else if std::mem::take(&mut self.is_ping_unanswered) {
+                self.answered_ping_sent_at = self.ping_sent_at;
                 // The latency of a read depends on its misses, so only that of `PING` compares nodes.
                 state.endpoints.record_latency(index, now - self.ping_sent_at, now);
                 state.nodes[index].is_ready =
                     !matches!(response, Response::Refused(Error::Unavailable(_)));
             }
         }
+        state.nodes[index].commit_window.update_slots();
         let was_reachable = std::mem::replace(&mut state.nodes[index].is_reachable, true);
         drop(state);
         self.wakers.drain(..).for_each(Waker::wake);
@@ -310,6 +317,11 @@ impl<'a> Link<'a> {
         }
         for (&tag, request) in node.requests.iter_mut().filter(|(_, it)| it.permit_count > 0) {
             first_deadline = first_deadline.min(request.deadline);
+            let has_arrived =
+                |sent_at: &mut Instant| *sent_at + MAX_OVERTAKE_TIME < self.answered_ping_sent_at;
+            if request.sent_at.take_if(has_arrived).is_some() {
+                node.commit_window.release_slot();
+            }
             if !matches!(request.caller, Caller::Waiting(_)) {
                 continue;
             }
@@ -326,6 +338,7 @@ impl<'a> Link<'a> {
                 request.deliver_response(response, &mut self.wakers);
             }
         }
+        node.commit_window.update_slots();
         self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
         let is_broken = now >= first_deadline + MAX_REPLY_DELAY + upload_time
             || self.lost_at.is_some_and(|lost_at| now >= lost_at + upload_time);
@@ -384,6 +397,9 @@ impl Drop for Link<'_> {
         (node.is_reachable, node.link_waker) = (false, None);
         (node.batch, node.batch_request_count) = (Vec::new(), 0);
         node.requests.retain(|_, request| {
+            if request.sent_at.take().is_some() {
+                node.commit_window.release_slot();
+            }
             if request.permit_count > 0 {
                 permit_count += std::mem::take(&mut request.permit_count);
                 endpoints.finish_attempt(self.index);
@@ -391,6 +407,8 @@ impl Drop for Link<'_> {
             }
             !matches!(request.caller, Caller::Gone)
         });
+        node.commit_window.reset_window();
+        node.commit_window.update_slots();
         drop(guard);
         self.shared.route_changes.notify_waiters();
         self.window.add_permits(permit_count as usize);

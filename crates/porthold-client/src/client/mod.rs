@@ -6,6 +6,7 @@
 
 mod call;
 mod commit;
+mod commit_window;
 mod discovery;
 mod handshake;
 mod link;

@@ -42,6 +42,19 @@ impl Session {
     }
 }
 
+/// Appends the option that makes a node refuse a request if a restore has lost `token`, unless it is 0.
+pub(super) fn put_token(output: &mut Vec<u8>, token: Lsn) {
+    if token != Lsn(0) {
+        output.put_bulk(b"SESSION");
+        output.put_bulk_number(token.0);
+    }
+}
+
+/// Returns the number of words that [`put_token`] appends.
+pub(super) fn count_token_words(token: Lsn) -> usize {
+    2 * usize::from(token != Lsn(0))
+}
+
 /// A range of bytes to read from a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slice {
@@ -231,10 +244,17 @@ impl Query<'_> {
             let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
             trace_attempt(node_index);
             let (position, token) = (self.position, self.session.get_token());
-            let word_count =
-                5 - usize::from(matches!(position, Position::Latest)) + 3 * slices.len();
+            // `MIN` checks the token itself, and a read at or below the token cannot raise it.
+            let checked_token = match position {
+                Position::Session => Lsn(0),
+                Position::At(lsn) if lsn <= token => Lsn(0),
+                _ => token,
+            };
+            let word_count = 5 - usize::from(matches!(position, Position::Latest))
+                + count_token_words(checked_token)
+                + 3 * slices.len();
             let response = reservation.send_command(deadline, word_count, |output| {
-                encode_read(output, position, token, timeout_ms, slices);
+                encode_read(output, position, token, checked_token, timeout_ms, slices);
             });
             let error = match response.await {
                 Response::Pages(pages) => {
@@ -258,6 +278,7 @@ fn encode_read(
     output: &mut Vec<u8>,
     position: Position,
     token: Lsn,
+    checked_token: Lsn,
     timeout_ms: u64,
     slices: &[Slice],
 ) {
@@ -273,6 +294,7 @@ fn encode_read(
             output.put_bulk_number(lsn.0);
         }
     }
+    put_token(output, checked_token);
     output.extend_from_slice(b"$7\r\nTIMEOUT\r\n");
     output.put_bulk_number(timeout_ms);
     for slice in slices {

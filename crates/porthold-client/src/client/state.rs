@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::commit_window::CommitWindow;
 use super::{ClientOptions, ClientStatistics, NodeAddress, Pages, link};
 
 /// The permits of each node. An unanswered request holds one, and another for each 16 KiB.
@@ -54,6 +55,7 @@ pub(super) struct Node {
     /// Whether it answered the last `PING` with `PONG`.
     pub is_ready: bool,
     pub window: Arc<Semaphore>,
+    pub commit_window: CommitWindow,
     /// By tag. No tag is used twice, so a late or duplicate reply cannot match another request.
     pub requests: FxHashMap<u64, Request>,
     /// The encoded requests that no connection has taken yet, and their number.
@@ -71,6 +73,8 @@ pub(super) struct Request {
     /// Its part of the node's window, or 0 once it is answered or its connection has ended.
     pub permit_count: u32,
     pub is_commit: bool,
+    /// When a commit was sent, while it holds a slot of the node's `commit_window`.
+    pub sent_at: Option<Instant>,
     pub caller: Caller,
 }
 
@@ -133,6 +137,7 @@ impl Shared {
             is_reachable: false,
             is_ready: false,
             window: Arc::new(Semaphore::new(WINDOW_PERMITS as usize)),
+            commit_window: CommitWindow::new(),
             requests: FxHashMap::default(),
             batch: Vec::new(),
             batch_request_count: 0,
@@ -188,11 +193,16 @@ impl State {
         index: usize,
         tag: u64,
         response: Response,
+        now: Instant,
         wakers: &mut Vec<Waker>,
     ) -> u32 {
         let (mut permit_count, mut is_delivered) = (0, false);
-        if let Entry::Occupied(mut entry) = self.nodes[index].requests.entry(tag) {
+        let node = &mut self.nodes[index];
+        if let Entry::Occupied(mut entry) = node.requests.entry(tag) {
             let request = entry.get_mut();
+            if let Some(sent_at) = request.sent_at.take() {
+                node.commit_window.record_reply(sent_at, now);
+            }
             permit_count = std::mem::take(&mut request.permit_count);
             is_delivered = request.deliver_response(response, wakers);
             if matches!(request.caller, Caller::Gone) {

@@ -182,3 +182,44 @@ async fn sends_a_large_commit_once_although_no_heartbeat_passes_it() {
     });
     assert_eq!((result, client.get_statistics().retry_count), (Ok(Lsn(70)), 0));
 }
+
+#[tokio::test]
+async fn settles_an_open_commit_of_a_lost_session_without_raising_its_token() {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::from_token(Lsn(20)));
+    let mut commit = create_commit();
+    let (result, ()) = join!(client.commit(&session, &mut commit), async {
+        for (token, reply) in
+            [(Some("20"), "-UNKNOWN"), (Some("20"), "-TOOOLD lsn=20 horizon=60"), (None, ":70")]
+        {
+            let request = cluster.receive_request().await;
+            assert_eq!((&*request.text, request.session_token.as_deref()), (COMMIT_TEXT, token));
+            request.send_reply(reply);
+        }
+    });
+    assert_eq!((result, session.get_token()), (Ok(Lsn(70)), Lsn(20)));
+}
+
+#[tokio::test]
+async fn holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits() {
+    const COMMIT_COUNT: usize = 2000;
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let commits = (0..COMMIT_COUNT).map(|_| async {
+        client.commit(&session, &mut create_commit()).await.unwrap();
+    });
+    // No heartbeat can overtake a commit in this time.
+    let mut commits = std::pin::pin!(futures::future::join_all(commits));
+    let _ = tokio::time::timeout(Duration::from_millis(100), &mut commits).await;
+    let sent_count = client.get_statistics().request_count;
+    assert!((1..600).contains(&sent_count), "sent_count={sent_count}");
+
+    // The node answers heartbeats, and no commit until it has all of them.
+    join!(commits, async {
+        let mut requests = Vec::new();
+        while requests.len() < COMMIT_COUNT {
+            requests.push(cluster.receive_request().await);
+        }
+        requests.iter().for_each(|request| request.send_reply(":70"));
+    });
+}

@@ -44,8 +44,9 @@ pub struct MockCluster {
 
 pub struct MockRequest {
     pub node_index: usize,
-    /// The command's words, without its tag and its `TIMEOUT`.
+    /// The command's words, without its tag, `SESSION` and `TIMEOUT`.
     pub text: String,
+    pub session_token: Option<String>,
     tag: String,
     /// `None` closes the connection.
     output: UnboundedSender<Option<String>>,
@@ -159,8 +160,14 @@ async fn serve_connection(
                 words.drain(index..index + 2).next_back()
             };
             let (tag, _) = (take_option("TAG").unwrap_or_default(), take_option("TIMEOUT"));
-            let request =
-                MockRequest { node_index, text: words.join(" "), tag, output: output.clone() };
+            let session_token = take_option("SESSION");
+            let request = MockRequest {
+                node_index,
+                text: words.join(" "),
+                session_token,
+                tag,
+                output: output.clone(),
+            };
             let mut state = state.lock();
             state.nodes[node_index].listing_count += usize::from(words[0] == "CLUSTER.NODES");
             match answer_control_command(&state, node_index, &words[0]) {

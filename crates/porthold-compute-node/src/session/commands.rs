@@ -11,7 +11,7 @@ use porthold_protocol::resp::{Arguments, RespBuffer};
 use super::memory::COMMAND_OVERHEAD_BYTES;
 use super::{Admission, BUFFERS_EXHAUSTED, Class, Completion, Outcome, Scratch, Session, put_tag};
 use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument};
-use crate::commit::parse_commit;
+use crate::commit::{check_commit_token, parse_commit};
 use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
 use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
@@ -64,6 +64,7 @@ impl<'a> Session<'a> {
             true => request.start(&self.port.compute, read_data, may_wait.then_some(started_at))?,
             false => ReadProgress::NotStarted,
         };
+        self.port.compute.check_token(request.token)?;
         match progress {
             ReadProgress::Finished => {
                 self.counters.increment(Counter::ImmediateReads);
@@ -112,10 +113,11 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         }
         let compute = &self.port.compute;
-        let (transaction, timeout) =
+        let (transaction, timeout, token) =
             parse_commit(arguments, compute.config().page_count, |timeout| {
                 self.admit_new_work(timeout, COMMIT_DELAY_FACTOR)
             })?;
+        compute.check_token(token)?;
         let deadline = self.get_arrival_time() + timeout;
         // A bulk load waits for its earlier commits instead of being refused for their queue. For
         // other clients the wait would only turn a refusal into a late reply.
@@ -125,12 +127,14 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         }
         self.counters.increment(Counter::Commits);
+        let finish_commit =
+            move |result| check_commit_token(compute, token, result).map(Outcome::Commit);
         if self.tag.is_some() {
             let commit = compute.commit(transaction, deadline);
-            self.push_command(commit_bytes, commit.map_ok(Outcome::Commit));
+            self.push_command(commit_bytes, commit.map(finish_commit));
         } else {
             let commit = compute.commit_after(&mut self.state.commit_order, transaction, deadline);
-            self.push_command(commit_bytes, commit.map_ok(Outcome::Commit));
+            self.push_command(commit_bytes, commit.map(finish_commit));
         }
         Ok(Admission::Accepted)
     }
@@ -255,5 +259,6 @@ pub(super) async fn execute_read(
     started_at: Deadline,
 ) -> Result<Outcome> {
     let data = request.execute(&port.compute, started_at).await?;
+    port.compute.check_token(request.token)?;
     Ok(Outcome::Read(request, data))
 }

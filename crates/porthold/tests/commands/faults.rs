@@ -86,9 +86,12 @@ fn promotes_a_replica_and_lets_a_candidate_take_over() {
     workspace.commit_addition("replica-1", 7, 10);
     wait_until(|| workspace.get_node("primary")["role"] == "replica");
 
+    // The former primary is a candidate too, and could win the election.
+    workspace.run("fault pause primary");
     workspace.run("fault kill replica-1");
     workspace.assert_refused("promote replica-1", "it is stopped");
     workspace.commit_addition("replica-0", 7, 100);
+    workspace.run("fault resume primary");
     assert_eq!(workspace.read_number("primary", 7), 111);
 }
 

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use porthold_client::{Client, ClientOptions, Commit, Error, Lsn, PageId, Session, Slice};
+
 use crate::fixture::{Workspace, parse_slice, retry_until_ok, wait_until};
 use crate::restored_history::{CORE_NODES, DATA, LOG_NODES, copy_disks};
 
@@ -81,6 +83,36 @@ fn query_across_a_restore_fails_instead_of_summing_two_histories() {
     assert!(workspace.commit_addition("primary", PAYER, 1) > 1 << 46);
     assert_too_old(&workspace, "replica-0", &format!("PAGE.READ AT {lost_lsn} {PAYER} 0 8"));
     assert_eq!(workspace.read_number("replica-1", PAYER), 1001);
+}
+
+#[test]
+fn lost_session_cannot_pass_the_gap_by_a_commit_or_a_newer_read() {
+    let (workspace, kept_lsn, lost_lsn) = start_transfer_to_lose();
+    workspace.run("fault kill replica-*");
+    restore_disks(&workspace, "");
+    let new_lsn = Lsn(workspace.commit_addition("primary", 5000, 1));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let timeout = std::time::Duration::from_secs(30);
+        let options = ClientOptions { timeout, ..ClientOptions::default() };
+        let client =
+            Client::open(workspace.locate("porthold-data/cluster.toml"), options).await.unwrap();
+        let slices = [Slice::new(PageId(PAYEE), 0, 8)];
+        for (token, is_lost) in [(Lsn(lost_lsn), true), (Lsn(kept_lsn), false)] {
+            let sessions = [token; 3].map(Session::from_token);
+            let mut commit = Commit::new().add_i64(PageId(PAYEE), 0, 1);
+            let errors = [
+                client.start_query(&sessions[0]).at_latest().read(&slices).await.err(),
+                client.start_query(&sessions[1]).at_lsn(new_lsn).read(&slices).await.err(),
+                client.commit(&sessions[2], &mut commit).await.err(),
+            ];
+            for (error, session) in errors.iter().zip(&sessions) {
+                assert_eq!(matches!(error, Some(Error::TooOld { .. })), is_lost, "{errors:?}");
+                assert_eq!(session.get_token() == token, is_lost, "{errors:?}");
+            }
+        }
+    });
+    assert_eq!(workspace.read_number("primary", PAYEE), 1);
 }
 
 #[test]
