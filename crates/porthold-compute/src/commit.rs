@@ -160,6 +160,10 @@ impl<'a> Attempt<'a> {
         } else {
             attempt.commit.read_error = attempt.read_slices(&slices, is_admitted).await.err();
         }
+        // From a commit, `TooOld` proves that no attempt of its id can commit.
+        if let Some(error @ Error::TooOld { .. }) = &mut attempt.commit.read_error {
+            *error = Error::Unavailable(format!("a read for the commit failed: {error}"));
+        }
         Ok(attempt)
     }
 

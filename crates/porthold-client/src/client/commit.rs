@@ -239,6 +239,8 @@ impl Client {
         }
         match result {
             Ok(lsn) | Err(Error::Conflict { lsn, .. }) => session.advance_token(lsn),
+            // The primary has looked up the id, and every attempt has the same lost LSN.
+            Err(Error::TooOld { .. }) => commit.may_have_committed = false,
             Err(Error::Unknown(_) | Error::Expired(_)) => {}
             Err(error) if commit.may_have_committed => {
                 return Err(Error::Unknown(format!(

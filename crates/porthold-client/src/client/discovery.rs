@@ -146,7 +146,9 @@ fn apply_members(shared: &Arc<Shared>, epoch: u64, members: Vec<Member>) {
             Some(index) => {
                 let node = &mut state.nodes[index];
                 node.is_member = true;
-                if discovers_nodes && !is_unix_socket(&node.identity.address) {
+                // The listing node may have an older cluster file than the client.
+                if discovers_nodes && !node.is_reachable && !is_unix_socket(&node.identity.address)
+                {
                     node.identity = identity;
                 }
                 index

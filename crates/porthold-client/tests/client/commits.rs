@@ -43,12 +43,9 @@ async fn resends_the_same_id_and_since_until_the_outcome_is_final() {
 
 #[tokio::test]
 async fn reports_a_plain_failure_only_if_no_attempt_can_have_committed() {
-    for refusal in [
-        "-OVERLOADED retry_after_ms=600000",
-        "-NOAUTH the token is wrong",
-        "-TOOOLD lsn=9 horizon=90",
-        "-ERR page=7",
-    ] {
+    for refusal in
+        ["-OVERLOADED retry_after_ms=600000", "-NOAUTH the token is wrong", "-ERR page=7"]
+    {
         let result = commit_with_replies(&mut create_commit(), &["-LOADING", refusal]).await;
         assert_eq!(result.unwrap_err().to_string(), refusal[1..]);
         let mut resumed = Commit::resume("payment-1", Some(Lsn(9))).add_i64(PageId(7), 0, -5);
@@ -222,4 +219,17 @@ async fn holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits
         }
         requests.iter().for_each(|request| request.send_reply(":70"));
     });
+}
+
+#[tokio::test]
+async fn an_lsn_in_the_gap_of_a_restore_settles_an_open_commit() {
+    let refusal = "-TOOOLD lsn=9 horizon=90";
+    let mut resumed = Commit::resume("payment-1", Some(Lsn(9))).add_i64(PageId(7), 0, -5);
+    for result in [
+        commit_with_replies(&mut create_commit(), &["-LOADING", refusal]).await,
+        commit_with_replies(&mut create_commit(), &["", refusal]).await,
+        commit_with_replies(&mut resumed, &[refusal]).await,
+    ] {
+        assert_eq!(result.unwrap_err().to_string(), refusal[1..]);
+    }
 }
