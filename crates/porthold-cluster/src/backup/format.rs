@@ -9,7 +9,8 @@
 //! | Pages | Commit records that turn an unwritten database into the source. Discards come first |
 //! | End | An empty commit record |
 //!
-//! Every record has a checksum, and its digest is its index.
+//! Every record has a checksum, and its digest is its index. Versions 1 and 2 omit a changed page that
+//! equals an unwritten one.
 
 use std::io::{self, Read, Write};
 
@@ -19,7 +20,7 @@ use porthold_core::{
     PageRange, Patch, Record, Result, compute_checksum, encode_commit, encode_imported_ids,
 };
 
-pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", version: 2 };
+pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", version: 3 };
 /// Keeps a restored record within the client port's limits on bytes and operations.
 pub(super) const MAX_RECORD_PAGES: usize = 128;
 const MAX_RECORD_BYTES: usize = 4 << 20;
@@ -92,6 +93,8 @@ pub(super) struct BackupReader<R> {
     /// The gaps that earlier restores left below the manifest's LSN.
     pub(super) gaps: Vec<LsnGap>,
     pub(super) has_commit_ids: bool,
+    /// Whether a page that is in no record was never changed.
+    pub(super) has_all_changed_pages: bool,
     /// The length of the records that were returned.
     pub(super) record_bytes: u64,
     record: Vec<u8>,
@@ -155,6 +158,7 @@ impl<R: Read> BackupReader<R> {
         Ok(Self {
             gaps: if has_commit_ids { read_gaps(&mut input)? } else { Vec::new() },
             has_commit_ids,
+            has_all_changed_pages: format.version > 2,
             input,
             manifest,
             record_bytes: 0,

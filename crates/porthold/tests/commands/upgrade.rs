@@ -95,6 +95,14 @@ fn assert_images(address: &str, position: &str, page_count: u64, pages: &Pages) 
     page_lsns
 }
 
+/// Compares every page with the `pages` of a backup. Those that were discarded count as changed too.
+fn assert_restored_pages(address: &str, page_count: u64, pages: &Pages) {
+    let page_lsns = assert_images(address, "LATEST", page_count, pages);
+    for &page in pages.keys() {
+        assert_ne!(page_lsns[page as usize], 0, "`CHECKLSN {page} 0` would pass");
+    }
+}
+
 /// Resends every recorded commit, and checks that it gets its original reply.
 fn assert_outcomes(address: &str, expected: &Expected) {
     for Commit { command, lsn } in &expected.commits {
@@ -204,7 +212,7 @@ fn restores_a_backup_with_its_ids() {
     expected.conflicts.truncate(expected.conflicts.len() * 3 / 4);
     let address = workspace.get_address("primary", "address");
     assert_outcomes(&address, &expected);
-    assert_images(&address, "LATEST", expected.page_count, &expected.backup_pages.unwrap());
+    assert_restored_pages(&address, expected.page_count, &expected.backup_pages.unwrap());
 }
 
 #[test]
@@ -242,7 +250,7 @@ fn assert_restores_backup(archive: &str) {
     );
     workspace.run(&format!("up --detach --replicas 1 {SMALL_CACHE}"));
     let address = workspace.get_address("replica-0", "address");
-    assert_images(&address, "LATEST", expected.page_count, &expected.backup_pages.unwrap());
+    assert_restored_pages(&address, expected.page_count, &expected.backup_pages.unwrap());
     let primary = workspace.get_address("primary", "address");
     let commit = |id: &str| settle_command(&primary, &format!("TXN.COMMIT {id} ADD 3 0 42"));
     assert_error(commit(&old_id), "EXPIRED");
