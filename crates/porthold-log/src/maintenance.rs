@@ -23,21 +23,19 @@ const RESERVED_SEGMENT_COUNT: usize = 4;
 pub(crate) struct Maintenance {
     step_count: u64,
     recorder: Recorder,
-    /// While the disk is low, the number of segments when it became so.
-    low_segment_count: Option<usize>,
+    space: SpaceMonitor,
 }
 
 impl Maintenance {
     pub fn run_step(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
         self.step_count += 1;
-        self.check_space(shared, storage)?;
+        self.space.check_space(shared, storage)?;
         let commit_lsn = storage.table.read().find_recent_commit_lsn().unwrap_or_default();
         let Lsn(expired_lsn) = shared.retention_clocks.lock().committed.advance(commit_lsn);
         shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);
         let previous = storage.manifest.get_contents();
         let retained_lsn = find_truncation_lsn(shared, storage);
-        let archived_lsn = previous.snapshot.as_ref().map_or(0, |snapshot| snapshot.archived_lsn);
-        truncate_log(shared, storage, retained_lsn.0.min(archived_lsn))?;
+        truncate_log(storage, retained_lsn.0, shared.applied_index.load(Ordering::Relaxed))?;
         run_in_time_slices(|| self.recorder.record_outcomes(shared, storage))?;
         if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC) {
             save_progress(shared, storage)?;
@@ -47,18 +45,30 @@ impl Maintenance {
         }
         Ok(())
     }
+}
 
-    fn check_space(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
+/// Limits the growth of the log on a low disk.
+#[derive(Default)]
+pub(crate) struct SpaceMonitor {
+    /// While the disk is low, the most segments and bytes that the log may have.
+    limits: Option<(usize, u64)>,
+}
+
+impl SpaceMonitor {
+    /// Updates `is_disk_low` and `is_disk_full`.
+    pub fn check_space(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
         let free_bytes = storage.directory.measure_free_bytes()?;
+        let log_bytes = storage.table.read().estimate_disk_bytes(shared.options.segment_bytes);
         // Each segment stays open, so the open-file limit bounds the log as the disk's size does.
         let segment_count = storage.table.read().count_segments();
         let max_segments = shared.transport.descriptor_budget().data_files;
         let is_low =
             free_bytes < shared.options.min_free_disk_bytes || segment_count >= max_segments;
-        self.low_segment_count = is_low.then(|| self.low_segment_count.unwrap_or(segment_count));
-        let is_full = self
-            .low_segment_count
-            .is_some_and(|count| segment_count > count + RESERVED_SEGMENT_COUNT);
+        // Each process gets new limits. As a share of what is left, they never use up the disk.
+        let limits = (segment_count + RESERVED_SEGMENT_COUNT, log_bytes + free_bytes / 3);
+        self.limits = is_low.then(|| self.limits.unwrap_or(limits));
+        let is_full =
+            self.limits.is_some_and(|(count, bytes)| segment_count > count || log_bytes > bytes);
         for (flag, is_set, effect) in [
             (&shared.is_disk_low, is_low, "commits need every other log node"),
             (&shared.is_disk_full, is_full, "this node takes no more entries"),
@@ -136,8 +146,10 @@ pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
     Ok(())
 }
 
-fn truncate_log(shared: &Shared, storage: &Storage, lsn: u64) -> Result<()> {
-    let applied_index = shared.applied_index.load(Ordering::Relaxed);
+/// Truncates through `lsn` and `applied_index`, but keeps the records whose ids are not yet in files.
+pub(crate) fn truncate_log(storage: &Storage, lsn: u64, applied_index: u64) -> Result<()> {
+    let manifest = storage.manifest.get_contents();
+    let lsn = lsn.min(manifest.snapshot.as_ref().map_or(0, |snapshot| snapshot.archived_lsn));
     let Some((checkpoint, start)) = storage.table.read().plan_truncation(lsn, applied_index) else {
         return Ok(());
     };

@@ -36,14 +36,17 @@ use tonic::{Response, Status};
 
 use super::messages::{check_node_id, decode_entries};
 use super::snapshot::fetch_snapshot;
+use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
 use crate::restore::{check_not_abandoned, find_pending_gap};
 use crate::shared::Shared;
-use crate::storage::{DiskWriter, RestartRecord, WriteRequest};
+use crate::storage::{DiskWriter, Position, RestartRecord, WriteRequest};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// The same on a full disk, which can last for hours. Each attempt writes the manifest.
+const FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// A summary has about 10 bytes for each term in the retained log, which can exceed the default limit.
 const MAX_SUMMARY_BYTES: usize = 1 << 30;
@@ -86,10 +89,10 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
 /// Retries until this node may vote and acknowledge, and returns its disk's writer and the gap of
 /// the last marked restore, which may not be committed.
 pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(DiskWriter, Option<LogGap>)> {
-    let mut disk = None;
+    let (mut disk, mut space) = (None, SpaceMonitor::default());
     let mut warn_at = Instant::now() + WARNING_INTERVAL;
     loop {
-        let error = match try_recover(shared, &mut disk).await {
+        let error = match try_recover(shared, &mut disk, &mut space).await {
             Ok(gap) => return Ok((disk.expect("recovery has written the manifest"), gap)),
             Err(error) => error,
         };
@@ -97,7 +100,8 @@ pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(DiskWriter, Option<
             tracing::warn!(%error, "the log node cannot finish recovery yet");
             warn_at = Instant::now() + WARNING_INTERVAL;
         }
-        sleep(RETRY_DELAY).await;
+        let is_full = shared.is_disk_full.load(Ordering::Relaxed);
+        sleep(if is_full { FULL_RETRY_DELAY } else { RETRY_DELAY }).await;
     }
 }
 
@@ -143,6 +147,7 @@ async fn fetch_summaries(shared: &Shared) -> (Vec<PeerAnswer<'_>>, Option<Error>
 async fn try_recover(
     shared: &Arc<Shared>,
     disk: &mut Option<DiskWriter>,
+    space: &mut SpaceMonitor,
 ) -> Result<Option<LogGap>> {
     // In this order, so that `own` includes the observation of every node that has reported.
     let reports = shared.list_reports();
@@ -174,7 +179,7 @@ async fn try_recover(
         && peer_error.is_none()
         && get_last_entry(&source) >= get_last_entry(&own)
     {
-        copy_log(shared, disk, stub, &source).await?;
+        copy_log(shared, disk, space, stub, &source).await?;
     }
     let recovered_start_id = Some(start_id);
     let number = disk.submit(WriteRequest { recovered_start_id, ..WriteRequest::default() });
@@ -327,10 +332,30 @@ fn find_last_common_entry(own: &LogSummary, source: &LogSummary) -> Option<(u64,
     })
 }
 
+/// Removes the segments that a snapshot has replaced, or that the source has truncated. This log must
+/// match the source's through `checkpoint_index`, which is the source's.
+async fn free_truncated_segments(
+    shared: &Arc<Shared>,
+    disk: &mut DiskWriter,
+    checkpoint_index: u64,
+) -> Result<()> {
+    let number = disk.submit(WriteRequest::default());
+    disk.wait_until_durable(number).await?;
+    let free_segments = shared.run_blocking(move |_, storage| {
+        storage.table.write().commit_through(checkpoint_index);
+        truncate_log(storage, u64::MAX, checkpoint_index)?;
+        let start = Position(storage.manifest.get_contents().start_position);
+        storage.directory.remove_segments_before(start, || true)?;
+        storage.manifest.remove_obsolete_files()
+    });
+    free_segments.await
+}
+
 /// Makes this node's log a copy of the one that `source` describes.
 async fn copy_log(
     shared: &Arc<Shared>,
     disk: &mut DiskWriter,
+    space: &mut SpaceMonitor,
     mut stub: LogPeerClient<Channel>,
     source: &LogSummary,
 ) -> Result<()> {
@@ -359,6 +384,18 @@ async fn copy_log(
         }
     };
     let (last_term, through_index) = get_last_entry(source);
+    space.check_space(shared, storage)?;
+    if shared.is_disk_low.load(Ordering::Relaxed) {
+        free_truncated_segments(shared, disk, source.checkpoint_index).await?;
+    }
+    let mut check_space = |is_complete: bool| {
+        space.check_space(shared, storage)?;
+        if !is_complete && shared.is_disk_full.load(Ordering::Relaxed) {
+            return Err(Error::Unavailable("the disk has no room for the rest of the log".into()));
+        }
+        Ok(())
+    };
+    check_space(previous_index >= through_index)?;
     let request = LogEntriesRequest {
         database: encode_database(database),
         previous_index,
@@ -383,6 +420,7 @@ async fn copy_log(
             disk.submit(WriteRequest { frames, ..WriteRequest::default() })
         };
         disk.wait_until_durable(number.saturating_sub(MAX_QUEUED_WRITES)).await?;
+        check_space(previous_index >= through_index)?;
     }
     let mut table = storage.table.write();
     if table.find_term(through_index) != Some(last_term) {

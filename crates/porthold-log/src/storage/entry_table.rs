@@ -120,6 +120,14 @@ impl EntryTable {
         self.segments.len()
     }
 
+    /// Returns about how much the segments take once every entry is written.
+    pub fn estimate_disk_bytes(&self, segment_bytes: u32) -> u64 {
+        let last_segment = self.cursor.get_segment();
+        let first_segment = self.segments.keys().next().copied().unwrap_or(last_segment);
+        u64::from(last_segment.saturating_sub(first_segment)) * u64::from(segment_bytes)
+            + self.cursor.get_offset()
+    }
+
     pub fn get_last_index(&self) -> u64 {
         self.checkpoint.index + self.rows.len() as u64
     }

@@ -3,8 +3,10 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use porthold_core::{Error, LogBatch, Lsn, Result};
 use porthold_server::read_cached;
 use raft::eraftpb::Entry;
@@ -15,6 +17,22 @@ use super::{EntryTable, Position, Storage};
 
 /// How much a scan reads at a time. It stays in the processor's cache.
 const SCAN_BYTES: u64 = 1 << 20;
+
+/// Concurrent reads of the same range share their buffer from this length, which only a single large
+/// entry reaches. Otherwise each subscriber and peer would hold a copy of up to 1 GiB.
+const MIN_SHARED_BYTES: u64 = 8 << 20;
+
+/// The large buffers that are in use, with their files and ranges. It is locked during their reads.
+static SHARED_BUFFERS: Mutex<Vec<BufferEntry>> = Mutex::new(Vec::new());
+type BufferEntry = (Weak<File>, Range<Position>, Weak<Bytes>);
+
+struct SharedBuffer(Arc<Bytes>);
+
+impl AsRef<[u8]> for SharedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 /// Entries that were located under the table's lock, and are read without it.
 pub(crate) struct ReadPlan {
@@ -86,8 +104,27 @@ fn read_range(file: &File, range: Range<Position>) -> Result<Bytes> {
     Ok(buffer.into())
 }
 
-fn read_frames(file: &File, range: Range<Position>, payloads: &mut Vec<Bytes>) -> Result<()> {
-    let buffer = read_range(file, range.clone())?;
+/// As [`read_range`], but a large range is in memory only once.
+fn read_shared_range(file: &Arc<File>, range: Range<Position>) -> Result<Bytes> {
+    if range.end.0 - range.start.0 < MIN_SHARED_BYTES {
+        return read_range(file, range);
+    }
+    let (mut entries, key) = (SHARED_BUFFERS.lock(), Arc::downgrade(file));
+    entries.retain(|(_, _, buffer)| buffer.strong_count() > 0);
+    let entry = entries.iter().find(|entry| entry.0.ptr_eq(&key) && entry.1 == range);
+    let buffer = match entry.and_then(|(_, _, buffer)| buffer.upgrade()) {
+        Some(buffer) => buffer,
+        None => {
+            let buffer = Arc::new(read_range(file, range.clone())?);
+            entries.push((key, range, Arc::downgrade(&buffer)));
+            buffer
+        }
+    };
+    Ok(Bytes::from_owner(SharedBuffer(buffer)))
+}
+
+fn read_frames(file: &Arc<File>, range: Range<Position>, payloads: &mut Vec<Bytes>) -> Result<()> {
+    let buffer = read_shared_range(file, range.clone())?;
     let mut offset = 0;
     while offset < buffer.len() {
         let position = Position(range.start.0 + offset as u64);
@@ -186,5 +223,22 @@ impl Storage {
         read_cached(&file, start.get_offset(), &mut buffer)
             .then(|| buffer.into())
             .ok_or_else(|| Error::Unavailable(format!("lsn={lsn} is not in memory")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readers_of_one_large_range_share_a_buffer() {
+        let files = [(); 2].map(|()| Arc::new(tempfile::tempfile().unwrap()));
+        files.iter().for_each(|file| file.set_len(MIN_SHARED_BYTES + 1).unwrap());
+        let buffers = [(0, 0), (0, 0), (0, 1), (1, 0)].map(|(index, start)| {
+            let range = Position(start)..Position(start + MIN_SHARED_BYTES);
+            read_shared_range(&files[index], range).unwrap()
+        });
+        let is_shared = buffers.each_ref().map(|buffer| buffer.as_ptr() == buffers[0].as_ptr());
+        assert_eq!(is_shared, [true, true, false, false]);
     }
 }

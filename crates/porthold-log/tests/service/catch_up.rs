@@ -110,3 +110,45 @@ async fn status_calls_make_the_leader_repeat_no_entries_on_a_slow_link() {
     let sent_bytes = cluster.peer_link.byte_counts[follower].load(Relaxed);
     assert!(sent_bytes < end_lsn.0 * 3 / 2, "sent_bytes={sent_bytes} for end_lsn={end_lsn}");
 }
+
+#[tokio::test]
+async fn recovery_stops_on_a_full_disk_and_resumes_once_the_others_truncate() {
+    // The others truncate either a part of the full node's log, or beyond its end.
+    for needs_snapshot in [false, true] {
+        let mut cluster = TestCluster::start_with(|cluster| {
+            cluster.config.settings.log_retention = Duration::ZERO;
+        })
+        .await;
+        let log = cluster.connect("primary");
+        let mut history = History::open(&log).await;
+        for _ in 0..40 {
+            write_large_commit(&mut history).await;
+        }
+        let stopped_lsn = history.get_end_lsn();
+        wait_until("node 2 has the log", || cluster.get_status(2).lsn == stopped_lsn).await;
+        let suffix = format!("-{:020}-", stopped_lsn.0);
+        let has_ids = |path: &std::path::PathBuf| path.to_string_lossy().contains(&suffix);
+        wait_until("ids are saved", || cluster.list_files(2, "ids").iter().any(has_ids)).await;
+        cluster.stop_node(2).await;
+        // More than the writer's queue, which the count of segments lags by.
+        for _ in 0..100 {
+            write_large_commit(&mut history).await;
+        }
+        cluster.options.min_free_disk_bytes = u64::MAX;
+        cluster.start_node(2).await;
+        let is_loading = || cluster.get_status(2).state == NodeState::Loading;
+        let is_full = || cluster.get_metric(2, "log_is_disk_full") == 1;
+        wait_until("recovery stops or ends", || is_full() || !is_loading()).await;
+        sleep(REFUSAL_PERIOD).await;
+        assert!(is_loading() && cluster.list_files(2, "segment").len() < 140);
+
+        let reported_lsn = if needs_snapshot { history.get_end_lsn() } else { stopped_lsn };
+        let first_path = &cluster.list_files(2, "segment")[0];
+        report_both(&log, reported_lsn);
+        wait_until("the oldest segment is removed", || !first_path.exists()).await;
+        report_both(&log, history.get_end_lsn());
+        cluster.wait_until_running().await;
+        history.write_commits(1).await;
+        history.check_log(&cluster.connect_to_node(2), history.commits[139].lsn).await;
+    }
+}
