@@ -38,7 +38,9 @@ impl LogWait {
             let budget = ((deadline - now) / 2).min(self.max_wait);
             // A lightly loaded log shows only a lower bound on its rate, so the estimate counts
             // for nothing until the oldest record, or the recent ones, have used most of the budget.
-            let grace = (budget * 3 / 4).saturating_sub(self.mean_wait).max(budget / 4);
+            // A single stall gets as much with a short timeout as with one of 1 s.
+            let stall = (self.max_wait.min(WAIT_BOUNDS.0) * 3 / 4).min(deadline - now);
+            let grace = (budget * 3 / 4).max(stall).saturating_sub(self.mean_wait).max(budget / 4);
             self.expected_wait <= budget || now - queued_at <= grace
         })
     }
@@ -94,5 +96,25 @@ impl WaitEstimator {
         }
         let expected_wait = Duration::from_secs_f64(queued_bytes as f64 * self.seconds_per_byte);
         LogWait { oldest_queued_at, expected_wait, mean_wait, max_wait: min_latency + bound }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_300_ms_refuses_no_commit_with_a_longer_timeout() {
+        let mut estimator = WaitEstimator::default();
+        let queued_at = Instant::now();
+        tokio::time::advance(Duration::from_millis(2)).await;
+        estimator.record_acknowledgement(100, 0, queued_at);
+        let wait = estimator.estimate_wait(1 << 20, Some(Instant::now()), false);
+        let can_meet =
+            |timeout_ms| wait.can_meet(Deadline::now() + Duration::from_millis(timeout_ms));
+        tokio::time::advance(Duration::from_millis(300)).await;
+        assert_eq!([250, 310, 500, 1000].map(can_meet), [false, true, true, true]);
+        tokio::time::advance(Duration::from_millis(100)).await;
+        assert_eq!([250, 310, 500, 1000].map(can_meet), [false; 4]);
     }
 }

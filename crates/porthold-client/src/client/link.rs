@@ -33,7 +33,7 @@ const POLLING_TICK_BATCHES: usize = 32;
 const MIN_PARALLEL_REQUESTS: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the node's own `TIMEOUT` arrive, which names the cause and proves that a commit did not run.
-const REPLY_GRACE: Duration = Duration::from_millis(50);
+pub(super) const REPLY_GRACE: Duration = Duration::from_millis(50);
 /// A node answers by the deadline, so a reply that is this late is lost, and its connection is broken.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
 /// A heartbeat cannot pass a commit on its connection. Silence may last this much longer for each

@@ -5,8 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use porthold_protocol::resp::{RespBuffer, SliceSpan};
+use tokio::time::timeout_at;
 
-use super::call::{Route, compute_timeout_ms};
+use super::call::{Route, compute_timeout_ms, describe_no_reply};
+use super::link::REPLY_GRACE;
 use super::state::Response;
 use super::{Client, compute_deadline};
 
@@ -234,8 +236,10 @@ impl Query<'_> {
             return Err(Error::Invalid(text));
         }
         let shared = &*self.client.shared;
-        let deadline =
+        let query_deadline =
             *self.deadline.get_or_insert_with(|| compute_deadline(shared.options.timeout));
+        // The node's own `TIMEOUT` names the cause, so it must arrive by `query_deadline`.
+        let deadline = query_deadline - REPLY_GRACE.min((query_deadline - Deadline::now()) / 4);
         let (mut failed_index, mut failure_count) = (None, 0);
         loop {
             let route = Route::Any { preferred_index: self.node_index, failed_index };
@@ -256,7 +260,10 @@ impl Query<'_> {
             let response = reservation.send_command(deadline, word_count, |output| {
                 encode_read(output, position, token, checked_token, timeout_ms, slices);
             });
-            let error = match response.await {
+            let response = timeout_at(query_deadline, response).await.map_err(|_| {
+                describe_no_reply(shared.state.lock().endpoints.get_name(node_index))
+            })?;
+            let error = match response {
                 Response::Pages(pages) => {
                     check_pages(&pages, position, token, slices)?;
                     self.session.advance_token(pages.lsn);

@@ -192,3 +192,18 @@ async fn moves_a_waiting_read_from_a_replica_that_becomes_unready() {
     });
     assert_eq!(result.unwrap().lsn(), Lsn(70));
 }
+
+#[tokio::test]
+async fn a_read_whose_node_does_not_answer_ends_by_its_deadline() {
+    let cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    tokio::time::pause();
+    let deadline = Deadline::now() + Duration::from_millis(100);
+    let mut query = client.start_query(&session);
+    query.set_deadline(deadline);
+    let result = query.read(SLICES).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    // The timer rounds up to a millisecond.
+    let lateness = Deadline::now() - deadline;
+    assert!(lateness <= Duration::from_millis(2), "lateness={lateness:?}");
+}
