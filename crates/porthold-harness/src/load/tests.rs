@@ -247,6 +247,8 @@ async fn a_commit_whose_since_has_become_too_old_is_not_resent_for_ever(interfac
     let rows = "0,1,primary,commit,5\n0,2,primary,commit,6\n";
     let workload = "trace = 'trace.csv'\nlost_reply_share = 1.0";
     let fixture = Fixture::start_with_id_count(interface, workload, rows, 1).await;
+    // Otherwise the log keeps the displaced id.
+    fixture.log.set_id_budget_full(true);
     fixture.log.gates().append.replies.set_delay(Duration::from_secs(1));
     let statistics = fixture.run_load(async {}).await;
     assert_eq!((statistics.measured.commits.verified, statistics.unsettled_commits), (1, 1));
