@@ -171,6 +171,19 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    /// Fails if a read transaction that began now would include a later commit.
+    pub fn check_snapshot_is_current(&self) -> VfsResult<()> {
+        let ConnectionOptions { position, timeout, .. } = self.options;
+        let snapshot = self.store.take_read_snapshot(position, timeout)?;
+        let commit_lsn = self.store.read_version(snapshot, timeout)?.commit_lsn;
+        if self.commit_lsn == Some(commit_lsn) { Ok(()) } else { Err(VfsError::StaleSnapshot) }
+    }
+
+    /// Returns whether a write transaction is open outside a writer queue.
+    pub fn has_write_lock(&self) -> bool {
+        self.writer.is_some()
+    }
+
     pub fn end_read(&mut self) {
         self.end_write();
         self.is_reading = false;

@@ -56,6 +56,7 @@ declare_api! {
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
     40 commit_hook / sqlite3_commit_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
+    48 data_count / sqlite3_data_count (*mut sqlite3_stmt) -> c_int;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
     57 finalize / sqlite3_finalize (*mut sqlite3_stmt) -> c_int;
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;

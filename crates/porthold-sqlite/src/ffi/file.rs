@@ -131,6 +131,26 @@ unsafe fn run_method(
     code
 }
 
+/// Like [`run_method`], for a lock or a read. It repeats a read error, whose reason is already reported.
+///
+/// # Safety
+///
+/// As for [`get_state`].
+#[inline]
+unsafe fn run_read_method(
+    file: *mut sqlite3_file,
+    get_code: impl FnOnce(&VfsError) -> c_int,
+    method: impl FnOnce(&mut OpenFile) -> VfsResult<()>,
+) -> c_int {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        match get_state(file).as_mut().is_ok_and(OpenFile::has_pending_read_error) {
+            true => SQLITE_IOERR_READ,
+            false => run_method(file, get_code, method),
+        }
+    }
+}
+
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
     // A forked child leaks the state, whose destructors would take the parent's locks.
     if !is_forked() {
@@ -159,7 +179,7 @@ unsafe extern "C" fn read_file(
             is_complete = file.read_bytes(offset as u64, output)?;
             Ok(())
         };
-        let code = run_method(file, |_| SQLITE_IOERR_READ, read);
+        let code = run_read_method(file, |_| SQLITE_IOERR_READ, read);
         if is_complete { code } else { SQLITE_IOERR_SHORT_READ }
     }
 }
@@ -221,7 +241,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         {
             state.must_enable_fetch = false;
         }
-        run_method(file, get_code, lock)
+        run_read_method(file, get_code, lock)
     }
 }
 
@@ -320,7 +340,7 @@ unsafe extern "C" fn fetch_page(
             }
             Ok(())
         };
-        run_method(file, |_| SQLITE_IOERR_READ, fetch)
+        run_read_method(file, |_| SQLITE_IOERR_READ, fetch)
     }
 }
 

@@ -4,6 +4,7 @@
 mod api;
 mod connection;
 mod extension;
+mod failed_statements;
 mod file;
 mod fork;
 mod functions;

@@ -4,9 +4,10 @@ use std::ffi::{c_int, c_void};
 use std::sync::Arc;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
-use rusqlite::ffi::{sqlite3, sqlite3_file};
+use rusqlite::ffi::{SQLITE_IOERR_READ, sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
+use super::failed_statements::FailedStatements;
 use super::private_state::Layout;
 use super::refusals::{EXCLUSIVE_LOCKING_REASON, is_exclusive_locking_compiled_in};
 use super::script::{SharedQueue, VerifiedScripts};
@@ -47,6 +48,10 @@ pub(super) struct OpenFile {
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
     /// the next statement fails with it too.
     unreported_failure: Option<VfsError>,
+    failed_statements: FailedStatements,
+    /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
+    /// closes it and still keeps the lock, for the next transaction.
+    may_have_leaked_lock: bool,
     /// Whether a failed script's transaction could not be rolled back. Every file method then fails,
     /// which makes SQLite roll back.
     pub is_rollback_pending: bool,
@@ -94,6 +99,8 @@ impl OpenFile {
             is_commit_allowed: None,
             returns_rows_early: false,
             unreported_failure: None,
+            may_have_leaked_lock: false,
+            failed_statements: FailedStatements::default(),
             is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
@@ -140,9 +147,15 @@ impl OpenFile {
         }
     }
 
-    /// Refuses a read under a lock that SQLite no longer releases, since it may be a later transaction's.
+    /// Refuses a read under a lock that SQLite has kept from an earlier transaction.
     #[inline]
-    pub fn check_held_lock(&self) -> VfsResult<()> {
+    pub fn check_held_lock(&mut self) -> VfsResult<()> {
+        if self.may_have_leaked_lock {
+            if self.get_connection().list_marked_statements().next().is_none() {
+                self.session.check_snapshot_is_current()?;
+            }
+            self.may_have_leaked_lock = false;
+        }
         match self.layout.is_some_and(|layout| layout.is_locking_exclusive(self.get_connection())) {
             true => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
             false => Ok(()),
@@ -154,6 +167,10 @@ impl OpenFile {
         if !error.is_busy() {
             take_retry_ticket(&self.session.store.write_lock);
         }
+        // The read of the header during the open has no transaction, and no connection yet.
+        if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
+            self.failed_statements.record_error(self.get_connection());
+        }
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
         } else if std::mem::take(&mut self.returns_rows_early) {
@@ -162,6 +179,13 @@ impl OpenFile {
         } else if self.session.get_snapshot_lsn().is_some() && self.is_serializing_unchecked() {
             self.unreported_failure = Some(VfsError::IncompleteImage(error.to_string()));
         }
+    }
+
+    /// Returns whether the running statement has had a read error, and so must not lock or read again.
+    #[inline]
+    pub fn has_pending_read_error(&mut self) -> bool {
+        !self.failed_statements.is_empty()
+            && self.failed_statements.is_error_pending(self.get_connection())
     }
 
     fn is_serializing_unchecked(&self) -> bool {
@@ -220,7 +244,7 @@ impl OpenFile {
                 set_contended_lock(lock.clone(), ticket);
             }
         })?;
-        self.returns_rows_early = refusal.is_some();
+        (self.returns_rows_early, self.may_have_leaked_lock) = (refusal.is_some(), false);
         Ok(())
     }
 
@@ -228,6 +252,13 @@ impl OpenFile {
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
+        // A commit has released the write lock by now.
+        self.may_have_leaked_lock = keeps_snapshot
+            && self.session.has_write_lock()
+            && self.get_connection().has_open_blob();
+        if self.may_have_leaked_lock {
+            self.get_connection().mark_running_statements();
+        }
         if keeps_snapshot { self.session.end_write() } else { self.session.end_read() }
     }
 

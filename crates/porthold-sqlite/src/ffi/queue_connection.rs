@@ -104,6 +104,8 @@ impl QueueConnection {
         if !self.is_autocommit() {
             // The connection's state tells whether it took effect, and its result does not.
             let _ = self.execute_script(c"ROLLBACK", &[]);
+        } else if self.with_session(|session| session.get_snapshot_lsn()).is_some() {
+            self.raw.release_leaked_lock();
         }
         self.raw.force_rollback()
     }

@@ -66,6 +66,13 @@ impl RawConnection {
         self.is_autocommit()
     }
 
+    /// Ends the read transaction that SQLite leaves open if a statement rolls back while a virtual
+    /// table has a blob open. Any statement that reads does so as it ends.
+    pub fn release_leaked_lock(self) {
+        // After a failure the lock is refused at its next use.
+        let _ = self.query_rows(c"PRAGMA schema_version", |_| {});
+    }
+
     /// Returns the outcome of a `COMMIT` whose result was `result`.
     pub fn get_commit_outcome(self, result: rusqlite::Result<()>) -> Result<()> {
         match (result, self.is_autocommit()) {

@@ -301,3 +301,54 @@ fn wait_accepts_a_token_as_an_exact_float() {
         assert_contains(result.unwrap_err(), "is not a non-negative integer");
     }
 }
+
+#[test]
+fn read_error_that_an_r_tree_retries_fails_the_statement() {
+    let cluster = Cluster::new();
+    let sql = "CREATE VIRTUAL TABLE places USING rtree(id, low, high);
+        WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 20000)
+        INSERT INTO places SELECT id, id, id + 1 FROM ids";
+    cluster.start_primary().create_accounts(10).execute_batch(sql).unwrap();
+    for (index, mmap_size) in [(1, 1 << 30), (2, 0)] {
+        let primary = cluster.start_primary();
+        let mut connection = primary.try_connect("&timeout_ms=3000").unwrap();
+        // The first insert caches the root, and not the leaf of the second.
+        let insert = |position| format!("INSERT INTO places VALUES (NULL, {position}, {position})");
+        let sql = format!("PRAGMA mmap_size={mmap_size}; {}; BEGIN; {DEPOSIT}", insert(1));
+        connection.execute_batch(&sql).unwrap();
+        // The failed read rolls back, and the page service returns before the retry.
+        let pages = primary.pages.clone();
+        connection.rollback_hook(Some(move || pages.gates().requests.open())).unwrap();
+        primary.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
+        assert_fails(&connection, &insert(9_000), SQLITE_IOERR_READ);
+        assert_last_error("page");
+        connection.execute_batch(&insert(9_000)).unwrap();
+        primary.connect().execute_batch(DEPOSIT).unwrap();
+        assert_eq!(get_total(&connection), 1_000 + index);
+    }
+}
+
+#[test]
+fn rollback_under_an_r_tree_leaves_no_old_snapshot() {
+    // SQLite ends the transaction before the R-tree has closed its blob, and so keeps its lock.
+    const CONFLICT: &str = "INSERT OR ROLLBACK INTO places VALUES (1, 1, 2), (1, 1, 2)";
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, connection) = (primary.create_accounts(10), primary.connect());
+    writer.execute_batch("CREATE VIRTUAL TABLE places USING rtree(id, low, high)").unwrap();
+    connection.execute_batch(CONFLICT).unwrap_err();
+    assert_eq!(get_total(&connection), 1_000);
+
+    connection.execute_batch(CONFLICT).unwrap_err();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_fails(&connection, "SELECT sum(balance) FROM accounts", SQLITE_BUSY_SNAPSHOT);
+    assert_eq!(get_total(&connection), 1_001);
+
+    connection.query_row("SELECT porthold_execute(?)", [CONFLICT], |_| Ok(())).unwrap_err();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(get_total(&connection), 1_002);
+
+    let queue = porthold_sqlite::WriterQueue::start(connection).unwrap();
+    queue.execute_blocking(|connection| connection.execute_batch(CONFLICT)).unwrap_err();
+    queue.execute_blocking(|connection| connection.execute_batch(DEPOSIT)).unwrap();
+}

@@ -77,6 +77,9 @@ fn run_transaction(
 fn roll_back_transaction(call: &Call<'_>, abort_statement: Option<AbortStatement>) {
     let connection = call.connection;
     if connection.is_autocommit() {
+        if call.with_file(|file| file.session.get_snapshot_lsn()).is_some() {
+            connection.release_leaked_lock();
+        }
         return;
     }
     // The connection's state tells whether it took effect, and its result does not.
