@@ -19,7 +19,7 @@ use crate::store::{HistoryState, Run, RunImport, Store};
 const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 16;
 
-/// Serves this node's runs. Open files stay readable when a merge removes them.
+/// Serves this node's runs. A transfer fails if the store needs the space of one that it has merged.
 pub(crate) struct RunSender(pub Arc<CurrentStore>);
 
 #[tonic::async_trait]
@@ -32,17 +32,22 @@ impl RunTransfer for RunSender {
     ) -> Result<Response<Self::CopyRunsStream>, Status> {
         let store = self.0.get();
         let runs = select_runs(&store, request.get_ref()).map_err(encode_status)?;
-        let ranges = runs.into_iter().flat_map(|run| {
-            let offsets = (0..run.size_bytes).step_by(CHUNK_BYTES as usize);
-            offsets.map(move |offset| (run.clone(), offset))
+        let sizes = Vec::from_iter(runs.iter().map(|run| run.size_bytes));
+        let ranges = sizes.into_iter().enumerate().flat_map(|(index, size_bytes)| {
+            (0..size_bytes).step_by(CHUNK_BYTES as usize).map(move |offset| (index, offset))
         });
-        let chunks = stream::iter(ranges).then(move |(run, offset)| {
-            // The receiver would refuse a damaged index, which only this node can repair.
-            if offset == 0 {
-                let (store, run) = (store.clone(), run.clone());
-                tokio::task::spawn_blocking(move || store.verify_index(&run));
-            }
-            run_blocking(move || read_chunk(&run, offset).map_err(encode_status))
+        let export = store.start_export(runs);
+        let chunks = stream::iter(ranges).then(move |(index, offset)| {
+            let (store, export) = (store.clone(), export.clone());
+            run_blocking(move || {
+                let run = export.advance_to(index).map_err(encode_status)?;
+                // The receiver would refuse a damaged index, which only this node can repair.
+                if offset == 0 {
+                    let run = run.clone();
+                    tokio::task::spawn_blocking(move || store.verify_index(&run));
+                }
+                read_chunk(&run, offset).map_err(encode_status)
+            })
         });
         Ok(Response::new(chunks.boxed()))
     }

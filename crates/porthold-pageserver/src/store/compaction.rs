@@ -22,6 +22,7 @@ impl Store {
     /// Makes the oldest memtable durable, freezing it first if it is the only one.
     pub fn flush(&self) -> Result<()> {
         let _flush = self.flush_lock.lock();
+        self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
         let ingest = self.ingest_lock.lock();
         if !self.has_frozen_memtable() && !self.freeze_active() {
             return Ok(());
@@ -53,6 +54,7 @@ impl Store {
         let Some(inputs) = self.claim_merge(horizon) else {
             return Ok(false);
         };
+        self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
         let outcome = self.merge_runs(&inputs, horizon);
         if outcome.is_err() {
             let input_bytes = inputs.iter().map(|run| run.size_bytes).sum();

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use porthold_core::{Error, Lsn, Result};
+use parking_lot::Mutex;
+use porthold_core::{Error, LogPosition, Lsn, Result};
 use porthold_server::BackgroundWriter;
 use tempfile::NamedTempFile;
 
@@ -20,6 +21,8 @@ use super::run_index::RunIndex;
 const RUN_EXTENSION: &str = "run";
 const DAMAGED_EXTENSION: &str = "damaged";
 const PARTIAL_EXTENSION: &str = "partial";
+/// An empty file that exists while an import's runs end before the files that it is to replace.
+const IMPORT_MARKER_NAME: &str = "importing";
 
 #[derive(Debug)]
 pub(super) struct Directory {
@@ -28,6 +31,8 @@ pub(super) struct Directory {
     /// Once set, every write fails.
     pub is_closed: AtomicBool,
     pub written_bytes: AtomicU64,
+    /// The end and the files of each chain of an interrupted import that the loaded chain covers.
+    pub imported_chains: Mutex<Vec<(LogPosition, Vec<PathBuf>)>>,
 }
 
 /// A file whose name is `START-END.run` or `START-END.damaged`, in hexadecimal.
@@ -39,7 +44,13 @@ pub(super) struct ListedFile {
 
 impl Directory {
     pub fn new(path: &Path, identity: ShardIdentity) -> Self {
-        Self { path: path.into(), identity, is_closed: false.into(), written_bytes: 0.into() }
+        Self {
+            path: path.into(),
+            identity,
+            is_closed: false.into(),
+            written_bytes: 0.into(),
+            imported_chains: Mutex::default(),
+        }
     }
 
     /// Returns the longest intact chain of runs, oldest first, and sets damaged runs aside.
@@ -75,12 +86,29 @@ impl Directory {
         }
         // A process killed between a rename and its sync left a name that is not yet durable.
         self.sync_names()?;
-        let chain = chains.into_values().next_back().unwrap_or_default();
-        self.retire_superseded(&chain);
+        let chain = chains.pop_last().unwrap_or_default().1;
+        if self.path.join(IMPORT_MARKER_NAME).exists() {
+            let imported_chains = chains.values().filter_map(|runs| {
+                let last =
+                    runs.last().filter(|last| !chain.iter().any(|run| Arc::ptr_eq(run, last)))?;
+                let paths = runs.iter().map(|run| self.locate_run(&run.index)).collect();
+                Some((last.index.lineage.locate(last.index.end_lsn)?, paths))
+            });
+            *self.imported_chains.lock() = imported_chains.collect();
+        } else {
+            self.retire_superseded(&chain);
+        }
         for path in self.list_paths(PARTIAL_EXTENSION)? {
             fs::remove_file(path).ok();
         }
         Ok(chain)
+    }
+
+    /// Sets whether [`Self::load_chain`] keeps the runs that its chain covers. A failure costs only
+    /// the progress of an import.
+    pub fn mark_import(&self, is_importing: bool) {
+        let path = self.path.join(IMPORT_MARKER_NAME);
+        _ = if is_importing { fs::write(path, []) } else { fs::remove_file(path) };
     }
 
     /// Renames a damaged run, so that the next chain ends before it.
@@ -139,6 +167,8 @@ impl Directory {
         let durable_lsn = chain.last().map_or(Lsn(0), |run| run.index.end_lsn);
         let live_paths: Vec<_> = chain.iter().map(|run| self.locate_run(&run.index)).collect();
         let mut retired_paths = Vec::new();
+        self.mark_import(false);
+        self.imported_chains.lock().clear();
         for ListedFile { path, end_lsn, .. } in self.list_all_files() {
             if end_lsn <= durable_lsn && !live_paths.contains(&path) {
                 let retired_path = path.with_added_extension(PARTIAL_EXTENSION);

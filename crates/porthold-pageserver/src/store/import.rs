@@ -19,12 +19,17 @@ pub(crate) struct RunImport<'a> {
 }
 
 impl<'a> RunImport<'a> {
-    /// Continues the runs of the idle `store` that end at or below `start_lsn`. It empties `store`,
-    /// whose descriptors would keep removed files on the disk.
+    /// Continues the runs of the idle `store`, or of an earlier import, that end at or below
+    /// `start_lsn`. It empties `store`, whose descriptors would keep removed files on the disk.
     pub fn new(store: &'a Store, start_lsn: Lsn) -> Self {
         let runs = store.list_runs();
         let kept_runs = runs.iter().filter(|run| run.index.end_lsn <= start_lsn);
-        let chain_paths = kept_runs.map(|run| store.directory.locate_run(&run.index)).collect();
+        let mut imported_chains =
+            std::mem::take(&mut *store.directory.imported_chains.lock()).into_iter();
+        let chain_paths = match imported_chains.find(|(end, _)| end.lsn == start_lsn) {
+            Some((_, paths)) => paths,
+            None => kept_runs.map(|run| store.directory.locate_run(&run.index)).collect(),
+        };
         let memtables = vec![Arc::new(Memtable::new(Lsn(0)))];
         store.has_import.store(true, Relaxed);
         *store.layers.write() =
@@ -63,6 +68,9 @@ impl<'a> RunImport<'a> {
             return Err(Error::Diverged(format!("a copy has another history at lsn={end_lsn}")));
         }
         self.chain_paths.push(self.store.directory.locate_run(&run.index));
+        self.store
+            .directory
+            .mark_import(self.list_replaced_files().any(|file| file.end_lsn > end_lsn));
         let files = self.store.files_lock.lock();
         file.commit(run.index)?;
         drop(files);

@@ -7,6 +7,7 @@ mod compaction;
 mod directory;
 mod discards;
 mod entry;
+mod export;
 mod import;
 mod layer;
 mod listing;
@@ -21,9 +22,9 @@ mod uncached;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +40,7 @@ use smallvec::SmallVec;
 
 use self::directory::Directory;
 pub(crate) use self::directory::PendingFile;
+use self::export::RunExport;
 pub(crate) use self::import::RunImport;
 use self::layer::PageBuilder;
 use self::memtable::Memtable;
@@ -122,6 +124,7 @@ pub(crate) struct Store {
     /// Held for a whole flush.
     flush_lock: Mutex<()>,
     has_import: AtomicBool,
+    exports: Mutex<Vec<Weak<RunExport>>>,
     /// When a merge last failed, and the size of its inputs.
     failed_merge: Mutex<Option<(Instant, u64)>>,
     pub history_state: Mutex<HistoryState>,
@@ -151,6 +154,7 @@ impl Store {
             files_lock: Mutex::default(),
             flush_lock: Mutex::default(),
             has_import: false.into(),
+            exports: Mutex::default(),
             failed_merge: Mutex::default(),
             history_state: Mutex::new(HistoryState::Unverified),
         })
@@ -335,10 +339,11 @@ impl Store {
         ShardName { database: database.0.to_le_bytes().to_vec().into(), shard, shard_count }
     }
 
-    /// Returns the position of the end of each run.
+    /// Returns the position of the end of each run, and of each that an interrupted import has added.
     pub fn list_run_ends(&self) -> Vec<LogPosition> {
         let runs = self.list_runs();
-        runs.iter().filter_map(|run| run.index.lineage.locate(run.index.end_lsn)).collect()
+        let ends = runs.iter().filter_map(|run| run.index.lineage.locate(run.index.end_lsn));
+        ends.chain(self.directory.imported_chains.lock().iter().map(|(end, _)| *end)).collect()
     }
 
     /// Returns the runs from the last one that starts at one of `positions`, or else all of them.

@@ -441,3 +441,52 @@ fn lists_nested_discards_in_bounded_parts() {
     }
     assert_eq!(pages, (3..13).chain(16..32).chain(100..107).collect());
 }
+
+fn import_run(store: &Store, run: &Run) {
+    let mut import = RunImport::new(store, run.get_start_lsn());
+    let mut bytes = vec![0; run.size_bytes as usize];
+    run.read_bytes(0, &mut bytes).unwrap();
+    let mut file = import.create_file(run.size_bytes).unwrap();
+    file.append(&bytes).unwrap();
+    import.add_run(file, &run.index.lineage).unwrap();
+}
+
+#[test]
+fn resumes_an_import_whose_runs_end_before_the_stores_own() {
+    let (mut source, mut target) = (Fixture::new(), Fixture::new());
+    for value in 0..4 {
+        source.commit(&[], &[(1, 0, &[value])]);
+        source.store.flush().unwrap();
+        target.commit(&[], &[(1, 0, &[value])]);
+        if value == 2 {
+            target.store.flush().unwrap();
+        }
+    }
+    let source_runs = source.store.list_runs();
+    for run in &source_runs {
+        import_run(&target.store, run);
+        target.reopen();
+        assert!(target.store.list_run_ends().iter().any(|end| end.lsn == run.index.end_lsn));
+    }
+    assert_eq!(fs::read_dir(target.directory.path()).unwrap().count(), source_runs.len());
+    target.check_versions();
+}
+
+#[test]
+fn an_export_keeps_merged_runs_only_while_there_is_space() {
+    let mut fixture = Fixture::new();
+    for value in 0..3 {
+        fixture.commit(&[], &[(1, 0, &[value])]);
+        fixture.store.flush().unwrap();
+    }
+    let export = fixture.store.start_export(fixture.store.list_runs());
+    fixture.store.merge_runs(&fixture.store.list_runs()[1..], Lsn(0)).unwrap();
+    fixture.store.release_exported_runs(0);
+    assert!(export.advance_to(0).is_ok());
+    assert!(matches!(export.advance_to(1), Err(Error::Unavailable(_))));
+
+    let export = fixture.store.start_export(fixture.store.list_runs());
+    fixture.store.merge_runs(&fixture.store.list_runs(), Lsn(0)).unwrap();
+    fixture.store.release_exported_runs(u64::MAX);
+    assert!(export.advance_to(0).is_ok() && export.advance_to(1).is_ok());
+}
