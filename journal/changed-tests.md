@@ -157,3 +157,21 @@ The edits that are not listed are renames, changed signatures and added cases.
 | The thread count test expects 3 for a log node, not 2 | As strict. It is the new default, and still an equality |
 | The dispatcher's simulation takes `is_distant`, and the log's fixture a link delay | As strict. The old tests pass `false` and no delay |
 | The simulation partitions the relay link too, and draws `start_up_log_reads` | Stricter |
+
+## Review of the tests that were weakened before 0.3.0
+
+The reviewer wrote none of them.
+
+| Edit | Verdict |
+|---|---|
+| The retry bound rose from 532 to 566 | **The original was right.** [Restored, and the system fixed](retry-burst-doubled.md) |
+| The replay test omits a cut to 2% | **The case is valid.** Added as [an expected failure](replay-lags-after-link-cut.md) |
+| No test had a payment after an import | Added as [an expected failure](payment-refused-after-import.md) |
+| `fc8c7dd` copies the disks back in the test of partial restore marks | The original was wrong. Two current disks cannot tell a marked node that answers late from one that is down, and must serve then. The edit keeps every assertion, and `marked_disks_wait_for_the_third_mark` has two marks on current disks. Nothing showed that what the two nodes commit survives the remaining marks, which is now asserted |
+| `2948cda` and `a94c9b2` lower an ideal of the overload matrix only when a cell would fail | **Weaker, and reverted.** A peak may well be biased, but this retest could only turn a failure into a pass. By the recorded runs, `log-cpu`, `relays-replica-link`, `lag-log-cpu` and `load-3x-cpu` fail again, and so does `log-link` with three shards. They miss a speed target, and were neither tuned nor rerun |
+| `2948cda` replaced the limit of `primary-link`, 3, by 3.7 and 2.5 | **The original is restored** beside those two |
+| `chaos` gives commits their own connections | **Weaker, and restored.** No read was pipelined behind a commit. With `interface=client`, turn `shared_connections` off |
+| `5cdd811` raised the `log_memory` of `mass-restart` from 128 to 256 MiB | **Weaker, and restored.** The sizing rule asks for only 96 MiB. The published figures had 256, and say so |
+| `mass-restart` pins its replicas | Kept. It stands for separate machines, and changes latencies but no rate, fault or check |
+| The bench accepts `EXPIRED`, and an isolated node's reply to `PING` | As strict. The first is the new name of `UNKNOWN since=`, and the second gets that node's answers checked. The bench has always counted an error as a failure and never as a violation, so only `tests/independent` and the simulation judge whether an error was allowed |
+| The independent check accepts a timeout of `porthold_wait`, and the simulation any `Expired` | As the sections above say: the first is sound, and the second was made strict again |

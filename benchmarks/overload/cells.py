@@ -70,7 +70,9 @@ del LONG_STALL_PATTERNS["log"]
 CELLS = {
     "none": Cell([], grace_seconds=0),
     # One role is limited.
-    "primary-link": Cell([limit_link("primary", 3.7)]),
+    "primary-link": Cell([limit_link("primary", 3)]),
+    # This is 1.1 times the bytes of the requests.
+    "primary-link-wide": Cell([limit_link("primary", 3.7)]),
     # The requests alone need more than this, whether or not they are refused.
     "primary-link-tight": Cell([limit_link("primary", 2.5)]),
     "primary-cpu": Cell([limit_cpu("primary", 0.25)], rates=Rates(10_000, 450, 300)),

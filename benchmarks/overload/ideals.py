@@ -1,7 +1,7 @@
 """The best rates that a cell's limits sustain, measured by raising the offered load in steps."""
 
 from cells import Cell, Rates
-from run import FAULT_SECONDS, Run, Runner, Schedule
+from run import Run, Runner, Schedule
 
 LOAD_SHARES = 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.85, 1
 STEP_SECONDS = 2
@@ -37,20 +37,6 @@ def sweep_load(runner: Runner, label: str, cell: Cell, steps: list[Rates]) -> li
         compute_sustained_rates(run, schedule.get_step_seconds(index), not cell.min_commit_share)
         for index in range(len(steps))
     ]
-
-
-def repeat_load(
-    runner: Runner, label: str, cell: Cell, run_count: int, rates: Rates
-) -> list[Rates]:
-    """Returns what is sustained of `rates` in each of `run_count` runs as long as a cell's.
-
-    What a CPU quota buys varies from second to second, so a sweep's best step overstates it.
-    """
-    schedule = Schedule([rates], FAULT_SECONDS, recovery_seconds=1)
-    labels = [f"{label}-rate-{sum(rates):.0f}-{index}" for index in range(run_count)]
-    runs = [runner.run_cell(each, cell, schedule) for each in labels]
-    seconds = schedule.get_step_seconds(0)
-    return [compute_sustained_rates(run, seconds, not cell.min_commit_share) for run in runs]
 
 
 def sweep_commits(runner: Runner, label: str, cell: Cell) -> list[Rates]:

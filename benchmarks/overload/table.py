@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from cells import Cell, Rates
 from run import Run
-from verdict import COLUMNS, MIN_GOODPUT, Result
+from verdict import MIN_GOODPUT, Result
 
 
 def format_result(cell: Cell, result: Result) -> tuple[int, str]:
@@ -21,9 +21,6 @@ def format_result(cell: Cell, result: Result) -> tuple[int, str]:
         exit_code, verdict = 3, "no ideal"
     else:
         exit_code, verdict = 0, "ok"
-    for column, goodput, peak in zip(COLUMNS, result.goodputs, result.peaks, strict=True):
-        if goodput < MIN_GOODPUT * peak:
-            verdict += f"; {column} at {goodput / peak:.0%} of the peak"
     return exit_code, f"{row}{result.recovery_seconds:8} s  {verdict}"
 
 

@@ -1,11 +1,9 @@
 """Measures a cell and compares it with its targets."""
 
 from dataclasses import dataclass
-from functools import cache, partial
-from statistics import median
 
 from cells import Cell, Rates
-from ideals import repeat_load, sweep_commits, sweep_queries
+from ideals import sweep_commits, sweep_queries
 from run import DEMAND_START, FAULT_SECONDS, FAULT_START, Run, Runner, Schedule
 
 RECOVERY_SECONDS = 4
@@ -13,7 +11,6 @@ FAULT_END = FAULT_START + FAULT_SECONDS
 MIN_GOODPUT, MAX_RECOVERY_SECONDS, HEALTHY_SHARE = 0.8, 2, 0.99
 # A load generator that sends half of its requests later than this lacks cores.
 MAX_LATENESS_MS = 100
-RETEST_FACTOR = 0.85
 COLUMNS = "commits", "all queries", "miss queries"
 
 
@@ -30,7 +27,6 @@ class Result:
     goodputs: list[float]
     # None where no sweep ran. The offered rate is then an upper bound.
     ideals: list[float | None]
-    peaks: list[float]
     recovery_seconds: int
     missed_targets: list[str]
     is_valid: bool
@@ -55,40 +51,29 @@ def compute_columns(run: Run, key: str) -> list[float]:
 
 def measure_ideals(
     runners: list[Runner], name: str, cell: Cell, runs: list[Run]
-) -> tuple[list[float | None], list[float]]:
-    """Returns each column's ideal, and the highest rate of any step of its sweeps.
+) -> list[float | None]:
+    """Sweeps only where the worst goodput of `runs` is under MIN_GOODPUT of the offered rate.
 
-    The offered rate and that peak are upper bounds, which are refined only if the worst of `runs`
-    is under MIN_GOODPUT of them. Queries are swept beside the lowest commit rate of `runs`.
+    Queries are swept beside the lowest commit rate of `runs`, which gives the highest ideal.
     """
     offered = compute_columns(runs[0], "scheduled")
-    all_goodputs = [compute_columns(run, "verified") for run in runs]
-    goodputs = [min(column) for column in zip(*all_goodputs, strict=True)]
-    is_low = [rate < MIN_GOODPUT * limit for rate, limit in zip(goodputs, offered, strict=True)]
-    ideals: list[float | None] = [None] * len(COLUMNS)
-    peaks = [0.0] * len(COLUMNS)
+    goodputs = list(zip(*(compute_columns(run, "verified") for run in runs), strict=True))
+    is_low = [min(each) < MIN_GOODPUT * rate for each, rate in zip(goodputs, offered, strict=True)]
+    candidates: list[list[float]] = [[] for _ in COLUMNS]
     for index, runner in enumerate(runners if cell.grace_seconds is None else []):
         label = f"{name}-{index}"
-        commit_steps = sweep_commits(runner, label, cell) if is_low[0] else None
-        query_steps = sweep_queries(runner, label, cell, goodputs[0]) if any(is_low[1:]) else None
-        repeat_step = cache(partial(repeat_load, runner, label, cell, len(runs)))
-        for column, steps in enumerate([commit_steps, query_steps, query_steps]):
-            if steps is None:
-                continue
-            rate, step = max((select_columns(it)[column], it) for it in [Rates(0, 0, 0), *steps])
-            peaks[column] = max(peaks[column], rate)
-            if goodputs[column] < MIN_GOODPUT * rate:
-                rate = 0
-                # A rate that is not sustained may collapse, so lower ones are tried too.
-                while select_columns(step)[column] > max(rate, goodputs[column]):
-                    rate = max(rate, median(select_columns(it)[column] for it in repeat_step(step)))
-                    lower = step.scale_by(RETEST_FACTOR)
-                    step = lower._replace(commits=step.commits) if column else lower
-            ideals[column] = min(max(rate, ideals[column] or goodputs[column]), offered[column])
-    return ideals, peaks
+        if is_low[0]:
+            candidates[0] += [rates.commits for rates in sweep_commits(runner, label, cell)]
+        if any(is_low[1:]):
+            results = sweep_queries(runner, label, cell, min(goodputs[0]))
+            for columns in [min(each) for each in goodputs], *map(select_columns, results):
+                candidates[1].append(columns[1])
+                candidates[2].append(columns[2])
+    pairs = zip(candidates, offered, strict=True)
+    return [min(max(rates), limit) if rates else None for rates, limit in pairs]
 
 
-def judge_run(run: Run, cell: Cell, ideals: list[float | None], peaks: list[float]) -> Result:
+def judge_run(run: Run, cell: Cell, ideals: list[float | None]) -> Result:
     offered, goodputs = compute_columns(run, "scheduled"), compute_columns(run, "verified")
     missed_targets = [
         column
@@ -107,7 +92,7 @@ def judge_run(run: Run, cell: Cell, ideals: list[float | None], peaks: list[floa
         missed_targets.append("recovery")
     lateness_ms = run.report["generator"]["lateness"]["p50_ms"]
     is_valid = is_healthy(run, DEMAND_START) and lateness_ms <= MAX_LATENESS_MS
-    return Result(run, offered, goodputs, ideals, peaks, recovery_seconds, missed_targets, is_valid)
+    return Result(run, offered, goodputs, ideals, recovery_seconds, missed_targets, is_valid)
 
 
 def measure_cell(
@@ -115,5 +100,5 @@ def measure_cell(
 ) -> list[Result]:
     schedule = Schedule([cell.rates.scale_by(cell.load_factor)], FAULT_SECONDS, RECOVERY_SECONDS)
     runs = [runner.run_cell(f"{name}-run-{index}", cell, schedule) for index in range(run_count)]
-    ideals, peaks = measure_ideals(sweep_runners, name, cell, runs)
-    return [judge_run(run, cell, ideals, peaks) for run in runs]
+    ideals = measure_ideals(sweep_runners, name, cell, runs)
+    return [judge_run(run, cell, ideals) for run in runs]

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use crate::ErrorClass;
-use crate::budget::Budget;
+use crate::budget::{Budget, MAX_HEDGE_TOKENS, MAX_RETRY_TOKENS};
 
 /// An endpoint is slow if its latency exceeds the best one's times this factor, plus the margin.
 const SLOW_FACTOR: f64 = 2.0;
@@ -99,8 +99,8 @@ impl EndpointSet {
             first_index: (seed % endpoints.len().max(1) as u64) as usize,
             endpoints,
             tail_latency_seconds: 0.005,
-            hedge_budget: Budget::new(HEDGE_SHARE),
-            retry_budget: Budget::new(RETRY_SHARE),
+            hedge_budget: Budget::new(HEDGE_SHARE, MAX_HEDGE_TOKENS),
+            retry_budget: Budget::new(RETRY_SHARE, MAX_RETRY_TOKENS),
             random: SmallRng::seed_from_u64(seed),
         }
     }

@@ -87,8 +87,7 @@ async fn refusals_shrink_the_limit_and_retries_are_bounded() {
     requests.fail_all(Error::Overloaded { retry_after_ms: 5 });
     let results = join_all((0..500).map(|page| fixture.read_value(page, Lsn(0)))).await;
     assert!(results.iter().all(|result| matches!(result, Err(Error::Overloaded { .. }))));
-    // The budget starts at 16 retries, and each request adds a tenth.
-    assert!(fixture.get_fetch_count() <= 500 + 16 + 50);
+    assert!(fixture.get_fetch_count() <= 532);
     requests.open();
     requests.hold_all();
     let reads = join_all((0..500).map(|page| fixture.read_value(page, Lsn(0))));

@@ -91,6 +91,23 @@ async fn commits_with_a_long_timeout_leave_room_for_those_with_a_short_one() {
     );
 }
 
+/// A known issue: see `journal/payment-refused-after-import.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "every payment was refused")]
+async fn commits_with_a_short_timeout_are_admitted_after_an_import() {
+    let primary = Cluster::new().start_primary().await;
+    limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 2).into()));
+    let (import_duration, timeout) = (Duration::from_secs(20), Duration::from_secs(1));
+    let payments = async {
+        sleep(import_duration + timeout).await;
+        offer_commits(&primary, timeout / 100, timeout).await
+    };
+    let import = offer_commits(&primary, import_duration, Duration::from_secs(60));
+    let (_, (successes, refusals)) = tokio::join!(import, payments);
+    assert!(refusals < 100, "every payment was refused");
+    assert_eq!(successes, 100);
+}
+
 #[tokio::test(start_paused = true)]
 async fn short_stall_of_the_log_refuses_nothing() {
     let primary = Cluster::new().start_primary().await;

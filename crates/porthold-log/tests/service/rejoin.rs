@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use porthold_core::{LogService, Lsn};
+use porthold_core::{Epoch, LogService, Lsn};
 use porthold_log::RestoredDisk;
 use porthold_protocol::{AdminCommand, NodeState};
 use tempfile::TempDir;
@@ -10,8 +10,9 @@ use tempfile::TempDir;
 use crate::cluster::{
     NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
 };
-use crate::history::History;
+use crate::history::{History, create_identity};
 use crate::recovery::{assert_refuses_service, flip_byte};
+use crate::restores::{list_gaps, mark_disk};
 
 /// Returns a cluster whose nodes all have 100 commits, and whose files do not change while it is idle.
 async fn start_with_history() -> (TestCluster, History) {
@@ -244,6 +245,18 @@ async fn two_current_disks_continue_their_history_and_a_marked_third_waits() {
     tokio::time::sleep(REFUSAL_PERIOD).await;
     assert_eq!(cluster.get_status(0).state, NodeState::Loading);
     copy.assert_has_every_commit().await;
+
+    // Completing the marks keeps what the two nodes committed after the first mark.
+    let cluster = &mut copy.cluster;
+    let log = cluster.connect("primary");
+    let writer = log.open_writer(Epoch(1), create_identity("second"), create_deadline()).await;
+    let end_lsn = writer.unwrap().start_lsn();
+    assert!(end_lsn > copy.end_lsn);
+    drop(log);
+    cluster.stop_all().await;
+    [1, 2].into_iter().for_each(|index| mark_disk(cluster, index, 1 << 40));
+    cluster.start_all().await;
+    assert_eq!(list_gaps(cluster).await, [(end_lsn.0, 1 << 40)]);
 }
 
 #[tokio::test]

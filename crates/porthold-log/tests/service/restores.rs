@@ -19,7 +19,7 @@ use crate::cluster::{
 use crate::history::{create_identity, create_patch, read_commit_ids};
 use crate::page_index::create_request;
 
-fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
+pub fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
     let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
     disk.unwrap().write_mark(Lsn(above_lsn)).unwrap();
 }
@@ -31,7 +31,7 @@ pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
 }
 
 /// Returns the bounds of each gap, as a new client learns them.
-async fn list_gaps(cluster: &TestCluster) -> Vec<(u64, u64)> {
+pub async fn list_gaps(cluster: &TestCluster) -> Vec<(u64, u64)> {
     let log = cluster.connect("reader");
     log.read_status(create_deadline()).await.unwrap();
     let lineage = log.get_lineage();

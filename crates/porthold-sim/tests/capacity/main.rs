@@ -101,20 +101,32 @@ async fn short_overload_keeps_the_queries_that_can_still_meet_their_deadline() {
     assert_goodput(&tokio::join!(fleet.offer_load(1), overload).0, 1.0, 0.65);
 }
 
+/// Cuts the replicas' link to their records and `percent` of their pages.
+async fn assert_replay_keeps_up(percent: u64) {
+    let (mut fleet, link) = (Fleet::start().await, Link::start());
+    fleet.replica_link = Some(link.clone());
+    fleet.restart_replicas().await;
+    assert_goodput(&fleet.offer_load(3).await, 1.0, 1.0);
+    link.set_rate(compute_record_demand(&fleet) + PAGE_DEMAND * percent / 100);
+    for _ in 0..4 {
+        let report = fleet.offer_load(3).await;
+        assert!(report.replay_lag_count < REQUEST_RATE * 3 / 10, "replay lags: {report:?}");
+        assert_goodput(&report, 1.0, 0.8 * percent as f64 / 100.0);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn replay_keeps_up_on_a_link_that_fetches_fill() {
     for percent in [10, 30, 80] {
-        let (mut fleet, link) = (Fleet::start().await, Link::start());
-        fleet.replica_link = Some(link.clone());
-        fleet.restart_replicas().await;
-        assert_goodput(&fleet.offer_load(3).await, 1.0, 1.0);
-        link.set_rate(compute_record_demand(&fleet) + PAGE_DEMAND * percent / 100);
-        for _ in 0..4 {
-            let report = fleet.offer_load(3).await;
-            assert_goodput(&report, 1.0, 0.8 * percent as f64 / 100.0);
-            assert!(report.replay_lag_count < REQUEST_RATE * 3 / 10, "{report:?}");
-        }
+        assert_replay_keeps_up(percent).await;
     }
+}
+
+/// A known issue: see `journal/replay-lags-after-link-cut.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "replay lags")]
+async fn replay_keeps_up_after_a_deep_cut_of_the_link() {
+    assert_replay_keeps_up(2).await;
 }
 
 #[tokio::test(start_paused = true)]

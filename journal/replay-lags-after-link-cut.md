@@ -1,0 +1,11 @@
+# Replay lags after a deep cut of a replica's link (open)
+
+A developer saw it while writing `replay_keeps_up_on_a_link_that_fetches_fill`, and left the case out. The reviewer of the tests restored it.
+When the link falls at once to the records and 2% of the pages' demand, replay is up to 3.3 s behind, and within 0.3 s only after 12 s. No answer is wrong.
+
+**Cause.** Records and pages share one queue in order of arrival. A window is open until its replies are late, and the pages requested by then take seconds to arrive.
+
+**Failed attempt.** Holding the limit as soon as a jump proves unstable lowered the lag to 2.3 s and the recovery to 9 s, which still fails.
+It also failed requests under jitter in 16 of 48 seeds instead of 7, so it was dropped.
+
+**Test.** `replay_keeps_up_after_a_deep_cut_of_the_link` is expected to fail.
