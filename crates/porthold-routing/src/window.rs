@@ -65,6 +65,16 @@ impl Run {
     }
 }
 
+/// The replies since a jump, which become the base if their latency is stable after a round trip.
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    run: Run,
+    /// The longest time by which one of them was overtaken. The mean is too slow for a light client.
+    max_reordering: Duration,
+    /// It can become true again, since reordering shows only after the latencies that it explains.
+    is_stable: bool,
+}
+
 /// A limit on unanswered attempts that keeps their queueing delay near a target.
 #[derive(Debug, Default)]
 pub struct Window {
@@ -82,8 +92,7 @@ pub struct Window {
     newest_sent_at: Option<Instant>,
     reordering_seconds: f64,
     last_seconds: f64,
-    /// The replies since a jump, which become the base if their latency stays stable.
-    step: Option<Run>,
+    step: Option<Step>,
     late_run: Option<Run>,
     /// During a drain, the replies a second at its start.
     drain_rate: Option<f64>,
@@ -112,24 +121,28 @@ impl Window {
     pub fn record_reply(&mut self, sent_at: Instant, stall: Duration, now: Instant) {
         let newest_sent_at = self.newest_sent_at.map_or(sent_at, |time| time.max(sent_at));
         let seconds = (now - *self.newest_sent_at.insert(newest_sent_at)).as_secs_f64();
-        let change = stall.max(newest_sent_at - sent_at).as_secs_f64() - self.reordering_seconds;
+        let reordering = newest_sent_at - sent_at;
+        let change = stall.max(reordering).as_secs_f64() - self.reordering_seconds;
         self.reordering_seconds += REORDERING_GAIN * change;
         let spread_seconds = JITTER_SECONDS.max(SPREAD_FACTOR * self.reordering_seconds);
-        self.update_base(sent_at, seconds, spread_seconds, now);
+        // The spread of this process's own stall must not make a step stable.
+        self.step.take_if(|step| !step.is_stable && stall.as_secs_f64() > JITTER_SECONDS);
+        self.update_base(sent_at, seconds, spread_seconds, reordering, now);
         let delay_ratio = (seconds - self.base_seconds - spread_seconds)
             / (self.target_seconds + TARGET_BASE_SHARE * self.base_seconds);
         if delay_ratio <= 1.0 {
             return self.raise_limit(delay_ratio, now);
-        } else if newest_sent_at > sent_at + MIN_RUN_TIME {
+        } else if reordering > MIN_RUN_TIME {
             // A reply that was overtaken by this much is no evidence of a queue.
             return;
         }
         let needed_limit = (self.in_flight + 1) as f64;
-        if self.late_run.is_none() && self.step.is_none() {
+        let may_be_step = self.step.is_some_and(|step| step.is_stable);
+        if self.late_run.is_none() && !may_be_step {
             self.limit = self.limit.min(needed_limit);
         }
         let run = self.late_run.get_or_insert(Run::new(now));
-        if run.extend(seconds, now) && self.step.is_none() && self.drain_rate.is_none() {
+        if run.extend(seconds, now) && !may_be_step && self.drain_rate.is_none() {
             // The first is too high if replies come in bursts, and the second while a queue grows.
             let rate = (f64::from(run.count - 1) / (now - run.start).as_secs_f64())
                 .min(needed_limit / seconds);
@@ -147,21 +160,33 @@ impl Window {
         }
     }
 
-    fn update_base(&mut self, sent_at: Instant, seconds: f64, spread_seconds: f64, now: Instant) {
+    fn update_base(
+        &mut self,
+        sent_at: Instant,
+        seconds: f64,
+        spread_seconds: f64,
+        reordering: Duration,
+        now: Instant,
+    ) {
         self.base_seconds = self.base_seconds.min(seconds);
         let jump_seconds = seconds - std::mem::replace(&mut self.last_seconds, seconds);
         if jump_seconds >= MIN_STEP_SECONDS
             && Some(now) >= self.steps_resume_at
             && self.late_run.is_none()
         {
-            self.step.get_or_insert(Run::new(now));
+            let run = Run::new(now);
+            self.step.get_or_insert(Step { run, max_reordering: reordering, is_stable: true });
         }
-        if let Some(run) = &mut self.step {
+        if let Some(Step { run, max_reordering, is_stable }) = &mut self.step {
             let is_complete = run.extend(seconds, now) && sent_at >= run.start + MIN_RUN_TIME;
-            if run.max_seconds > run.min_seconds * (1.0 + STABLE_SHARE) + spread_seconds {
+            *max_reordering = reordering.max(*max_reordering);
+            let spread_seconds = spread_seconds.max(SPREAD_FACTOR * max_reordering.as_secs_f64());
+            *is_stable = run.max_seconds <= run.min_seconds * (1.0 + STABLE_SHARE) + spread_seconds;
+            if is_complete {
+                if *is_stable {
+                    self.base_seconds = run.min_seconds;
+                }
                 self.step = None;
-            } else if is_complete {
-                (self.base_seconds, self.step) = (run.min_seconds, None);
             }
         }
         if let Some(run) = self.late_run.take_if(|run| sent_at >= run.start + DRAIN_TIMEOUT) {

@@ -3,6 +3,7 @@
 //! A server has a priority queue for its processor. Its link is a queue in order of arrival with no
 //! bound, which knows no priority and no deadline: only the clients can keep it short.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -228,6 +229,17 @@ impl Server {
     }
 }
 
+thread_local! {
+    static SEED: Cell<u64> =
+        std::env::var("PORTHOLD_SEED").map_or(1, |seed| seed.parse().unwrap()).into();
+}
+
+/// Sets the seed of this thread's later simulations.
+pub fn set_seed(seed: u64) {
+    println!("seed={seed}");
+    SEED.set(seed);
+}
+
 /// Offers `loads` for `seconds`, and runs until every request has ended. `get_conditions` takes a
 /// server's index and the time in seconds.
 ///
@@ -239,8 +251,7 @@ pub fn simulate(
     seconds: f64,
     get_conditions: impl Fn(usize, f64) -> Conditions,
 ) -> History {
-    let seed = std::env::var("PORTHOLD_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let (origin, mut random) = (Instant::now(), SmallRng::seed_from_u64(seed));
+    let (origin, mut random) = (Instant::now(), SmallRng::seed_from_u64(SEED.get()));
     let names = (0..server_count).map(|index| format!("server-{index}"));
     let create_client = |load: &Load| {
         let mut endpoints = EndpointSet::new(names.clone(), random.random());

@@ -4,7 +4,7 @@
 use porthold_core::Error;
 use porthold_core::Priority::{Commit, Demand, Prefetch};
 
-use crate::model::{Conditions, HEALTHY, History, Load, simulate};
+use crate::model::{Conditions, HEALTHY, History, Load, set_seed, simulate};
 
 /// Applies `limited` to both of two servers from second 1 to second 6 of 9.
 fn simulate_limit(loads: &[Load], limited: Conditions) -> History {
@@ -151,6 +151,45 @@ fn slow_or_distant_servers_are_not_taken_for_a_queue() {
             let latency = history.measure_latency(0.99, |it| it.read.start_seconds > 4.0);
             assert_within!(latency - delay_seconds - jitter_seconds, ..0.01);
         }
+    }
+}
+
+/// Returns the failures of a client with `rate` requests a second, over several sudden delays with jitter.
+fn count_failures_under_jitter(seed: u64, rate: f64) -> usize {
+    set_seed(seed);
+    let count_failures = |(delay_seconds, jitter_seconds)| {
+        let slow = Conditions { delay_seconds, jitter_seconds, ..HEALTHY };
+        let get_conditions = |_, time| if time >= 1.0 { slow.clone() } else { HEALTHY };
+        simulate(&[Load::new(Demand, rate)], 2, 5.0, get_conditions).count_failures(0.0)
+    };
+    [(0.02, 0.08), (0.05, 0.2), (0.2, 0.05)].map(count_failures).iter().sum()
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue_with_other_seeds() {
+    for seed in 1..=24 {
+        assert_eq!(count_failures_under_jitter(seed, 200.0), 0, "seed={seed}");
+    }
+    let failing_seeds = (1..=24).filter(|&seed| count_failures_under_jitter(seed, 50.0) > 0);
+    assert_within!(failing_seeds.count(), ..=2);
+}
+
+/// A known issue: see `journal/light-client-under-jitter.md`.
+#[test]
+#[should_panic(expected = "a light client's requests failed")]
+fn jitter_never_fails_a_light_client() {
+    for seed in 1..=200 {
+        assert_eq!(count_failures_under_jitter(seed, 50.0), 0, "a light client's requests failed");
+    }
+}
+
+/// A known issue: see `journal/light-client-under-jitter.md`.
+#[test]
+#[should_panic(expected = "it.client == 0")]
+fn commits_keep_their_latency_on_a_full_link_with_other_seeds() {
+    for seed in 7..=100 {
+        set_seed(seed);
+        queries_of_other_clients_yield_a_link_to_commits();
     }
 }
 
