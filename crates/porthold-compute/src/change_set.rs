@@ -11,6 +11,8 @@ const CLEARED_CAPACITY: usize = 28;
 /// An overlay's patch of this length is split into regions. A hot page's entry is never retired, so
 /// it grows to hundreds of runs, which every read and write would scan.
 const MAX_UNSPLIT_BYTES: usize = 512;
+/// A working set's patch is split after this many writes, and joined at the end of the commit.
+const MAX_UNSPLIT_WRITES: usize = 64;
 const REGION_BYTES: usize = 256;
 
 /// Every change to one page since its entry was created.
@@ -22,6 +24,8 @@ pub(crate) struct PageEntry {
     pub version: u64,
     /// The number of reads of the page by commits that are not sequenced yet.
     reader_count: usize,
+    /// The number of writes in a working set.
+    write_count: usize,
 }
 
 impl PageEntry {
@@ -38,6 +42,11 @@ impl PageEntry {
         if newer.is_zeroing() {
             self.zero_page();
         }
+        self.split_long_patch();
+        if self.regions.is_empty() { self.patch.fold(newer) } else { self.write_regions(newer) }
+    }
+
+    fn split_long_patch(&mut self) {
         if self.patch.view().as_bytes().len() >= MAX_UNSPLIT_BYTES {
             self.regions = vec![Patch::default(); PAGE_SIZE / REGION_BYTES].into();
             let older = std::mem::take(&mut self.patch);
@@ -46,17 +55,17 @@ impl PageEntry {
             }
             self.write_regions(older.view());
         }
-        if self.regions.is_empty() { self.patch.fold(newer) } else { self.write_regions(newer) }
     }
 
     fn write_regions(&mut self, patch: PatchView<'_>) {
-        for (mut offset, mut run) in patch.runs() {
-            while !run.is_empty() {
-                let (part, rest) =
-                    run.split_at(run.len().min(REGION_BYTES - offset % REGION_BYTES));
-                self.regions[offset / REGION_BYTES].write(offset, part);
-                (offset, run) = (offset + part.len(), rest);
-            }
+        patch.runs().for_each(|(offset, run)| self.write_region_run(offset, run));
+    }
+
+    fn write_region_run(&mut self, mut offset: usize, mut run: &[u8]) {
+        while !run.is_empty() {
+            let (part, rest) = run.split_at(run.len().min(REGION_BYTES - offset % REGION_BYTES));
+            self.regions[offset / REGION_BYTES].write(offset, part);
+            (offset, run) = (offset + part.len(), rest);
         }
     }
 
@@ -100,6 +109,7 @@ impl ChangeSet {
             regions: Box::default(),
             version: 0,
             reader_count: 0,
+            write_count: 0,
         });
         entry.apply_discards(page, &self.discards);
         entry
@@ -108,8 +118,15 @@ impl ChangeSet {
     /// Adds a write to a working set, which takes no [`Self::add_patch`].
     pub fn add_write(&mut self, page: PageId, offset: usize, bytes: &[u8], version: u64) {
         let entry = self.get_entry(page);
-        assert!(entry.regions.is_empty(), "page={page} is an overlay's");
-        entry.patch.write(offset, bytes);
+        entry.write_count += 1;
+        if entry.write_count > MAX_UNSPLIT_WRITES {
+            entry.split_long_patch();
+        }
+        if entry.regions.is_empty() {
+            entry.patch.write(offset, bytes);
+        } else {
+            entry.write_region_run(offset, bytes);
+        }
         entry.version = version;
     }
 
@@ -140,7 +157,10 @@ impl ChangeSet {
     }
 
     /// Returns a working set's patches that write bytes. Call [`Self::resolve_discards`] first.
-    pub fn list_patches(&self) -> impl Iterator<Item = (PageId, PatchView<'_>)> {
+    pub fn list_patches(&mut self) -> impl Iterator<Item = (PageId, PatchView<'_>)> {
+        for PageEntry { patch, regions, .. } in self.entries.values_mut() {
+            std::mem::take(regions).iter().for_each(|region| patch.fold(region.view()));
+        }
         let patches = self.entries.iter().map(|(&page, entry)| (page, entry.patch.view()));
         patches.filter(|(_, patch)| patch.runs().next().is_some())
     }
@@ -215,6 +235,25 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_split_working_set_lists_the_same_patch_as_plain_writes() {
+        let (page, mut random) = (PageId(3), StdRng::seed_from_u64(1));
+        let (mut working_set, mut expected) = (ChangeSet::default(), Patch::default());
+        for version in 1..1500 {
+            if version == 500 {
+                working_set.add_discard(PageRange { first: page, count: 1 }, version);
+                expected.zero_page();
+                continue;
+            }
+            let (offset, bytes) = (random.random_range(0..PAGE_SIZE - 8), [version as u8; 8]);
+            let bytes = &bytes[..random.random_range(1..=8)];
+            working_set.add_write(page, offset, bytes, version);
+            expected.write(offset, bytes);
+        }
+        assert!(!working_set.get_entry(page).regions.is_empty());
+        assert_eq!(Vec::from_iter(working_set.list_patches()), [(page, expected.view())]);
+    }
 
     #[test]
     fn a_hot_page_reads_as_its_image_across_splits_and_discards() {

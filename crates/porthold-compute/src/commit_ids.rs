@@ -92,6 +92,15 @@ impl CommitIdTable {
         self.aging_undated_lsn.max(self.forgotten_undated_lsn)
     }
 
+    /// Returns the LSN of the newest entry, or else [`Self::get_forgotten_lsn`].
+    pub fn get_last_commit_lsn(&self) -> Lsn {
+        if self.slot_count == 0 {
+            self.after_lsn
+        } else {
+            CommitIdEntry::decode(&self.get_slot(1).entry).lsn
+        }
+    }
+
     fn get_slot(&self, age: usize) -> &Slot {
         let wrapped_index = self.next_index + self.capacity - age;
         &self.slots[self.next_index.checked_sub(age).unwrap_or(wrapped_index)]

@@ -59,6 +59,7 @@ pub(crate) async fn run_driver(
         let retention = replayer.get_retention_at(writer.start_lsn());
         let is_primary = retention.is_some();
         if let Some(retention) = retention {
+            replayer.set_commit_lsn(ids.get_last_commit_lsn());
             let gaps = shared.log.get_lineage().gaps().clone();
             let sequencer = Sequencer::new(writer.clone(), ids, retention, gaps, &shared.config);
             shared.open_sequencer(sequencer);

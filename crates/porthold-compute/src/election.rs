@@ -1,5 +1,6 @@
 //! Becoming the log's writer: at start-up, on request, or as a failover candidate.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use crate::{Compute, StartRole};
 
 /// Bounds each step of a promotion. A step that loads commit ids keeps its progress.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds a candidate's periodic requests, which delay its next check of the writer.
+/// Bounds a candidate's check of the writer.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the log may take to report a writer closed after its process has died.
 const WRITER_EXPIRY: Duration = Duration::from_millis(1500);
@@ -127,9 +128,7 @@ pub(crate) struct Elector {
     pub retry_condition: Option<Condition>,
     /// Durable ids only. A candidate keeps it current, so that a takeover loads few.
     ids: CommitIdTable,
-    has_seen_writer: bool,
-    /// The epoch whose writer is inactive, and when that was first seen.
-    vacancy: Option<(Epoch, Instant)>,
+    watch: WriterWatch,
 }
 
 impl Elector {
@@ -143,8 +142,7 @@ impl Elector {
             ids: CommitIdTable::new(shared.config.remembered_commit_ids),
             shared,
             requests,
-            has_seen_writer: false,
-            vacancy: None,
+            watch: WriterWatch::default(),
         }
     }
 
@@ -189,43 +187,22 @@ impl Elector {
     }
 
     async fn wait_for_trigger(&mut self) -> (Condition, Option<RoleRequest>) {
+        let (shared, is_candidate) = (&*self.shared, self.shared.config.is_candidate);
         loop {
-            let config = &self.shared.config;
             tokio::select! {
                 biased;
                 Some(request) = self.requests.recv() => match request.change {
                     RoleChange::Promote(condition) => return (condition, Some(request)),
-                    RoleChange::Resign(_) => {
-                        request.answer(Ok(()));
-                        continue;
-                    }
+                    RoleChange::Resign(_) => request.answer(Ok(())),
                 },
-                () = sleep(config.status_interval), if config.is_candidate => {}
+                () = self.watch.wait_for_vacancy(shared), if is_candidate => {
+                    return (Condition::Vacant, None);
+                }
+                never = follow_commit_ids(&mut self.ids, shared), if is_candidate => match never {},
                 // The last handle was dropped, and this task is being aborted.
                 else => std::future::pending().await,
             }
-            if self.poll_writer().await == Ok(true) {
-                return (Condition::Vacant, None);
-            }
         }
-    }
-
-    /// Returns whether a candidate should take over. Otherwise it extends `ids`.
-    async fn poll_writer(&mut self) -> Result<bool> {
-        let shared = &*self.shared;
-        let deadline = Deadline::now() + POLL_TIMEOUT;
-        let vacancy = self.vacancy.take();
-        let status = shared.confirm_status(deadline, LogStatus::clone).await?;
-        if status.is_writer_active {
-            self.has_seen_writer = true;
-            self.ids.load_from_log(shared, status.end_lsn, deadline).await?;
-            return Ok(false);
-        }
-        let vacancy = vacancy.filter(|&(epoch, _)| epoch == status.epoch);
-        let (_, since) = self.vacancy.insert(vacancy.unwrap_or((status.epoch, Instant::now())));
-        let factor = if self.has_seen_writer { 1 } else { STARTUP_DELAY_FACTOR };
-        Ok(since.elapsed() >= shared.config.takeover_delay * factor
-            && !shared.is_replay_paused.load(Ordering::Relaxed))
     }
 
     /// Fails with [`Error::ReadOnly`] if `condition` is false or another compute wins the epoch.
@@ -293,6 +270,56 @@ impl Elector {
                 Err(Error::Unknown(format!("the promotion was interrupted: {error}")))
             }
             writer => writer,
+        }
+    }
+}
+
+/// What a candidate has seen of the log's writer.
+#[derive(Default)]
+struct WriterWatch {
+    has_seen_writer: bool,
+    /// The epoch whose writer is inactive, and when that was first seen.
+    vacancy: Option<(Epoch, Instant)>,
+}
+
+impl WriterWatch {
+    /// Resolves once a candidate should take over. Cancel safe.
+    async fn wait_for_vacancy(&mut self, shared: &Shared) {
+        loop {
+            sleep(shared.config.status_interval).await;
+            if self.poll_writer(shared).await == Ok(true) {
+                return;
+            }
+        }
+    }
+
+    async fn poll_writer(&mut self, shared: &Shared) -> Result<bool> {
+        let vacancy = self.vacancy.take();
+        let status =
+            shared.confirm_status(Deadline::now() + POLL_TIMEOUT, LogStatus::clone).await?;
+        if status.is_writer_active {
+            self.has_seen_writer = true;
+            return Ok(false);
+        }
+        let vacancy = vacancy.filter(|&(epoch, _)| epoch == status.epoch);
+        let (_, since) = self.vacancy.insert(vacancy.unwrap_or((status.epoch, Instant::now())));
+        let is_deferred = !self.has_seen_writer;
+        let factor = if is_deferred { STARTUP_DELAY_FACTOR } else { 1 };
+        Ok(since.elapsed() >= shared.config.takeover_delay * factor
+            && !shared.is_replay_paused.load(Ordering::Relaxed))
+    }
+}
+
+/// Keeps a candidate's `ids` current. Cancel safe.
+async fn follow_commit_ids(ids: &mut CommitIdTable, shared: &Shared) -> Infallible {
+    loop {
+        sleep(shared.config.status_interval).await;
+        let status = shared.monitor.get_last_status();
+        if status.is_writer_active
+            && let Err(error) =
+                ids.load_from_log(shared, status.end_lsn, Deadline::now() + STEP_TIMEOUT).await
+        {
+            tracing::debug!(%error, "the load of commit ids was interrupted");
         }
     }
 }

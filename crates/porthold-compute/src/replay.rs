@@ -30,7 +30,7 @@ pub(crate) struct Replayer {
     cache_writer: CacheWriter,
     /// The highest LSN passed to the cache. Above the visible LSN only after an interruption.
     applied_lsn: Lsn,
-    /// The last visible commit, or the LSN that replay skipped to.
+    /// The last visible commit, or on a replica that has skipped records, an earlier one.
     commit_lsn: Lsn,
     /// The retention state at the visible LSN.
     retention: Retention,
@@ -56,6 +56,11 @@ impl Replayer {
     pub fn get_retention_at(&self, lsn: Lsn) -> Option<Retention> {
         (self.applied_lsn == lsn && self.shared.cache.visible_lsn() == lsn)
             .then(|| self.retention.clone())
+    }
+
+    /// Records the last visible commit, which replay may have skipped.
+    pub fn set_commit_lsn(&mut self, commit_lsn: Lsn) {
+        self.commit_lsn = commit_lsn;
     }
 
     /// Returns the highest horizon that the retention period allows.
@@ -203,7 +208,7 @@ impl Replayer {
         if end_lsn > self.shared.cache.visible_lsn() {
             self.update_lineage();
             self.publish(Some(retention), |writer| writer.skip_to(end_lsn));
-            (self.applied_lsn, self.commit_lsn) = (end_lsn, end_lsn);
+            self.applied_lsn = end_lsn;
             self.shared.counters.replay_skips.fetch_add(1, Ordering::Relaxed);
         }
     }

@@ -108,22 +108,32 @@ impl Patch {
         if newer.is_zeroing() {
             self.zero_page();
         }
+        let (mut position, mut previous_offset) = (1, 0);
         for (offset, run) in newer.runs() {
-            self.write(offset, run);
+            // Ascending runs take one scan in all.
+            let start = if offset >= previous_offset { position } else { 1 };
+            (position, previous_offset) = (self.write_from(start, offset, run), offset);
         }
     }
 
     /// Adds a write of `bytes` at `offset`. Panics if it ends past the page.
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.write_from(1, offset, bytes);
+    }
+
+    /// As [`Self::write`], if the runs encoded before `position` end before `offset`. Returns the
+    /// position of the run that has the write.
+    #[inline]
+    fn write_from(&mut self, position: usize, offset: usize, bytes: &[u8]) -> usize {
         let end = offset + bytes.len();
         assert!(end <= PAGE_SIZE, "write ends at {end}, past the page");
         if bytes.is_empty() {
-            return;
+            return position;
         }
         // `replaced` spans the encodings of the runs that overlap or touch the write.
-        let mut replaced = 1..1;
+        let mut replaced = position..position;
         let (mut prefix_bytes, mut suffix_bytes) = (0, 0);
-        let mut rest = &self.0[1..];
+        let mut rest = &self.0[position..];
         while let Some((run_offset, run)) = split_run(&mut rest) {
             let run_end = run_offset + run.len();
             let body = replaced.end + RUN_HEADER_BYTES;
@@ -131,7 +141,8 @@ impl Patch {
                 break;
             } else if run_offset <= offset && end <= run_end {
                 let start = body + offset - run_offset;
-                return self.0[start..start + bytes.len()].copy_from_slice(bytes);
+                self.0[start..start + bytes.len()].copy_from_slice(bytes);
+                return replaced.end;
             }
             replaced.end = body + run.len();
             if run_end < offset {
@@ -155,6 +166,7 @@ impl Patch {
         header.put_u16_le((offset - prefix_bytes) as u16);
         header.put_u16_le((prefix_bytes + bytes.len() + suffix_bytes) as u16);
         self.0[written].copy_from_slice(bytes);
+        replaced.start
     }
 }
 

@@ -253,3 +253,20 @@ async fn resignation_ends_at_its_deadline_when_the_log_is_silent() {
     assert!(in_flight.is_finished() && !primary.get_status().is_primary);
     assert_error!(in_flight.await.unwrap(), Error::Unknown(_));
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_load_of_ids_outlasts_a_candidates_polls_and_does_not_delay_them() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let candidate = cluster.start_node("candidate", |config| config.is_candidate = true).await;
+    let gate = &candidate.log.gates().commit_ids.requests;
+    gate.hold_all();
+    primary.run_commit("a", &[create_add(1, 1)]).await.unwrap();
+    let _held = gate.wait_for_held().await;
+    assert!(tokio::time::timeout(Duration::from_secs(5), gate.wait_for_held()).await.is_err());
+    gate.open();
+    let lost_at = Deadline::now();
+    drop(primary);
+    wait_until(|| candidate.get_status().is_primary).await;
+    assert!(lost_at.elapsed() < Duration::from_secs(1));
+}

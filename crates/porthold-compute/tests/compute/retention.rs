@@ -121,3 +121,18 @@ async fn replica_behind_the_horizon_does_not_answer_from_its_cache() {
     replica.set_replay_paused(false);
     assert_eq!(replica.read_latest(1).await, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn newest_commit_stays_readable_after_a_restart_until_it_is_superseded() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    let newest = primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    drop((primary, cluster.start_primary().await));
+    let restarted = cluster.start_primary().await;
+    sleep_seconds(300).await;
+    assert_error!(restarted.try_snapshot(Position::At(old)), Error::TooOld { .. });
+    restarted.run_commit("c", &[create_write(1, 3)]).await.unwrap();
+    sleep_seconds(50).await;
+    assert_eq!(restarted.read_number(Position::At(newest), 1).await, Ok((2, newest)));
+}
