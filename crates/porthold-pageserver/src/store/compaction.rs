@@ -56,6 +56,15 @@ impl Store {
         };
         self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
         let outcome = self.merge_runs(&inputs, horizon);
+        if inputs[0].index.start_lsn == Lsn(0) {
+            let _files = self.files_lock.lock();
+            // After a success, another merge may already have claimed the output.
+            if outcome.is_err()
+                || self.list_runs().first().is_none_or(|run| !run.is_merging.load(Relaxed))
+            {
+                self.max_layer_bytes.store(u64::MAX, Relaxed);
+            }
+        }
         if outcome.is_err() {
             let input_bytes = inputs.iter().map(|run| run.size_bytes).sum();
             *self.failed_merge.lock() = Some((Instant::now(), input_bytes));
@@ -126,7 +135,10 @@ impl Store {
         let max_input_bytes = (*self.failed_merge.lock())
             .filter(|(failed_at, _)| failed_at.elapsed() < MERGE_RETRY_DELAY)
             .map_or(u64::MAX, |(_, input_bytes)| input_bytes / 2);
-        let free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
+        let run_bytes = self.layers.read().count_run_bytes();
+        let unreserved_bytes = self.max_layer_bytes.load(Relaxed).saturating_sub(run_bytes);
+        let free_bytes =
+            self.directory.measure_free_bytes().unwrap_or(u64::MAX).min(unreserved_bytes);
         let rewritten_index = runs.iter().position(|run| {
             run.needs_rewrite.load(Relaxed)
                 && !run.is_merging.load(Relaxed)
@@ -136,6 +148,11 @@ impl Store {
             choose_merge(&Vec::from_iter(summaries), horizon, max_input_bytes, free_bytes)
         })?;
         let inputs = runs[indexes].to_vec();
+        let data_bytes = inputs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0);
+        if inputs[0].index.start_lsn == Lsn(0) && free_bytes >= data_bytes {
+            let max_layer_bytes = run_bytes.saturating_add(free_bytes - data_bytes);
+            self.max_layer_bytes.store(max_layer_bytes.saturating_sub(data_bytes / 64), Relaxed);
+        }
         inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
         Some(inputs)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use porthold_core::{Lsn, PageId, Result};
 
+use super::MEMTABLE_BYTES;
 use super::entry::Entry;
 use super::run::{Block, IoMode, Run};
 use super::run_writer::RunWriter;
@@ -47,8 +48,13 @@ pub(super) fn choose_merge(
     let expired = &runs[..runs.partition_point(|run| run.end_lsn <= horizon)];
     let is_folded = matches!(expired, [only] if only.horizon == only.end_lsn);
     let expired_bytes: u64 = expired.iter().map(|run| run.block_bytes).sum();
+    // It starts earlier if its output fits now, and might not after the next flush.
+    let data_bytes = expired.iter().map(|run| run.folded_bytes).max().unwrap_or(0);
+    let is_urgent = (data_bytes..data_bytes + data_bytes / 16 + MEMTABLE_BYTES as u64)
+        .contains(&free_bytes)
+        && expired_bytes >= data_bytes + data_bytes / 2 + MIN_RUN_BYTES;
     if let Some(oldest) = expired.first()
-        && expired_bytes >= 2 * oldest.folded_bytes + MIN_RUN_BYTES
+        && (is_urgent || expired_bytes >= 2 * oldest.folded_bytes + MIN_RUN_BYTES)
         && !is_folded
         && can_merge(expired)
     {
@@ -134,5 +140,28 @@ impl<'a> Cursor<'a> {
         }
         self.next_page = Entry::split_first(&mut &self.block[self.offset..])?.map(|next| next.page);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn collects_early_only_if_the_output_is_about_not_to_fit() {
+        let create_run = |start_lsn, mebibytes: u64| RunSummary {
+            start_lsn: Lsn(start_lsn),
+            end_lsn: Lsn(start_lsn + 1),
+            horizon: Lsn(start_lsn + 1),
+            size_bytes: mebibytes << 20,
+            block_bytes: mebibytes << 20,
+            folded_bytes: mebibytes << 20,
+            discarded_bytes: 0,
+            is_merging: false,
+        };
+        let runs = [create_run(0, 1000), create_run(1, 800)];
+        for (free_mebibytes, expected) in [(1200, None), (1100, Some(0..2)), (900, None)] {
+            assert_eq!(choose_merge(&runs, Lsn(2), u64::MAX, free_mebibytes << 20), expected);
+        }
     }
 }

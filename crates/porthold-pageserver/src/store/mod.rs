@@ -73,6 +73,16 @@ struct Layers {
 }
 
 impl Layers {
+    fn count_run_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.size_bytes).sum()
+    }
+
+    /// Returns about how much disk the layers take once the memtables are flushed.
+    fn count_bytes(&self) -> u64 {
+        self.count_run_bytes()
+            + self.memtables.iter().map(|it| it.get_size_bytes() as u64).sum::<u64>()
+    }
+
     fn get_active(&self) -> &Memtable {
         self.memtables.last().expect("a memtable is always active")
     }
@@ -125,6 +135,9 @@ pub(crate) struct Store {
     flush_lock: Mutex<()>,
     has_import: AtomicBool,
     exports: Mutex<Vec<Weak<RunExport>>>,
+    /// While the oldest run is merged, the size that the layers may reach without taking the space
+    /// of its output. Otherwise `u64::MAX`.
+    max_layer_bytes: AtomicU64,
     /// When a merge last failed, and the size of its inputs.
     failed_merge: Mutex<Option<(Instant, u64)>>,
     pub history_state: Mutex<HistoryState>,
@@ -155,6 +168,7 @@ impl Store {
             flush_lock: Mutex::default(),
             has_import: false.into(),
             exports: Mutex::default(),
+            max_layer_bytes: u64::MAX.into(),
             failed_merge: Mutex::default(),
             history_state: Mutex::new(HistoryState::Unverified),
         })
@@ -271,6 +285,7 @@ impl Store {
     pub fn has_room(&self) -> bool {
         let layers = self.layers.read();
         layers.runs.len() < MAX_RUNS
+            && layers.count_bytes() < self.max_layer_bytes.load(Relaxed)
             && (layers.memtables.len() < MAX_MEMTABLES
                 || layers.get_active().get_size_bytes() < MEMTABLE_BYTES)
     }
@@ -375,7 +390,7 @@ impl Store {
         for (name, value) in [
             ("horizon_lsn", self.horizon.load(Relaxed)),
             ("runs", layers.runs.len() as u64),
-            ("disk_bytes", layers.runs.iter().map(|run| run.size_bytes).sum()),
+            ("disk_bytes", layers.count_run_bytes()),
             // A lower bound, since other runs may have pages that this one lacks.
             ("data_bytes", layers.runs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0)),
             ("index_bytes", layers.runs.iter().map(|run| run.index.count_memory_bytes()).sum()),
