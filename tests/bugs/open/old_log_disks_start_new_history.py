@@ -14,7 +14,10 @@ def commit_and_stop(nodes, commit_id):
     lsn = support.call_with_retry(nodes, "primary", "TXN.COMMIT", commit_id, "ADD", 1, 0, 1)
     assert isinstance(lsn, int), lsn
     for name in nodes.pages:
-        has_commit = lambda name=name: nodes.get_metrics(name).get("lsn", 0) >= lsn
+
+        def has_commit(name=name):
+            return nodes.get_metrics(name).get("lsn", 0) >= lsn
+
         assert cluster.wait_until(has_commit, 30) is not None
     for name in list(nodes.nodes):
         nodes.kill_node(name, signal.SIGTERM)
