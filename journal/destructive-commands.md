@@ -52,5 +52,4 @@ repairing damaged files has no marker and is not detected.
 
 The wipe assumed that no commit precedes the marker's removal. That is false if `porthold node` runs the
 directory after an interrupted `up`. Now `--create` goes only to the nodes with no file, and the log's own recovery
-rule decides whether they are new or lost. The cost is that a power loss during two log nodes' first write leaves an
-empty database that does not start, and whose directory must be deleted by hand.
+rule decides whether they are new or lost. See also `interrupted-creation-does-not-start.md`.

@@ -1,6 +1,7 @@
 //! Cache configuration.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use porthold_core::{DatabaseId, Error, PAGE_SIZE, Result};
 
@@ -79,7 +80,7 @@ impl Default for CacheConfig {
 }
 
 impl CacheConfig {
-    /// Checks the settings against their ranges and this machine's memory.
+    /// Checks the settings against their ranges and the memory of this machine and cgroup.
     ///
     /// # Errors
     ///
@@ -108,5 +109,49 @@ pub(crate) fn check_memory_size(name: &str, bytes: u64) -> Result<()> {
             "{name}={bytes} exceeds the machine's {limit} bytes of memory"
         )));
     }
-    Ok(())
+    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    match find_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships) {
+        Some(limit) if bytes > limit => Err(Error::Invalid(format!(
+            "{name}={bytes} exceeds the cgroup's limit of {limit} bytes of memory"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the lowest memory limit of the cgroups in `memberships`, of version 1 or 2, and of their
+/// ancestors. In a container, `root` may be the process's own cgroup, whatever its path.
+fn find_cgroup_limit(root: &Path, memberships: &str) -> Option<u64> {
+    let find_limit = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let file_name = if controllers.is_empty() { "memory.max" } else { "memory.limit_in_bytes" };
+        let read_limit = |group: &Path| {
+            let path = root.join(controllers).join(group).join(file_name);
+            fs::read_to_string(path).ok()?.trim().parse().ok()
+        };
+        Path::new(path).ancestors().filter_map(read_limit).min()
+    };
+    memberships.lines().filter_map(find_limit).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_lowest_limit_of_a_cgroup_and_its_ancestors() {
+        let root = tempfile::tempdir().unwrap();
+        for (name, text) in [
+            ("a/memory.max", "2000\n"),
+            ("a/b/memory.max", "max\n"),
+            ("a/b/c/memory.max", "3000\n"),
+            ("memory/memory.limit_in_bytes", "1000\n"),
+        ] {
+            let path = root.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        assert_eq!(find_cgroup_limit(root.path(), "0::/a/b/c\n"), Some(2000));
+        assert_eq!(find_cgroup_limit(root.path(), "4:memory:/docker/1\n0::/\n"), Some(1000));
+        assert_eq!(find_cgroup_limit(root.path(), "0::/other\n"), None);
+    }
 }

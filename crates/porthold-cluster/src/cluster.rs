@@ -1,6 +1,5 @@
 //! The handle to a cluster, and operations on its cluster file.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::data_directory::ROLE_DIRECTORY;
-use crate::error::PathContext;
-use crate::files::{list_entries, write_file};
+use crate::files::{create_directory, list_entries, write_file};
 use crate::layout::{Layout, locate_shared_memory};
 use crate::ports::Reservations;
 use crate::retry::retry_until;
@@ -109,7 +107,7 @@ impl Cluster {
             let text = format!("cannot keep the log in {}: it is not a directory", path.display());
             return Err(Error::Invalid(text));
         }
-        fs::create_dir_all(&layout.0).describe("create", &layout.0)?;
+        create_directory(&layout.0)?;
         if let Some(path) = log_data_directory {
             layout.link_log_nodes(&config, path)?;
         }

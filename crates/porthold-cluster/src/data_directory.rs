@@ -5,14 +5,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use porthold_config::{ClusterConfig, NodeConfig};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
 use porthold_net::Credentials;
+use porthold_server::TEMPORARY_FILE_NAME;
 
 use crate::error::PathContext;
 use crate::files::{
-    list_entries, remove_directory, remove_file, sync_parent, sync_tree, try_lock_directory,
-    write_file,
+    create_directory, list_entries, remove_directory, remove_file, sync_parent, sync_tree,
+    try_lock_directory, write_file,
 };
 use crate::layout::locate_shared_memory;
 use crate::parameters::{
@@ -29,6 +30,7 @@ const NODE_ENTRIES: [&str; 4] =
     [IDENTITY_FILE, PARAMETERS_FILE, ROLE_DIRECTORY, REBUILD_MARKER_FILE];
 /// Delays a start without stored parameters while no log node answers.
 const PARAMETERS_TIMEOUT: Duration = Duration::from_secs(2);
+const PARAMETERS_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// An empty file that exists from a service's start on an empty disk until it first serves.
 ///
@@ -83,7 +85,7 @@ impl DataDirectory {
                 target.display()
             )));
         }
-        fs::create_dir_all(path).describe("create", path)?;
+        create_directory(path)?;
         let (lock, owner) = (lock_directory(path)?, read_owner(path)?);
         if let Some((actual_database, actual_name)) = &owner {
             if *actual_database != database {
@@ -98,7 +100,8 @@ impl DataDirectory {
         }
         let has_data = has_role_files(path);
         // The identity file is written first. A cold start would delete these files unread.
-        if has_data && node.role.is_compute() && !path.join(IDENTITY_FILE).exists() {
+        let is_empty = list_entries(&path.join(ROLE_DIRECTORY)).next().is_none();
+        if !is_empty && node.role.is_compute() && !path.join(IDENTITY_FILE).exists() {
             return Err(refuse(format!(
                 "is not a node's directory: it holds {ROLE_DIRECTORY:?} but not {IDENTITY_FILE:?}"
             )));
@@ -153,7 +156,8 @@ impl DataDirectory {
     }
 
     /// Checks the keys of `config` that stored data depends on. A directory that has no record of
-    /// them asks the log nodes, unless `create` is set, and then records them.
+    /// them records them once another log node confirms them, or at once for a new log node. If no
+    /// log node answers, the returned future continues that check.
     ///
     /// # Errors
     ///
@@ -161,20 +165,33 @@ impl DataDirectory {
     pub async fn check_parameters(
         &self,
         config: &ClusterConfig,
+        node: &NodeConfig,
         credentials: &Credentials,
         create: bool,
-    ) -> Result<()> {
-        if !create {
-            if check_stored_parameters(&self.path, config)? {
-                return Ok(());
+    ) -> Result<impl Future<Output = Result<()>> + use<>> {
+        let (path, mut config, credentials) =
+            (self.path.clone(), config.clone(), credentials.clone());
+        // A log node cannot confirm its own file.
+        config.nodes.retain(|other| other.name != node.name);
+        let is_source =
+            node.role == Role::Log && (create || config.list_nodes(Role::Log).count() == 0);
+        let mut is_done = !create && check_stored_parameters(&path, &config)?;
+        if !is_done
+            && (is_source
+                || check_running_parameters(&config, &credentials, PARAMETERS_TIMEOUT).await?)
+        {
+            store_parameters(&path, &config);
+            is_done = true;
+        }
+        Ok(async move {
+            if !is_done {
+                while !check_running_parameters(&config, &credentials, PARAMETERS_TIMEOUT).await? {
+                    tokio::time::sleep(PARAMETERS_RETRY_DELAY).await;
+                }
+                store_parameters(&path, &config);
             }
-            check_running_parameters(config, credentials, PARAMETERS_TIMEOUT).await?;
-        }
-        // A node must start on a full disk, since only it can free the space.
-        if let Err(error) = store_parameters(&self.path, config) {
-            tracing::warn!(%error, "cannot record the database's parameters until the next start");
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Makes the node's files durable. Those that an operator has just copied are not.
@@ -266,9 +283,10 @@ fn decode_identity(bytes: &[u8]) -> porthold_core::Result<Option<(DatabaseId, St
         .map(|(name, _)| (database, String::from_utf8_lossy(name).into_owned())))
 }
 
-/// Returns whether the role has any file in the node directory `path`.
+/// Returns whether the role has any file in the node directory `path`, other than the remains of an
+/// interrupted write.
 pub(crate) fn has_role_files(path: &Path) -> bool {
-    list_entries(&path.join(ROLE_DIRECTORY)).next().is_some()
+    list_entries(&path.join(ROLE_DIRECTORY)).any(|entry| entry != TEMPORARY_FILE_NAME)
 }
 
 /// Removes a node's own files from its directory `path`, the identity last.

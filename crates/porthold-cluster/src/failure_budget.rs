@@ -4,6 +4,16 @@ use porthold_config::{ClusterConfig, NodeConfig};
 
 use crate::{Error, Result};
 
+/// Returns the other log nodes, or the other copies of the shard of `node`.
+pub(crate) fn list_peers<'a>(
+    config: &'a ClusterConfig,
+    node: &'a NodeConfig,
+) -> impl Iterator<Item = &'a NodeConfig> {
+    config.nodes.iter().filter(|other| {
+        (other.role, other.shard) == (node.role, node.shard) && other.name != node.name
+    })
+}
+
 /// Fails if wiping the log and page nodes `wiped` loses two log disks, two copies of a shard or a
 /// shard's only copy. `is_lost` tells whether another node's disk is already lost or rebuilding.
 pub(crate) fn check_failure_budget(
@@ -12,9 +22,7 @@ pub(crate) fn check_failure_budget(
     is_lost: impl Fn(&NodeConfig) -> bool,
 ) -> Result<()> {
     for node in wiped {
-        let peers = Vec::from_iter(config.nodes.iter().filter(|other| {
-            (other.role, other.shard) == (node.role, node.shard) && other.name != node.name
-        }));
+        let peers = Vec::from_iter(list_peers(config, node));
         let cause = if let Some(peer) = peers.iter().find(|peer| wiped.contains(peer)) {
             format!("{} would be wiped too", peer.name)
         } else if let Some(peer) = peers.iter().find(|peer| is_lost(peer)) {

@@ -2,18 +2,21 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use bytesize::ByteSize;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_protocol::AdminCommand;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::failure_budget::check_failure_budget;
+use crate::failure_budget::{check_failure_budget, list_peers};
 use crate::supervisor_client::Operation;
 use crate::{Cluster, Error, Filler, FillerProgress, ProcessState, Result};
+
+const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a fault does to its nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,12 +163,7 @@ impl Cluster {
             self.require_process(action, &nodes).await?;
         }
         if fault.is_limited_by_failure_budget() {
-            // Only a node that serves has shown that its files are of the log's history.
-            let mut reports = self.get_status().await;
-            reports.retain(|report| report.state == ProcessState::Running);
-            let is_unproven =
-                |node: &NodeConfig| reports.iter().all(|report| report.name != node.name);
-            check_failure_budget(&self.config, &nodes, is_unproven)?;
+            self.verify_peers(&nodes).await?;
         }
         let operation = match action {
             Kill => Operation::Kill,
@@ -195,6 +193,44 @@ impl Cluster {
             self.refuse_unsupervised_nodes(&nodes).await?;
         }
         self.call_supervisor(operation, &nodes).await.map(drop)
+    }
+
+    /// Fails unless the peers of `wiped` are running, and find all of their files intact.
+    async fn verify_peers(&self, wiped: &[NodeConfig]) -> Result<()> {
+        let peers =
+            Vec::from_iter(wiped.iter().flat_map(|node| list_peers(&self.config, node)).cloned());
+        // Only a node that serves has shown that its files are of the log's history.
+        let check_running = || async {
+            let reports = join_all(peers.iter().map(|peer| self.get_node_status(peer))).await;
+            check_failure_budget(&self.config, wiped, |peer| {
+                reports
+                    .iter()
+                    .any(|report| report.name == peer.name && report.state != ProcessState::Running)
+            })
+        };
+        check_running().await?;
+        let command = json!(AdminCommand::VerifyFiles);
+        let mut verification =
+            std::pin::pin!(try_join_all((peers.iter()).map(|peer| self.call_admin::<()>(
+                peer,
+                "/command",
+                Some(&command),
+                Duration::MAX
+            ))));
+        // The duration grows with the data, so only a peer that stops running ends the wait.
+        let outcome = loop {
+            match tokio::time::timeout(PEER_CHECK_INTERVAL, &mut verification).await {
+                Ok(outcome) => break outcome,
+                Err(_) => check_running().await?,
+            }
+        };
+        outcome.map_err(|error| {
+            Error::Invalid(format!(
+                "the wipe exceeds the failure budget and can destroy the database, since a peer's \
+                 files failed verification: {error}; --force wipes regardless"
+            ))
+        })?;
+        check_running().await
     }
 
     pub(crate) async fn broadcast_command(

@@ -34,6 +34,18 @@ pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     File::open(&parent).and_then(|directory| directory.sync_all()).describe("sync", &parent)
 }
 
+/// Creates the directory `path` and its missing ancestors, durably.
+///
+/// # Errors
+///
+/// [`Error::Failed`](crate::Error::Failed) if one cannot be created or synced.
+pub fn create_directory(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path).describe("resolve", path)?;
+    let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.exists()));
+    fs::create_dir_all(&path).describe("create", &path)?;
+    missing.into_iter().try_for_each(sync_parent)
+}
+
 /// Makes `path` durable, with every regular file and directory below it.
 pub(crate) fn sync_tree(path: &Path) -> Result<()> {
     if path.is_dir() {

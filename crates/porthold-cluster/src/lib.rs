@@ -28,7 +28,7 @@ pub use cluster::{Cluster, write_cluster_file};
 pub use data_directory::{DataDirectory, RebuildMarker, StoppedDirectory};
 pub use error::{Error, Result};
 pub use fault::{Fault, FaultAction};
-pub use files::write_file;
+pub use files::{create_directory, write_file};
 pub use filler::{Filler, FillerCommit, FillerProgress};
 pub use lifecycle::{RunningCluster, StartOptions};
 pub use status::{NodeReport, ProcessState};

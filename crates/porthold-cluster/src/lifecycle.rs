@@ -5,7 +5,12 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures::future::join_all;
+use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::{LogService, WriterIdentity};
+use porthold_net::Transport;
+use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{Instant, sleep};
@@ -19,6 +24,7 @@ use crate::{Cluster, Error, Result};
 
 /// Covers recovery of large log and page directories on a busy machine.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+const WRITER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const SUPERVISOR_NAME: &str = "supervisor";
 
 /// How to run a local cluster.
@@ -164,7 +170,33 @@ impl Cluster {
             sync_parent(&marker)?;
         }
         self.call_supervisor(Operation::Start { is_cold: false }, &self.config.nodes).await?;
+        self.replace_removed_writer().await?;
         self.wait_until_serving(START_TIMEOUT).await
+    }
+
+    /// Promotes the `primary` node if the last writer is a replica that the cluster file no longer
+    /// has. A log that has just started reports that writer as active, so the node leaves it the role.
+    async fn replace_removed_writer(&self) -> Result<()> {
+        let Some(primary) = self.config.list_nodes(Role::Primary).next() else { return Ok(()) };
+        let deadline = Instant::now() + START_TIMEOUT;
+        self.wait_until_running(&self.config.nodes, deadline).await?;
+        if self.find_primary().await.is_ok() {
+            return Ok(());
+        }
+        let writer = self.read_writer(deadline).await?;
+        if writer.is_some_and(|writer| {
+            writer.address.is_some() && self.config.find_node(&writer.name).is_none()
+        }) {
+            self.promote(&primary.name).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the log's last writer, whether or not it is running.
+    async fn read_writer(&self, deadline: Instant) -> Result<Option<WriterIdentity>> {
+        let log =
+            LogClient::new(self.config(), Transport::new(self.credentials.clone()), "command")?;
+        Ok(log.read_status(deadline).await?.writer)
     }
 
     /// Stops every node, keeps the database, and frees the computes' caches. A cluster that
@@ -224,6 +256,7 @@ impl Cluster {
         self.replace_config(config)?;
         self.call_supervisor(Operation::Start { is_cold: true }, &nodes).await?;
         drop(lock);
+        self.reload_nodes().await;
         self.wait_until_running(&nodes, Instant::now() + START_TIMEOUT).await?;
         let [replica] = nodes;
         Ok(replica)
@@ -241,9 +274,29 @@ impl Cluster {
             return Err(Error::Invalid(format!("cannot remove {}: it is the primary", node.name)));
         }
         self.refuse_unsupervised_nodes(std::slice::from_ref(&node)).await?;
+        self.require_running().await?;
+        // A primary that is stopped or paused cannot say so itself. A candidate replaces it.
+        if !self.config.nodes.iter().any(|other| other.candidate && other.name != node.name)
+            && let Ok(Some(writer)) = self.read_writer(Instant::now() + WRITER_LOOKUP_TIMEOUT).await
+            && writer.name == node.name
+        {
+            return Err(Error::Invalid(format!(
+                "cannot remove {}: it is the primary; promote another compute first",
+                node.name
+            )));
+        }
         self.call_supervisor(Operation::Remove, std::slice::from_ref(&node)).await?;
         let mut config = ClusterConfig::clone(&self.config);
         config.nodes.retain(|other| other.name != node.name);
-        self.replace_config(config)
+        self.replace_config(config)?;
+        self.reload_nodes().await;
+        Ok(())
+    }
+
+    /// Makes the nodes list the replicas of the cluster file. One that fails does so after a restart.
+    async fn reload_nodes(&self) {
+        let reloads =
+            self.config.nodes.iter().map(|node| self.send_command(node, "/reload", &Value::Null));
+        join_all(reloads).await;
     }
 }

@@ -171,8 +171,14 @@ impl<'a> Connection<'a> {
     }
 
     /// Returns whether every reply has reached the kernel, and no more will follow.
-    pub(crate) fn is_lingering(&self) -> bool {
+    fn is_lingering(&self) -> bool {
         self.phase == Phase::Lingering
+    }
+
+    /// Returns whether every reply has reached the client's machine, and no more will follow. Input
+    /// that arrives after the close then resets the connection without destroying a reply.
+    pub(crate) fn has_delivered_replies(&self) -> bool {
+        self.is_lingering() && !self.socket.has_undelivered_output()
     }
 
     /// Records that `elapsed` has passed, and returns whether the client has stalled.

@@ -40,6 +40,8 @@ const MAX_BATCHED_OUTPUT_BYTES: usize = 2 << 10;
 const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
+/// An acknowledgement causes no event, so a loop that is stopping polls for the last ones.
+const DELIVERY_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A connection that was accepted, or that another loop handed over.
 pub(crate) type NewConnection = (Socket, SessionState);
@@ -141,6 +143,8 @@ pub(crate) async fn run_event_loop(
     stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut balance_timer, mut load_meter) = (interval(BALANCE_INTERVAL), LoadMeter::new());
     balance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut delivery_timer = interval(DELIVERY_CHECK_INTERVAL);
+    delivery_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut is_stopping, mut pass_count) = (false, 0);
     std::future::poll_fn(|context| {
         pass_count = (pass_count + 1) % (RUN_QUEUE_PASSES + 1);
@@ -168,8 +172,11 @@ pub(crate) async fn run_event_loop(
             event_loop.transfer = plan_transfer(state, &port.loops);
         }
         event_loop.run_time_slice(context);
-        if is_stopping && event_loop.connections.iter().all(|(_, open)| open.is_lingering()) {
-            return Poll::Ready(());
+        if is_stopping {
+            if event_loop.connections.iter().all(|(_, open)| open.has_delivered_replies()) {
+                return Poll::Ready(());
+            }
+            while delivery_timer.poll_tick(context).is_ready() {}
         }
         Poll::Pending
     })

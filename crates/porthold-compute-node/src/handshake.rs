@@ -194,10 +194,11 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
 /// Lists the cluster's computes. The primary is the log's writer as this compute last heard. It is
 /// listed even if the cluster file lacks it.
 fn put_computes(port: &PortState, output: &mut Vec<u8>) {
-    let writer = port.compute.get_status().log.writer.unwrap_or_default();
+    let status = port.compute.get_status().log;
+    let writer = status.writer.clone().unwrap_or_default();
     let computes = port.computes.lock();
     let mut members = Vec::from_iter(computes.iter().map(|node| (&node.name, &node.address)));
-    if let Some(address) = &writer.address
+    if let Some(address) = status.get_primary_address()
         && members.iter().all(|(name, _)| **name != writer.name)
     {
         members.push((&writer.name, address));
@@ -254,8 +255,7 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
     add_section("Persistence", &[("loading", &u8::from(is_loading))]);
     let health = port.check_health();
     let reaches_log = health.isolation != Some(IsolationCause::LogUnreachable);
-    let writer = status.log.writer.as_ref().filter(|_| reaches_log);
-    let primary = writer.and_then(|writer| writer.address.as_deref());
+    let primary = status.log.get_primary_address().filter(|_| reaches_log).map(String::as_str);
     add_section(
         "Replication",
         &[

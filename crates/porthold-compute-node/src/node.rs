@@ -174,6 +174,11 @@ impl Node for ComputeNode {
                 AdminCommand::SkipPageNodes => {
                     return Err(Error::Invalid("only a log node waits for page nodes".into()));
                 }
+                AdminCommand::VerifyFiles => {
+                    return Err(Error::Invalid(
+                        "only log and page nodes verify their files".into(),
+                    ));
+                }
                 AdminCommand::HoldLag { bytes } => {
                     return Err(Error::Invalid(format!(
                         "lag with bytes={bytes} applies only to page nodes"

@@ -118,6 +118,11 @@ impl Socket {
         self.traffic.measure_input_age()
     }
 
+    /// Returns whether the kernel still holds replies, after [`Self::shut_down_writes`].
+    pub(crate) fn has_undelivered_output(&self) -> bool {
+        self.traffic.has_undelivered_output()
+    }
+
     /// Returns the CPU that delivered the last packet. It is a system call.
     pub(crate) fn read_incoming_cpu(&self) -> u16 {
         SockRef::from(&self.tcp.stream).cpu_affinity().map_or(0, |cpu| cpu as u16)

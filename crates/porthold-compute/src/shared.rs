@@ -108,8 +108,9 @@ impl Shared {
         if self.is_promoting.load(Ordering::Relaxed) {
             return Error::Unavailable(format!("{} is becoming the primary", identity.name));
         }
-        let writer = self.monitor.get_last_status().writer.filter(|writer| writer != identity);
-        Error::ReadOnly { primary: writer.and_then(|writer| writer.address) }
+        let status = self.monitor.get_last_status();
+        let is_other = status.writer.as_ref() != Some(identity);
+        Error::ReadOnly { primary: status.get_primary_address().filter(|_| is_other).cloned() }
     }
 
     /// Returns the timeout of a wait that is not for replay, and so is not caused by lag.

@@ -201,8 +201,39 @@ impl ClusterConfig {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// Returns the keys that stored data depends on. Nodes store this text, and send it to the log.
+    pub fn format_parameters(&self) -> String {
+        let Self { page_count, shard_count, fill_seed, .. } = self;
+        let fill_seed = fill_seed.map_or("none".into(), |seed| seed.to_string());
+        format!("page_count={page_count} shard_count={shard_count} fill_seed={fill_seed}")
+    }
+
+    /// Checks [`Self::format_parameters`] against `expected`, which `source` has.
+    ///
+    /// # Errors
+    ///
+    /// `Invalid` if they differ.
+    pub fn check_parameters(&self, expected: &str, source: &str) -> porthold_core::Result<()> {
+        compare_parameters(&self.format_parameters(), expected, source)
+    }
+
     /// Returns the shard that holds `page`. Stored data depends on this function.
     pub fn locate_shard(&self, page: PageId) -> u32 {
         porthold_core::locate_shard(page, self.shard_count)
     }
+}
+
+/// Compares two results of [`ClusterConfig::format_parameters`]: a cluster file's, and that of `source`.
+///
+/// # Errors
+///
+/// `Invalid` if they differ.
+pub fn compare_parameters(actual: &str, expected: &str, source: &str) -> porthold_core::Result<()> {
+    if actual != expected {
+        return Err(porthold_core::Error::Invalid(format!(
+            "the cluster file has {actual}, but {source} has {expected}; stored data depends on \
+             these keys, so undo the edit"
+        )));
+    }
+    Ok(())
 }

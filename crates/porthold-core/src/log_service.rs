@@ -189,11 +189,18 @@ pub struct LogStatus {
     pub is_writer_active: bool,
     /// Whether the writer is inactive but has not closed. It may only be stalled or cut off.
     pub is_writer_silent: bool,
+    /// Whether the writer's address may be of another cluster, from which the log's disks were copied.
+    pub is_writer_address_unconfirmed: bool,
     /// The last retention record.
     pub retention: Retention,
 }
 
 impl LogStatus {
+    /// Returns the writer's address, if clients may be sent there.
+    pub fn get_primary_address(&self) -> Option<&String> {
+        self.writer.as_ref()?.address.as_ref().filter(|_| !self.is_writer_address_unconfirmed)
+    }
+
     /// Checks that the log is not in the middle of an import, which sets the horizon to its own end.
     ///
     /// # Errors

@@ -230,6 +230,13 @@ impl Node for LogNode {
                 AdminCommand::StopIngest => true,
                 AdminCommand::HoldLag { bytes: 0 } => false,
                 AdminCommand::SkipPageNodes => return self.shared.skip_page_nodes(),
+                AdminCommand::VerifyFiles => {
+                    let shared = self.shared.clone();
+                    return porthold_net::run_blocking(move || {
+                        shared.get_storage()?.verify_files()
+                    })
+                    .await;
+                }
                 _ => {
                     return Err(Error::Invalid(format!(
                         "{command:?} does not apply to a log node"

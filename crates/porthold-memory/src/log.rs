@@ -230,6 +230,7 @@ impl MemoryLog {
             writer: state.writer.clone(),
             is_writer_active: state.is_writer_active,
             is_writer_silent: false,
+            is_writer_address_unconfirmed: false,
             retention: state.history.get_retention(end_lsn),
         }
     }

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+/// The `tcpi_state` of a connection that was reset.
+const TCP_CLOSE: u8 = 7;
+
 static REGISTRY: Mutex<Registry> = Mutex::new(Registry {
     total: Traffic { received_bytes: 0, sent_bytes: 0, received_packets: 0, sent_packets: 0 },
     open_sockets: BTreeMap::new(),
@@ -70,6 +73,17 @@ impl TrafficGuard {
         let age_ms = read_tcp_info(self.0).map_or(0, |info| info.tcpi_last_data_recv);
         // The kernel counts in ticks of up to 10 ms.
         Duration::from_millis(age_ms.saturating_sub(10).into())
+    }
+
+    /// Returns whether a TCP peer has yet to acknowledge data, after the socket's writes were shut
+    /// down. A reset would discard that data.
+    #[allow(unsafe_code)]
+    pub fn has_undelivered_output(&self) -> bool {
+        let mut length: libc::c_int = 0;
+        // SAFETY: the kernel writes one `c_int` to `length`.
+        unsafe { libc::ioctl(self.0, libc::TIOCOUTQ, &raw mut length) };
+        // The `FIN` counts as one byte.
+        length > 1 && read_tcp_info(self.0).is_some_and(|info| info.tcpi_state != TCP_CLOSE)
     }
 
     /// Continues with `duplicate`, another descriptor of the same socket.

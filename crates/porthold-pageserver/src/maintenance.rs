@@ -122,6 +122,14 @@ async fn scrub_runs(store: &Arc<Store>) -> Infallible {
     }
 }
 
+/// Reads every run from the device without pauses, and fails at the first damage.
+pub(crate) fn verify_runs(store: &Store) -> porthold_core::Result<()> {
+    store.list_runs().iter().try_for_each(|run| {
+        store.verify_index(run)?;
+        run.verify_all_blocks()
+    })
+}
+
 /// Distinguishes a bad sector, whose run must be rebuilt, from an interruption of the storage.
 async fn retry_failed_reads(store: &Store) -> Infallible {
     loop {

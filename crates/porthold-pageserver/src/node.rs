@@ -146,6 +146,10 @@ impl Node for PageNode {
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
         let mode = match command {
+            AdminCommand::VerifyFiles => {
+                let store = self.shared.store.get();
+                return Box::pin(run_blocking(move || crate::maintenance::verify_runs(&store)));
+            }
             AdminCommand::StopIngest => Ok(IngestMode::Stop),
             AdminCommand::HoldLag { bytes: 0 } => Ok(IngestMode::Follow),
             AdminCommand::HoldLag { bytes } => Ok(IngestMode::HoldLag(bytes)),

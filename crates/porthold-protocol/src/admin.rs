@@ -49,6 +49,8 @@ pub enum AdminCommand {
     },
     /// Lets a restarted log node recover although no copy of some shard has reported.
     SkipPageNodes,
+    /// Makes a log or page node read all of its files, and fails if one is damaged.
+    VerifyFiles,
 }
 
 /// A read to explain.

@@ -146,6 +146,7 @@ fn encode_log_status(output: &mut Vec<u8>, status: &LogStatus) {
         state: Some(state),
         is_writer_active: status.is_writer_active,
         is_writer_silent: status.is_writer_silent,
+        is_writer_address_unconfirmed: status.is_writer_address_unconfirmed,
         ..Default::default()
     };
     output.extend(reply.encode_length_delimited_to_vec());
@@ -166,6 +167,7 @@ mod tests {
             writer: Some(WriterIdentity { name: "primary".into(), address: Some("a:1".into()) }),
             is_writer_active: false,
             is_writer_silent: true,
+            is_writer_address_unconfirmed: true,
             retention: Retention { horizon: Lsn(60), pins },
         };
         let end = LogPosition { epoch_id: EpochId(7), lsn: Lsn(12) };

@@ -14,6 +14,8 @@ use porthold_net::{FramedService, IsolationCause, Transport};
 
 /// The file in which a compute saves its hot list, in [`NodeContext::data_directory`].
 pub const HOT_LIST_FILE_NAME: &str = "hot-pages";
+/// The file there that a log node writes before it renames it. A crash can leave it behind.
+pub const TEMPORARY_FILE_NAME: &str = "temporary";
 
 /// The inputs of a role's `start_node` function.
 #[derive(Debug)]

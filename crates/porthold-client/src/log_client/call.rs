@@ -143,6 +143,7 @@ impl Nodes {
             let reply = call.replies.wait_for_packet().await.map_err(describe_lost_stream)?;
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
+        request.0.parameters = Some(self.cluster.format_parameters());
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
         let mut fragments = tonic::Request::new(split_packets(self.cluster.database, receiver));

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use porthold_client::LogClient;
+use porthold_config::Role;
 use porthold_core::{IdAge, LogService, Lsn, PAGE_SIZE, PageId, PageRange, choose_above_lsn};
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
@@ -233,7 +234,13 @@ impl Cluster {
         }
         input.check_open_commits()?;
         self.require_running().await?;
-        let primary = self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?;
+        // A backup goes straight to the log. An application that embeds the primary opens it later.
+        let primary =
+            if input.manifest.is_none() || self.config.list_nodes(Role::Primary).count() > 0 {
+                Some(self.wait_for_primary(Instant::now() + PRIMARY_TIMEOUT).await?)
+            } else {
+                self.find_primary().await.ok()
+            };
         match input.manifest {
             Some(manifest) => {
                 let above_lsn = choose_above_lsn(manifest.lsn, input.above_lsn, rand::random())?;
@@ -247,6 +254,7 @@ impl Cluster {
                 let report_progress =
                     |done| on_progress(TransferProgress { done, total: record_bytes });
                 restore_backup(&log, input.read_backup()?, plan, report_progress).await?;
+                let Some(primary) = primary else { return Ok(()) };
                 self.restore_primary(&primary.name).await
             }
             None => {

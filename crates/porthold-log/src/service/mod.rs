@@ -84,6 +84,10 @@ impl LogService {
             let (mut request, payload) = read_request(&mut requests).await?;
             let (method, shared, replies) =
                 (request.method(), self.shared.clone(), replies.clone());
+            if let Some(parameters) = request.parameters.take() {
+                let expected = shared.cluster.format_parameters();
+                porthold_config::compare_parameters(&parameters, &expected, "the log service")?;
+            }
             if !is_trusted
                 && matches!(
                     method,
@@ -168,7 +172,14 @@ impl LogService {
         let (mut due_lsn, mut due_at) = (view.committed.end_lsn, Instant::now());
         loop {
             let writer_state = self.presence.get_writer_state(&view)?;
+            // A copy of the disks names the original's primary, which never connects to the copy.
+            let is_writer_address_unconfirmed = !self.presence.has_writer_connected(&view)
+                && (view.get_writer().and_then(|writer| writer.claim.as_ref()?.address.as_ref()))
+                    .is_some_and(|address| {
+                        shared.cluster.nodes.iter().all(|node| node.address != *address)
+                    });
             let reply = LogStatusReply {
+                is_writer_address_unconfirmed,
                 end_lsn: view.committed.end_lsn,
                 lineage: sent_epochs.take_update(shared),
                 state: (view.committed.state).map(|state| LogState { gaps: Vec::new(), ..state }),

@@ -103,6 +103,11 @@ impl WriterPresence {
         })
     }
 
+    /// Returns whether the writer of `view` has had a stream to this node, in any term.
+    pub fn has_writer_connected(&self, view: &View) -> bool {
+        self.0.lock().key.1 == view.get_epoch()
+    }
+
     /// `key` is the Raft term and the epoch. `report_loss` runs if the stream's end suggests that the
     /// writer's process has ended.
     pub fn add_stream<'a>(

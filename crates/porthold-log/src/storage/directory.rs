@@ -88,7 +88,7 @@ impl Directory {
 
     /// Replaces `path` with the concatenation of `parts`, atomically and durably.
     pub fn replace_file(&self, path: &Path, parts: &[&[u8]]) -> Result<()> {
-        self.write_and_rename(&self.path.join("temporary"), path, parts)
+        self.write_and_rename(&self.path.join(porthold_server::TEMPORARY_FILE_NAME), path, parts)
     }
 
     fn write_and_rename(&self, temporary_path: &Path, path: &Path, parts: &[&[u8]]) -> Result<()> {

@@ -12,7 +12,8 @@ use prost::Message;
 use super::directory::describe_io;
 use super::{Directory, list_files};
 
-const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 3 };
+/// Version 4 added `is_randomized` to the restore mark, which an earlier release would ignore.
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 4 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {
     LogManifest::decode(MANIFEST_FORMAT.select_version(bytes).decode_file(bytes, database)?)

@@ -10,6 +10,7 @@ mod read;
 mod restart_record;
 mod segment_files;
 mod synced_marker;
+mod verify;
 mod writer;
 
 use parking_lot::RwLock;

@@ -136,7 +136,11 @@ async fn lagging_and_empty_nodes_receive_what_outlives_truncation() {
     let status = log.read_status(create_deadline()).await.unwrap();
     assert_eq!(
         status,
-        porthold_core::LogStatus { is_writer_active: status.is_writer_active, ..expected }
+        porthold_core::LogStatus {
+            is_writer_active: status.is_writer_active,
+            is_writer_address_unconfirmed: status.is_writer_address_unconfirmed,
+            ..expected
+        }
     );
     for index in 0..NODE_COUNT {
         let log = cluster.connect_to_node(index);

@@ -42,6 +42,7 @@ async fn every_node_serves_the_appended_records_and_their_ids() {
     history.write_commits(2000).await;
     let (end_lsn, writer) = (history.get_end_lsn(), Some(create_identity("first")));
     let expected = LogStatus {
+        is_writer_address_unconfirmed: false,
         end_lsn,
         epoch: Epoch(1),
         writer,

@@ -125,7 +125,7 @@ impl Run {
     }
 
     /// Verifies every block on the device.
-    pub(super) fn verify_all_blocks(&self) -> Result<()> {
+    pub fn verify_all_blocks(&self) -> Result<()> {
         let mut block = 0;
         while block < self.count_blocks() {
             block = self.verify_blocks(block)?;

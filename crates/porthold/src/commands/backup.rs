@@ -144,9 +144,9 @@ async fn import_into_new_database(
     let (parent, prefix) = if is_existing {
         (std::path::absolute(directory)?, ".porthold-import-")
     } else {
-        (std::path::absolute(directory)?.with_file_name("."), "porthold-import-")
+        (std::path::absolute(directory)?.parent().unwrap_or(directory).into(), "porthold-import-")
     };
-    std::fs::create_dir_all(&parent)?;
+    porthold_cluster::create_directory(&parent)?;
     let staging = tempfile::Builder::new().prefix(prefix).tempdir_in(parent)?;
     let cluster = Cluster::create_local(&staging, &spec)?;
     let options = StartOptions { executable: std::env::current_exe()?, is_temporary: false };

@@ -1,5 +1,7 @@
 //! The HTTP admin port: health checks, metrics, status and commands. A compute relays the log on it too.
 
+use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -41,7 +43,14 @@ type Server = State<Arc<AdminServer>>;
 #[derive(Clone)]
 struct UnversionedClient(String);
 
+/// Set while a connection runs a command whose duration grows with the data.
+#[derive(Clone, Default)]
+struct TimeoutExemption(Arc<AtomicBool>);
+
 pub struct AdminServer {
+    cluster_file: PathBuf,
+    /// The cluster file as the node read it at start.
+    initial_cluster: ClusterConfig,
     cluster: watch::Sender<ClusterConfig>,
     name: String,
     identity: String,
@@ -54,6 +63,7 @@ pub struct AdminServer {
 
 impl AdminServer {
     pub fn new(
+        cluster_file: &Path,
         cluster: &ClusterConfig,
         node: &NodeConfig,
         role: Arc<dyn Node>,
@@ -64,6 +74,8 @@ impl AdminServer {
         let limits = ConnectionLimits::new(transport.descriptor_budget().admin_connections);
         Self {
             connections: ConnectionTable::new(limits),
+            cluster_file: cluster_file.into(),
+            initial_cluster: cluster.clone(),
             cluster: watch::Sender::new(cluster.clone()),
             name: node.name.clone(),
             identity,
@@ -72,6 +84,11 @@ impl AdminServer {
             allows_faults,
             is_stopping: false.into(),
         }
+    }
+
+    /// Reads the nodes and their addresses from the cluster file again.
+    pub fn reload_nodes(&self) -> anyhow::Result<()> {
+        super::reload_addresses(&self.cluster_file, &self.initial_cluster, &self.transport, self)
     }
 
     /// Replaces the nodes that `/cluster` and `CLUSTER.NODES` list.
@@ -91,6 +108,7 @@ impl AdminServer {
             .route("/hot-pages", post(export_hot_list))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
+            .route("/reload", post(reload_nodes))
             .route_layer(from_fn(require_version))
             .route("/status", get(get_status))
             .route("/cluster", get(get_cluster))
@@ -126,7 +144,9 @@ impl AdminServer {
         };
         let router = TowerToHyperService::new(router);
         let client = (!has_version).then(|| UnversionedClient(stream.describe_client()));
+        let exemption = TimeoutExemption::default();
         let service = service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(exemption.clone());
             request.extensions_mut().insert(client.clone());
             request.extensions_mut().insert(permit.clone());
             router.call(request)
@@ -137,8 +157,13 @@ impl AdminServer {
             .keep_alive(false)
             .half_close(true)
             .serve_connection(TokioIo::new(stream), service);
-        if let Ok(Err(error)) = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await {
-            tracing::debug!(%error, "an admin connection failed");
+        let mut connection = pin!(connection);
+        loop {
+            match tokio::time::timeout(CONNECTION_TIMEOUT, &mut connection).await {
+                Err(_) if exemption.0.load(Ordering::Relaxed) => {}
+                Ok(Err(error)) => return tracing::debug!(%error, "an admin connection failed"),
+                _ => return,
+            }
         }
     }
 
@@ -280,6 +305,7 @@ async fn export_hot_list(
 
 async fn execute_command(
     State(server): Server,
+    Extension(exemption): Extension<TimeoutExemption>,
     headers: HeaderMap,
     Json(command): Json<AdminCommand>,
 ) -> Result<Json<()>, Refusal> {
@@ -288,7 +314,15 @@ async fn execute_command(
         server.require_faults()?;
     }
     tracing::info!(?command, "executing an admin command");
-    server.role.execute_command(command).await.map(Json).map_err(convert_error)
+    exemption.0.store(command == AdminCommand::VerifyFiles, Ordering::Relaxed);
+    let result = server.role.execute_command(command).await;
+    exemption.0.store(false, Ordering::Relaxed);
+    result.map(Json).map_err(convert_error)
+}
+
+async fn reload_nodes(State(server): Server, headers: HeaderMap) -> Result<Json<()>, Refusal> {
+    server.authorize(&headers, Access::ReadWrite)?;
+    server.reload_nodes().map(Json).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
 }
 
 async fn set_isolation(

@@ -100,7 +100,13 @@ async fn serve_node(
     let listener = resources::bind_listener(address, &cluster).await?.into_std()?;
     let admin_listener = resources::bind_listener(admin_address, &cluster).await?;
     let directory = existing_directory.map_or_else(lock_directory, Ok)?;
-    directory.check_parameters(&cluster, transport.credentials(), arguments.create).await?;
+    let parameter_check = directory
+        .check_parameters(&cluster, &node, transport.credentials(), arguments.create)
+        .await?;
+    let mut parameter_error = pin!(async {
+        let Err(error) = parameter_check.await else { return std::future::pending().await };
+        error
+    });
     if !node.role.is_compute() {
         directory.sync_files()?;
     }
@@ -141,6 +147,7 @@ async fn serve_node(
         tokio::spawn(remove_marker_once_running(marker, role.clone()));
     }
     let server = Arc::new(AdminServer::new(
+        &arguments.cluster,
         &cluster,
         &node,
         role.clone(),
@@ -151,7 +158,8 @@ async fn serve_node(
     loop {
         tokio::select! {
             () = &mut termination => break,
-            _ = reloads.recv() => if let Err(error) = reload_addresses(&arguments.cluster, &cluster, &transport, &server) {
+            error = &mut parameter_error => return Err(error.into()),
+            _ = reloads.recv() => if let Err(error) = server.reload_nodes() {
                 tracing::error!(%error, "cannot reload the cluster file");
             },
         }

@@ -1,0 +1,12 @@
+# Two restores of one copy can share LSNs
+
+**Open.** A review of the project's caveats found it. `tests/bugs/open/repeated_restore_reuses_lsns.py` shows a second restore that continues below the first.
+
+**Why no default excludes it.** Once every directory is copied back, both restores start from the same bytes, and a client's token is a bare LSN.
+The second must start above all that the first issued, and only the clock and chance differ between them.
+
+- A random gap is lower half of the time, and overlaps with the probability that `docs/operations.md` states.
+- A gap from the clock needs a bound on the log's rate. At 1 GB/s, 2^53 LSNs last 104 days, so an older copy could not be restored. With a lower bound, a faster history always collides, and so does one after a clock step.
+- A token that names its history would turn the collision into an error, but it is no longer an integer that JavaScript holds exactly. That changes every client.
+
+`--above` supplies the missing knowledge.
