@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
@@ -29,6 +30,13 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgSnapshot,
 ];
 
+/// What the Raft task adds to each message, as described in [`RaftMessage`].
+#[derive(Clone, Copy)]
+pub(super) struct SenderState {
+    pub commit: u64,
+    pub has_steady_links: bool,
+}
+
 /// Returns whether messages of `kind` can be large. Heartbeats and votes never queue behind them.
 pub(super) fn is_bulk(kind: i32) -> bool {
     kind == MessageType::MsgAppend as i32 || kind == MessageType::MsgSnapshot as i32
@@ -54,7 +62,7 @@ fn describe_replaced() -> Error {
 pub(super) async fn encode_message(
     shared: &Arc<Shared>,
     message: Message,
-    sender_commit: u64,
+    sender: SenderState,
 ) -> Result<Packet<RaftMessage>> {
     let (mut entries, mut snapshot, mut payload) = (None, None, Bytes::new());
     if message.msg_type == MessageType::MsgSnapshot {
@@ -66,6 +74,13 @@ pub(super) async fn encode_message(
     }
     let Message { from, term, log_term, index, commit, commit_term, reject, reject_hint, .. } =
         message;
+    // A heartbeat's is the end that readers wait for. Any other tells a leader whose log was
+    // reverted of the commits that it lacks.
+    let committed_lsn = match message.msg_type {
+        MessageType::MsgHeartbeat => 0,
+        _ => shared.observations.replicated_lsn.load(Ordering::SeqCst),
+    }
+    .max(shared.committed_lsn.borrow().0);
     let header = RaftMessage {
         kind: message.msg_type as i32,
         to: message.to,
@@ -80,9 +95,10 @@ pub(super) async fn encode_message(
         context: message.context,
         entries,
         snapshot,
-        sender_commit,
-        is_disk_low: shared.is_disk_low.load(std::sync::atomic::Ordering::Relaxed),
-        committed_lsn: shared.committed_lsn.borrow().0,
+        sender_commit: sender.commit,
+        has_steady_links: sender.has_steady_links,
+        is_disk_low: shared.is_disk_low.load(Ordering::Relaxed),
+        committed_lsn,
     };
     Ok((header, payload))
 }

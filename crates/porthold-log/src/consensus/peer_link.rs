@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::messages::{encode_message, is_bulk};
+use super::messages::{SenderState, encode_message, is_bulk};
 use crate::shared::Shared;
 
 /// Queued messages hold no payloads. Raft tolerates the loss of those that do not fit.
@@ -27,8 +27,14 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(15);
 /// The same for entries, which take time to send and to sync: this long for each MiB, and once more.
 const ENTRY_REPEAT_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A message, and the sender's commit index.
-type Queued = (Message, u64);
+type Queued = (Message, SenderState);
+
+/// What has happened to one stream since the Raft task last looked.
+#[derive(Default)]
+struct StreamFlags {
+    has_lost_messages: AtomicBool,
+    has_heartbeat: AtomicBool,
+}
 
 /// What distinguishes one append or acknowledgement from the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,27 +49,40 @@ struct Signature {
 pub(super) struct PeerLink {
     control: mpsc::Sender<Queued>,
     bulk: mpsc::Sender<Queued>,
-    has_lost_entries: Arc<AtomicBool>,
+    control_flags: Arc<StreamFlags>,
+    bulk_flags: Arc<StreamFlags>,
     last_sent: Option<(Signature, Instant)>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
 
 impl PeerLink {
     pub fn start(shared: &Arc<Shared>, address: &str) -> Self {
-        let start_stream = |has_failed: Arc<AtomicBool>| {
+        let start_stream = |flags: Arc<StreamFlags>| {
             let (sender, queue) = mpsc::channel(MAX_QUEUED_MESSAGES);
-            let task = tokio::spawn(run_stream(shared.clone(), address.into(), queue, has_failed));
+            let task = tokio::spawn(run_stream(shared.clone(), address.into(), queue, flags));
             (sender, AbortOnDropHandle::new(task))
         };
-        let has_lost_entries = Arc::new(AtomicBool::new(false));
-        let (control, control_task) = start_stream(Arc::default());
-        let (bulk, bulk_task) = start_stream(has_lost_entries.clone());
-        Self { control, bulk, has_lost_entries, last_sent: None, _tasks: [control_task, bulk_task] }
+        let [control_flags, bulk_flags]: [Arc<StreamFlags>; 2] = Default::default();
+        let (control, control_task) = start_stream(control_flags.clone());
+        let (bulk, bulk_task) = start_stream(bulk_flags.clone());
+        Self {
+            control,
+            bulk,
+            control_flags,
+            bulk_flags,
+            last_sent: None,
+            _tasks: [control_task, bulk_task],
+        }
     }
 
     /// Returns whether an append or a snapshot may have been lost since the last call.
     pub fn take_loss(&self) -> bool {
-        self.has_lost_entries.swap(false, Ordering::Relaxed)
+        self.bulk_flags.has_lost_messages.swap(false, Ordering::Relaxed)
+    }
+
+    /// Returns whether the other node's heartbeat has arrived since the last call.
+    pub fn take_heartbeat(&self) -> bool {
+        self.control_flags.has_heartbeat.swap(false, Ordering::Relaxed)
     }
 
     /// Returns whether an append or a snapshot waits for the stream.
@@ -72,16 +91,16 @@ impl PeerLink {
     }
 
     /// Queues `message`, whose entries have `payload_bytes`, without waiting.
-    pub fn send(&mut self, mut message: Message, payload_bytes: u64, sender_commit: u64) {
+    pub fn send(&mut self, mut message: Message, payload_bytes: u64, sender: SenderState) {
         if self.is_repeat(&message, payload_bytes) {
             return;
         }
         // The stream reads payloads from the table, so a stalled stream keeps none allocated.
         message.entries.iter_mut().for_each(|entry| drop(entry.take_data()));
         if !is_bulk(message.msg_type as i32) {
-            self.control.try_send((message, sender_commit)).ok();
-        } else if self.bulk.try_send((message, sender_commit)).is_err() {
-            self.has_lost_entries.store(true, Ordering::Relaxed);
+            self.control.try_send((message, sender)).ok();
+        } else if self.bulk.try_send((message, sender)).is_err() {
+            self.bulk_flags.has_lost_messages.store(true, Ordering::Relaxed);
         }
     }
 
@@ -113,13 +132,13 @@ async fn run_stream(
     shared: Arc<Shared>,
     address: String,
     mut queue: mpsc::Receiver<Queued>,
-    has_failed: Arc<AtomicBool>,
+    flags: Arc<StreamFlags>,
 ) {
-    while let Err(error) = send_messages(&shared, &address, &mut queue).await {
+    while let Err(error) = send_messages(&shared, &address, &mut queue, &flags).await {
         tracing::debug!(%error, address, "the stream to a log node failed");
         sleep(RECONNECT_DELAY).await;
         while queue.try_recv().is_ok() {}
-        has_failed.store(true, Ordering::Relaxed);
+        flags.has_lost_messages.store(true, Ordering::Relaxed);
     }
 }
 
@@ -128,6 +147,7 @@ async fn send_messages(
     shared: &Arc<Shared>,
     address: &str,
     queue: &mut mpsc::Receiver<Queued>,
+    flags: &StreamFlags,
 ) -> Result<()> {
     let (packets, receiver) = mpsc::channel(2);
     let fragments = split_packets(shared.cluster.database, receiver);
@@ -139,11 +159,12 @@ async fn send_messages(
     let watch_heartbeats = async {
         loop {
             heartbeats.read_packet(SILENCE_TIMEOUT).await?;
+            flags.has_heartbeat.store(true, Ordering::Relaxed);
         }
     };
     let forward_messages = async {
-        while let Some((message, sender_commit)) = queue.recv().await {
-            let packet = encode_message(shared, message, sender_commit).await?;
+        while let Some((message, sender)) = queue.recv().await {
+            let packet = encode_message(shared, message, sender).await?;
             packets.send(packet).await.map_err(|_| Error::Unavailable("stream closed".into()))?;
         }
         Ok(())

@@ -72,7 +72,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         restore_mark: manifest.restore_mark,
         marked_gaps: table.list_gaps().filter(|gap| !gap.mark_ids.is_empty()).collect(),
         // Read under the table's lock, so that it is at least the term of every entry.
-        term: shared.term.load(Ordering::SeqCst),
+        term: shared.term.load(Ordering::SeqCst).max(manifest.term),
         checkpoint_index: table.get_checkpoint().index,
         commit_index: table.get_committed().index,
         term_ends: table.list_term_ends(),

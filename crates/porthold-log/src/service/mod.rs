@@ -35,6 +35,7 @@ use self::id_export::serve_export;
 pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
 use self::page_sets::serve_page_set;
 use self::presence::WriterPresence;
+pub(crate) use self::replies::HEARTBEAT_INTERVAL;
 use self::replies::{FragmentStream, Replies, StreamResult, spawn_handler};
 pub(crate) use self::shard_cache::ShardCache;
 use self::shard_liveness::ShardLiveness;

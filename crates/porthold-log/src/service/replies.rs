@@ -15,7 +15,7 @@ use tonic::{Response, Status};
 use crate::shared::Shared;
 
 /// The longest silence on a stream whose client watches for a lost node.
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUEUED_FRAGMENTS: usize = 2;
 
 pub(super) type FragmentStream = ReceiverStream<Result<LogFragment, Status>>;

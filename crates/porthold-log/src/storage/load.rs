@@ -25,6 +25,13 @@ pub(crate) fn load_storage(
     mut manifest: LogManifest,
     mut restart_record: RestartRecord,
 ) -> Result<Storage> {
+    // Only a leader causes these files, so they show an election although the manifest is lost.
+    if manifest.term == 0
+        && !(directory.list_segments()?.is_empty()
+            && directory.list_obsolete_files(std::iter::empty())?.is_empty())
+    {
+        manifest.term = 1;
+    }
     let snapshot = manifest.snapshot.clone().unwrap_or_default();
     if let Some((file, error)) = list_files(&snapshot)
         .find_map(|file| Some((file, read_commit_id_file(&directory, file).err()?)))

@@ -204,3 +204,23 @@ async fn continues_through_a_follower_while_only_the_link_to_the_leader_is_cut()
     }
     history.check_stream(&mut stream, Lsn(0)).await;
 }
+
+/// Packet loss shows as stalls that are shorter than the election timeout.
+#[tokio::test]
+async fn leader_resigns_if_its_links_to_both_followers_keep_stalling() {
+    const ELECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+    let cluster =
+        TestCluster::start_with(|cluster| cluster.options.election_timeout = ELECTION_TIMEOUT)
+            .await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let (leader, deadline) = (cluster.find_leader().await, create_deadline());
+    while cluster.get_metric(leader, "log_is_leader") == 1 {
+        assert!(tokio::time::Instant::now() < deadline, "the leader has not resigned");
+        cluster.partition_node(leader);
+        tokio::time::sleep(ELECTION_TIMEOUT * 3 / 4).await;
+        cluster.heal_links();
+        tokio::time::sleep(ELECTION_TIMEOUT / 20).await;
+    }
+    history.write_commits(10).await;
+    history.check_log(&cluster.connect_to_node(leader), Lsn(0)).await;
+}

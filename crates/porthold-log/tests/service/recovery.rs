@@ -220,3 +220,23 @@ async fn refuses_a_synced_marker_of_an_unknown_version() {
     assert_eq!(cluster.get_status(0).state, NodeState::Failed);
     assert_eq!(std::fs::read(&path).unwrap(), bytes);
 }
+
+#[tokio::test]
+async fn creates_no_database_beside_a_disk_that_has_lost_only_its_manifest() {
+    for is_removed in [false, true] {
+        let (mut cluster, _) = start_with_history().await;
+        cluster.stop_all().await;
+        let path = cluster.locate_directory(2).join("manifest");
+        if is_removed {
+            std::fs::remove_file(path).unwrap()
+        } else {
+            flip_byte(&path, 40)
+        }
+        for index in [0, 1] {
+            cluster.wipe_disk(index);
+            cluster.try_start_node(index, true).await.unwrap();
+        }
+        cluster.start_node(2).await;
+        assert_refuses_service(&cluster, &[0, 1, 2]).await;
+    }
+}

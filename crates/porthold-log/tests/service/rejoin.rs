@@ -271,3 +271,40 @@ async fn a_node_serves_without_a_record_and_follows_no_link_to_one() {
     History::open(&cluster.connect("primary")).await.write_commits(10).await;
     assert_eq!(fs::read_to_string(&target).unwrap(), "unrelated");
 }
+
+/// As after a revert of two machines to snapshots of their memory.
+#[tokio::test]
+async fn a_reverted_leader_stops_once_a_follower_knows_of_a_later_commit() {
+    let mut cluster = TestCluster::start_with(|cluster| {
+        // Only node 0 campaigns in time, and nothing changes the files of an idle node.
+        cluster.options.election_timeout = TIMEOUT;
+        cluster.options.maintenance_interval = 10 * TIMEOUT;
+        cluster.options.segment_bytes = 64 << 20;
+    })
+    .await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    cluster.get_node(2).execute_command(AdminCommand::StopIngest).await.unwrap();
+    history.write_commits(1).await;
+    let copies = [0, 1].map(|index| {
+        (fs::read(cluster.locate_restart_record(index)).unwrap(), cluster.save_disk(index))
+    });
+    history.write_commits(100).await;
+    let has_heard = || cluster.get_metric(2, "log_observed_lsn") == history.get_end_lsn().0;
+    wait_until("the third node hears of the commits", has_heard).await;
+    drop(history);
+    cluster.stop_all().await;
+    for (index, (record, disk)) in copies.iter().enumerate() {
+        cluster.restore_disk(index, disk);
+        fs::write(cluster.locate_restart_record(index), record).unwrap();
+        cluster.start_node(index).await;
+    }
+    cluster.wait_until_running().await;
+    cluster.start_node(2).await;
+    let deadline = create_deadline();
+    while cluster.get_status(0).state != NodeState::Failed {
+        assert!(tokio::time::Instant::now() < deadline, "the leader continues the old history");
+        let log = cluster.connect_to_node(0);
+        log.read_status(tokio::time::Instant::now() + REFUSAL_PERIOD).await.ok();
+        tokio::time::sleep(REFUSAL_PERIOD / 10).await;
+    }
+}

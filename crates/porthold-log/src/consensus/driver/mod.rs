@@ -1,5 +1,6 @@
 //! The task that drives the Raft library. It does no I/O and never touches a payload's bytes.
 
+mod link_health;
 mod ready;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +16,7 @@ use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+use self::link_health::{LinkHealth, Resignation};
 use self::ready::PendingWrite;
 use super::messages::{MAX_MESSAGE_BYTES, decode_message, is_bulk};
 use super::peer_link::PeerLink;
@@ -22,6 +24,7 @@ use super::raft_storage::RaftStorage;
 use super::sequencer::Sequencer;
 use super::{ConsensusHandle, Event, Leadership, View};
 use crate::restore::create_restore_claim;
+use crate::service::HEARTBEAT_INTERVAL;
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, PinnedSnapshot, Storage};
 
@@ -43,6 +46,12 @@ struct Peer {
     snapshot_sent_at: Instant,
     /// When its last message arrived, and whether its disk was low.
     disk_report: Option<(Instant, bool)>,
+    /// Of its heartbeat responses, during this node's leadership.
+    response_health: LinkHealth,
+    /// Of the heartbeats of the stream to it, in any role.
+    stream_health: LinkHealth,
+    /// What it last reported of its streams to the third node.
+    has_steady_links: bool,
 }
 
 /// The state that exists only during a [`Leadership`].
@@ -77,6 +86,7 @@ struct Driver<'a> {
     /// A commit index of the leader that this node has not reached, and when it learned of it.
     leader_commit: Option<(u64, Instant)>,
     tick_count: usize,
+    resignation: Resignation,
     view: watch::Sender<View>,
 }
 
@@ -105,7 +115,15 @@ pub(crate) async fn run_driver(
         .map_err(|error| Error::Invalid(format!("Raft configuration: {error}")))?;
     let peers = shared.peers.iter().map(|(id, peer)| {
         let link = PeerLink::start(shared, &peer.address);
-        (*id, Peer { link, snapshot_sent_at: Instant::now(), disk_report: None })
+        let peer = Peer {
+            link,
+            snapshot_sent_at: Instant::now(),
+            disk_report: None,
+            response_health: LinkHealth::default(),
+            stream_health: LinkHealth::default(),
+            has_steady_links: false,
+        };
+        (*id, peer)
     });
     let driver = Driver {
         shared,
@@ -123,6 +141,7 @@ pub(crate) async fn run_driver(
         read_round: 0,
         leader_commit: None,
         tick_count: 0,
+        resignation: Resignation::default(),
         view: watch::Sender::default(),
     };
     driver.run().await
@@ -180,6 +199,7 @@ impl Driver<'_> {
     fn can_lead(&self) -> bool {
         let oldest_write = self.pending_writes.front();
         self.shared.accepts_entries()
+            && !self.resignation.is_abstaining(self.tick_count / self.raft.raft.election_timeout())
             && oldest_write.is_none_or(|write| write.submitted_at.elapsed() < DISK_STALL_TIMEOUT)
     }
 
@@ -194,8 +214,34 @@ impl Driver<'_> {
             && low_flags.any(|is_low| is_low)
     }
 
+    /// Makes [`Self::can_lead`] false for a while, if only this leader's links are lossy.
+    fn check_links(&mut self) {
+        let election_ticks = self.raft.raft.election_timeout();
+        let stream_ticks = HEARTBEAT_INTERVAL.div_duration_f64(TICK).round() as usize;
+        for peer in self.peers.values_mut() {
+            if self.leader.is_none() {
+                peer.response_health = LinkHealth::default();
+            }
+            if peer.link.take_heartbeat() {
+                peer.stream_health.record_message();
+            }
+            peer.response_health.advance_tick(HEARTBEAT_TICKS, election_ticks);
+            peer.stream_health.advance_tick(stream_ticks, election_ticks);
+        }
+        let blames_leader =
+            |peer: &Peer| peer.has_steady_links && peer.response_health.is_lossy(election_ticks);
+        // The others must be a majority by themselves.
+        if self.peers.len() >= 2
+            && self.peers.values().all(blames_leader)
+            && self.resignation.try_resign(self.tick_count / election_ticks)
+        {
+            tracing::warn!("the links to all other log nodes keep stalling, so the leader resigns");
+        }
+    }
+
     fn handle_tick(&mut self) {
         self.tick_count += 1;
+        self.check_links();
         // The library panics in a campaign if its applied index is below the log's start.
         let can_campaign = self.find_unapplied_snapshot().is_none();
         if can_campaign {
@@ -290,6 +336,10 @@ impl Driver<'_> {
         let now = Instant::now();
         if let Some(peer) = self.peers.get_mut(&header.from) {
             peer.disk_report = Some((now, header.is_disk_low));
+            if message.msg_type == MessageType::MsgHeartbeatResponse {
+                peer.response_health.record_message();
+                peer.has_steady_links = header.has_steady_links;
+            }
         }
         if is_bulk(header.kind) && !self.shared.accepts_entries() {
             return Ok(());

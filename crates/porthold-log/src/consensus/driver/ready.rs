@@ -6,6 +6,7 @@ use std::time::Instant;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Driver;
+use crate::consensus::messages::SenderState;
 use crate::storage::WriteRequest;
 
 /// What follows once write `write_number` is durable.
@@ -105,11 +106,15 @@ impl Driver<'_> {
                 continue;
             }
             let payload_bytes = self.storage.table.read().measure_payloads(&message.entries);
+            let has_steady_links = (self.peers.iter())
+                .all(|(id, peer)| *id == message.to || peer.stream_health.is_steady());
+            let sender =
+                SenderState { commit: self.raft.raft.raft_log.committed, has_steady_links };
             let peer = self.peers.get_mut(&message.to).expect("messages go to configured nodes");
             if message.msg_type == MessageType::MsgSnapshot {
                 peer.snapshot_sent_at = Instant::now();
             }
-            peer.link.send(message, payload_bytes, self.raft.raft.raft_log.committed);
+            peer.link.send(message, payload_bytes, sender);
         }
     }
 }
