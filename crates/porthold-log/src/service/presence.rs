@@ -50,11 +50,20 @@ struct Activity {
     /// Whether the stream is handling a packet, and so is not reading heartbeats.
     is_busy: bool,
     heard_at: Instant,
+    /// When the stream was first read after a gap in which keepalive may have closed it.
+    resumed_at: Option<Instant>,
 }
 
 impl Activity {
     fn is_heard_within(&self, duration: Duration) -> bool {
         self.is_busy || self.heard_at.elapsed() < duration
+    }
+
+    /// Returns whether keepalive could be what ends the stream now. After a stall of this node, the
+    /// heartbeats that it reads are as old as the stall.
+    fn may_have_timed_out(&self) -> bool {
+        self.heard_at.elapsed() >= KEEPALIVE_TIMEOUT
+            || self.resumed_at.is_some_and(|instant| instant.elapsed() < KEEPALIVE_TIMEOUT)
     }
 }
 
@@ -141,7 +150,13 @@ impl StreamGuard<'_> {
 
     pub fn record_activity(&self, is_busy: bool) {
         if let Some(mut streams) = self.lock_streams() {
-            streams.open.insert(self.number, Activity { is_busy, heard_at: Instant::now() });
+            let now = Instant::now();
+            let resumed_at = streams.open.get(&self.number).and_then(|previous| {
+                (now - previous.heard_at >= KEEPALIVE_TIMEOUT)
+                    .then_some(now)
+                    .or(previous.resumed_at)
+            });
+            streams.open.insert(self.number, Activity { is_busy, heard_at: now, resumed_at });
             streams.lost_at = None;
         }
     }
@@ -161,7 +176,7 @@ impl Drop for StreamGuard<'_> {
             .all(|(&number, other)| number < self.number && !other.is_heard_within(WRITER_TIMEOUT));
         if self.is_forwarded {
             streams.forwarded_at = streams.forwarded_at.max(Some(stream.heard_at));
-        } else if is_last_used && stream.is_heard_within(KEEPALIVE_TIMEOUT) {
+        } else if is_last_used && !stream.may_have_timed_out() {
             streams.lost_at = Some(Instant::now());
             (self.report_loss)();
         }
@@ -191,6 +206,25 @@ mod tests {
             assert_eq!(presence.0.lock().get_state(), WriterState::Silent);
             advance(WRITER_TIMEOUT).await;
             assert_eq!(presence.0.lock().get_state(), WriterState::Absent);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn end_of_a_stream_after_a_stall_of_the_leader_decides_nothing() {
+        for (later_seconds, expected) in [(0, WriterState::Silent), (5, WriterState::Absent)] {
+            let presence = WriterPresence::default();
+            let stream = add_direct_stream(&presence);
+            advance(KEEPALIVE_TIMEOUT).await;
+            // These heartbeats were in the socket's buffer.
+            stream.record_activity(false);
+            stream.record_activity(false);
+            for _ in 0..later_seconds {
+                advance(Duration::from_secs(1)).await;
+                stream.record_activity(false);
+            }
+            drop(stream);
+            advance(WRITER_TIMEOUT).await;
+            assert_eq!(presence.0.lock().get_state(), expected);
         }
     }
 
