@@ -19,8 +19,6 @@ pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
 /// The most tagged input that is buffered ahead of its execution. Left in the socket, most of it
 /// would queue at the sender, where its wait cannot be measured.
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
-/// Input that may be older than this is worth a system call to learn its age.
-const MAX_IGNORED_INPUT_AGE: Duration = Duration::from_millis(30);
 /// A turn executes no further request once it has produced this much.
 pub(crate) const TURN_OUTPUT_BYTES: usize = 256 << 10;
 /// A client that transfers less than this within the stall timeout has stalled.
@@ -317,7 +315,7 @@ impl<'a> Connection<'a> {
         let mut time = now;
         if self.was_idle
             && self.may_have_request
-            && now - round_timer.previous_started_at > MAX_IGNORED_INPUT_AGE
+            && (self.receive_count == 1 || round_timer.may_have_old_input(now))
         {
             let age = self.socket.measure_input_age();
             time = now.min(Instant::now().checked_sub(age).unwrap_or(now));

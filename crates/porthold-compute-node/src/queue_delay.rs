@@ -1,8 +1,10 @@
 //! Measures how long requests wait for the processor, so that a worker refuses the new work that
 //! it cannot finish in time (invariant 14). See `journal/admission.md`.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+/// Input that may be older than this is worth a system call to learn its age.
+const MAX_IGNORED_INPUT_AGE: Duration = Duration::from_millis(30);
 /// New work is refused unless its timeout is this many times its delay. A commit waits for three
 /// rounds, and a query of four steps for five or six, which should take half of the timeout.
 pub(crate) const COMMIT_DELAY_FACTOR: f32 = 6.0;
@@ -19,7 +21,10 @@ fn compute_growth(seconds: f32) -> f32 {
 /// Times the rounds of a queue. A round serves everything that was queued at its start.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RoundTimer {
-    pub(crate) previous_started_at: Instant,
+    /// The start of a round that has polled the sockets, and so found all earlier input.
+    polled_at: Instant,
+    /// The end of the last interval of over `MAX_IGNORED_INPUT_AGE` between two rounds.
+    resumed_at: Instant,
     started_at: Instant,
     finished_at: Instant,
     /// The longest wait in this round so far.
@@ -32,7 +37,8 @@ pub(crate) struct RoundTimer {
 impl RoundTimer {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            previous_started_at: now,
+            polled_at: now,
+            resumed_at: now,
             started_at: now,
             finished_at: now,
             longest_seconds: 0.0,
@@ -47,7 +53,19 @@ impl RoundTimer {
     }
 
     pub(crate) fn start_round(&mut self, now: Instant) {
-        self.previous_started_at = std::mem::replace(&mut self.started_at, now);
+        let previous_started_at = std::mem::replace(&mut self.started_at, now);
+        if now - previous_started_at > MAX_IGNORED_INPUT_AGE {
+            self.resumed_at = now;
+        }
+        // After a pause, expired timers start rounds before the runtime has polled the sockets.
+        if now - self.resumed_at > MAX_IGNORED_INPUT_AGE {
+            self.polled_at = previous_started_at;
+        }
+    }
+
+    /// Returns whether input that is found at `now` may have waited long enough to measure its age.
+    pub(crate) fn may_have_old_input(&self, now: Instant) -> bool {
+        now - self.polled_at > MAX_IGNORED_INPUT_AGE
     }
 
     pub(crate) fn finish_round(&mut self, now: Instant) {
@@ -126,7 +144,6 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
 
     use super::*;
 
@@ -173,6 +190,19 @@ mod tests {
                 utilization > 0.97 && longest_round < Duration::from_millis(300),
                 "load={load}: utilization={utilization} longest_round={longest_round:?}"
             );
+        }
+    }
+
+    #[test]
+    fn input_may_be_old_in_every_round_just_after_a_pause() {
+        let start = Instant::now();
+        let mut timer = RoundTimer::new(start);
+        for (time_ms, expected) in
+            [(1, false), (4000, true), (4001, true), (4020, true), (4040, false)]
+        {
+            let now = start + Duration::from_millis(time_ms);
+            timer.start_round(now);
+            assert_eq!(timer.may_have_old_input(now), expected, "time_ms={time_ms}");
         }
     }
 

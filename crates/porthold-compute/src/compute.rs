@@ -205,6 +205,7 @@ pub(crate) fn create_shared(
         is_primary: Default::default(),
         is_promoting: Default::default(),
         is_replay_paused: Default::default(),
+        is_takeover_deferred: Default::default(),
         sequencer: Default::default(),
         inbox: Default::default(),
         driver_wakeup: Default::default(),

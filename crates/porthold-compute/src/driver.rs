@@ -26,6 +26,9 @@ use crate::shared::Shared;
 const IDLE_WAKEUP_COMMITS: usize = 64;
 /// How long commits wait for that acknowledgement. A stalled log must not delay refusals.
 const IDLE_WAKEUP_DELAY: Duration = Duration::from_millis(10);
+/// The operations that the driver evaluates before it yields, unless one commit has more. The log
+/// writer's heartbeats share its thread, and a second without them deposes the primary.
+const OPERATIONS_PER_YIELD: usize = 1 << 16;
 
 /// Stops the compute when the driver is aborted, panics or ends after `Diverged`.
 pub(crate) struct StopGuard(pub Arc<Shared>);
@@ -110,7 +113,9 @@ async fn write_log(
     requests: &mut mpsc::Receiver<RoleRequest>,
     resignation: &mut Option<RoleRequest>,
 ) -> Result<()> {
-    let lock_sequencer = || shared.lock_sequencer().ok_or_else(|| shared.create_loading_error());
+    let lock_sequencer = |max_operation_count| {
+        shared.lock_sequencer(max_operation_count).ok_or_else(|| shared.create_loading_error())
+    };
     let mut appends = FuturesOrdered::new();
     let mut retention_timer = interval(shared.config.retention_interval);
     retention_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -119,7 +124,7 @@ async fn write_log(
     let mut is_log_stalled = false;
     loop {
         let (batches, has_free_append) = {
-            let queue = &mut lock_sequencer()?.queue;
+            let queue = &mut lock_sequencer(OPERATIONS_PER_YIELD)?.queue;
             let batches: SmallVec<[_; 2]> = iter::from_fn(|| queue.take_unsent_batch()).collect();
             (batches, queue.has_free_append())
         };
@@ -134,7 +139,7 @@ async fn write_log(
         if epoch > writer.epoch() {
             return Err(Error::Fenced { epoch });
         }
-        if resign_at.is_some() && appends.is_empty() {
+        if resign_at.is_some() && appends.is_empty() && !shared.inbox.lock().set_wakeup_count(1) {
             return Ok(());
         }
         let defers_commits = !has_free_append && !is_log_stalled;
@@ -144,7 +149,7 @@ async fn write_log(
             biased;
             _ = retention_timer.tick(), if resign_at.is_none() => {
                 let expired_lsn = replayer.advance_retention_clock();
-                advance_horizon(&mut *lock_sequencer()?, expired_lsn, shared.get_unix_ms());
+                advance_horizon(&mut *lock_sequencer(OPERATIONS_PER_YIELD)?, expired_lsn, shared.get_unix_ms());
             }
             Some(request) = requests.recv(), if resign_at.is_none() => match request.change {
                 RoleChange::Promote(_) => {
@@ -163,7 +168,7 @@ async fn write_log(
                 let mut next = Some(first);
                 while let Some(result) = next {
                     replayer.apply_batch(&shared.divergence.check_result(result)?).await?;
-                    retired_batches.push(lock_sequencer()?.retire_batch());
+                    retired_batches.push(lock_sequencer(OPERATIONS_PER_YIELD)?.retire_batch());
                     next = appends.next().now_or_never().flatten();
                 }
                 is_log_stalled = false;

@@ -101,6 +101,11 @@ impl Compute {
         let _ = self.change_role(RoleChange::Resign(deadline), deadline).await;
     }
 
+    /// Sets whether a candidate waits ten times its `takeover_delay`, so that any other goes first.
+    pub fn set_takeover_deferred(&self, is_deferred: bool) {
+        self.shared.is_takeover_deferred.store(is_deferred, Ordering::Relaxed);
+    }
+
     async fn change_role(&self, change: RoleChange, deadline: Deadline) -> Result<()> {
         let (reply, result) = oneshot::channel();
         let request = async {
@@ -303,7 +308,8 @@ impl WriterWatch {
         }
         let vacancy = vacancy.filter(|&(epoch, _)| epoch == status.epoch);
         let (_, since) = self.vacancy.insert(vacancy.unwrap_or((status.epoch, Instant::now())));
-        let is_deferred = !self.has_seen_writer;
+        let is_deferred =
+            !self.has_seen_writer || shared.is_takeover_deferred.load(Ordering::Relaxed);
         let factor = if is_deferred { STARTUP_DELAY_FACTOR } else { 1 };
         Ok(since.elapsed() >= shared.config.takeover_delay * factor
             && !shared.is_replay_paused.load(Ordering::Relaxed))

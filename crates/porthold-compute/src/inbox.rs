@@ -46,6 +46,8 @@ pub(crate) struct Inbox {
     epoch: Option<Epoch>,
     requests: Vec<Request>,
     commit_count: usize,
+    /// The operations of those commits.
+    operation_count: usize,
     /// The value of `commit_count` that wakes the driver.
     wakeup_count: usize,
 }
@@ -72,6 +74,9 @@ impl Inbox {
     /// Queues `request`, and returns whether the driver must be woken.
     pub fn push_request(&mut self, request: Request) -> bool {
         let is_commit = matches!(request, Request::Commit(..));
+        if let Request::Commit(commit, _) = &request {
+            self.operation_count += commit.transaction.operations.len();
+        }
         self.requests.push(request);
         self.commit_count += usize::from(is_commit);
         is_commit && self.commit_count == self.wakeup_count
@@ -83,9 +88,28 @@ impl Inbox {
         self.commit_count >= wakeup_count
     }
 
-    /// Exchanges the queued requests for the empty `buffer`.
-    pub fn take_requests(&mut self, buffer: Vec<Request>) -> Vec<Request> {
-        self.commit_count = 0;
-        std::mem::replace(&mut self.requests, buffer)
+    /// Exchanges the queued requests for the empty `buffer`. The commits that follow the first
+    /// `max_operation_count` operations stay, in order. Requests about readers never do.
+    pub fn take_requests(
+        &mut self,
+        mut buffer: Vec<Request>,
+        max_operation_count: usize,
+    ) -> Vec<Request> {
+        if self.operation_count <= max_operation_count {
+            (self.commit_count, self.operation_count) = (0, 0);
+            return std::mem::replace(&mut self.requests, buffer);
+        }
+        let mut taken_count = 0;
+        buffer.extend(self.requests.extract_if(.., |request| {
+            let Request::Commit(commit, _) = request else { return true };
+            let is_taken = taken_count < max_operation_count;
+            if is_taken {
+                taken_count += commit.transaction.operations.len();
+                self.commit_count -= 1;
+            }
+            is_taken
+        }));
+        self.operation_count -= taken_count;
+        buffer
     }
 }

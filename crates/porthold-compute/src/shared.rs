@@ -55,6 +55,8 @@ pub(crate) struct Shared {
     /// Set from the opening of a writer until it is used or dropped.
     pub is_promoting: AtomicBool,
     pub is_replay_paused: AtomicBool,
+    /// See [`Compute::set_takeover_deferred`](crate::Compute::set_takeover_deferred).
+    pub is_takeover_deferred: AtomicBool,
     /// Present while this compute is the primary. Never held across an await or a cache call.
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
     /// Mirrors [`Sequencer::get_search_lsn`].
@@ -131,11 +133,15 @@ impl Shared {
         self.log_wait.load().can_meet(deadline)
     }
 
-    /// Locks the sequencer, if there is one, and executes the requests in the inbox.
-    pub fn lock_sequencer(&self) -> Option<MappedMutexGuard<'_, Sequencer>> {
+    /// Locks the sequencer, if there is one, and executes the requests in the inbox. Only the
+    /// driver may leave commits there, with a `max_operation_count` below `usize::MAX`.
+    pub fn lock_sequencer(
+        &self,
+        max_operation_count: usize,
+    ) -> Option<MappedMutexGuard<'_, Sequencer>> {
         let mut sequencer = MutexGuard::try_map(self.sequencer.lock(), Option::as_mut).ok()?;
         let buffer = std::mem::take(&mut sequencer.request_buffer);
-        let requests = lock_spinning(&self.inbox).take_requests(buffer);
+        let requests = lock_spinning(&self.inbox).take_requests(buffer, max_operation_count);
         sequencer.execute_requests(requests, &self.counters);
         self.update_mirrors(&sequencer);
         Some(sequencer)
@@ -157,7 +163,7 @@ impl Shared {
         epoch: Option<Epoch>,
         request: impl FnOnce(&mut Sequencer) -> Result<T>,
     ) -> Result<T> {
-        let Some(mut sequencer) = self.lock_sequencer() else {
+        let Some(mut sequencer) = self.lock_sequencer(usize::MAX) else {
             return Err(self.create_read_only_error());
         };
         let is_open = lock_spinning(&self.inbox).find_epoch(epoch) == Some(sequencer.epoch);
@@ -205,7 +211,7 @@ impl Shared {
         let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
         let sequencer = guard.take();
         drop(guard);
-        for request in inbox.take_requests(Vec::new()) {
+        for request in inbox.take_requests(Vec::new(), usize::MAX) {
             if let Request::Commit(_, sender) = request {
                 // The caller may have timed out.
                 let _ = sender.send(Reply::NotPrimary);

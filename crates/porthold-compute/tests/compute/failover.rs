@@ -270,3 +270,17 @@ async fn slow_load_of_ids_outlasts_a_candidates_polls_and_does_not_delay_them() 
     wait_until(|| candidate.get_status().is_primary).await;
     assert!(lost_at.elapsed() < Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn candidate_whose_takeover_is_deferred_goes_last() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let first = cluster.start_node("first", |config| config.is_candidate = true).await;
+    let second = cluster.start_node("second", |config| config.is_candidate = true).await;
+    first.set_takeover_deferred(true);
+    sleep(Duration::from_secs(1)).await;
+    drop(primary);
+    wait_until(|| second.get_status().is_primary).await;
+    drop(second);
+    wait_until(|| first.get_status().is_primary).await;
+}

@@ -189,3 +189,24 @@ async fn stalled_log_does_not_delay_a_refusal() {
     assert_error!(primary.run_commit("b", &[create_write(1, 2)]).await, Error::Overloaded { .. });
     assert!(started_at.elapsed().as_millis() <= 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn driver_lets_other_tasks_run_between_large_commits() {
+    let primary = Cluster::new().start_primary().await;
+    primary.log.gates().append.requests.hold_all();
+    let operations = vec![create_write(1, 1); 1 << 16];
+    let mut commits = Vec::from_iter((0..8).map(|index| {
+        Box::pin(
+            primary.commit(create_transaction(&index.to_string(), &operations), create_deadline()),
+        )
+    }));
+    for commit in &mut commits {
+        assert!(futures::poll!(commit).is_pending());
+    }
+    // The driver sends what it has evaluated, so one drain of the inbox gives one append.
+    run_until_idle().await;
+    assert!(primary.get_metric("appends_total") > 1);
+    primary.log.gates().append.requests.open();
+    let lsns = futures::future::try_join_all(commits).await.unwrap();
+    assert!(lsns.is_sorted());
+}
