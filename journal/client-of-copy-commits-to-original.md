@@ -6,7 +6,7 @@ commits went to the original, which was still running.
 **Cause.** A restored log kept its last writer's address. `READONLY` had always named it. To let clients find an added primary, `CLUSTER.NODES` now
 did too, even over the cluster file's address. A copy has the same database and node names, so the handshake passed.
 
-**Fix.** The epoch of a marked restore has no address, and the cluster file's address wins for a name that it has. For an unmarked copy, see `unmarked-copy-redirects-to-original.md`.
+**Fix.** The epoch of a marked restore has no address. Letting the cluster file's address win as well caused `client-misses-moved-primary.md`, and was undone. For an unmarked copy, see `unmarked-copy-redirects-to-original.md`.
 
 **Test.** `tests/bugs/fixed/client_of_copy_commits_to_original.py`.
 

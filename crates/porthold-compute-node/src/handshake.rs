@@ -192,16 +192,17 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
 }
 
 /// Lists the cluster's computes. The primary is the log's writer as this compute last heard. It is
-/// listed even if the cluster file lacks it.
+/// listed at the address of its claim, which may be newer than this compute's cluster file.
 fn put_computes(port: &PortState, output: &mut Vec<u8>) {
     let status = port.compute.get_status().log;
     let writer = status.writer.clone().unwrap_or_default();
     let computes = port.computes.lock();
     let mut members = Vec::from_iter(computes.iter().map(|node| (&node.name, &node.address)));
-    if let Some(address) = status.get_primary_address()
-        && members.iter().all(|(name, _)| **name != writer.name)
-    {
-        members.push((&writer.name, address));
+    if let Some(address) = status.get_primary_address() {
+        match members.iter_mut().find(|(name, _)| **name == writer.name) {
+            Some((_, listed_address)) => *listed_address = address,
+            None => members.push((&writer.name, address)),
+        }
     }
     output.put_array_header(members.len());
     for (name, address) in members {
