@@ -175,3 +175,29 @@ The reviewer wrote none of them.
 | `mass-restart` pins its replicas | Kept. It stands for separate machines, and changes latencies but no rate, fault or check |
 | The bench accepts `EXPIRED`, and an isolated node's reply to `PING` | As strict. The first is the new name of `UNKNOWN since=`, and the second gets that node's answers checked. The bench has always counted an error as a failure and never as a violation, so only `tests/independent` and the simulation judge whether an error was allowed |
 | The independent check accepts a timeout of `porthold_wait`, and the simulation any `Expired` | As the sections above say: the first is sound, and the second was made strict again |
+| The routing simulation runs one seed, and no client under 200 requests a second | **Too weak.** Most of seeds 1 to 24 failed by now, not 4. After fixes for [prefetches](prefetches-unbalance-queries.md) and [jitter](light-client-under-jitter.md), 1 of 48 does. No bound changed, and what remains is expected to fail |
+| The fuzzing of requests predates tags | The target already parsed tags, but its seed had one, in inline form. With tagged arrays added, 838,000 runs in 7 minutes found nothing. It executes no command, so only `tests/port/tags.rs` and `tests/independent` cover the order of replies |
+
+After the restoration, `chaos` (30 s at 2,000 commits/s) and `mass-restart` (4 replicas) had no violation. Neither was run at its full rate.
+
+## Review of the test edits since `c5f2325`
+
+The reviewer wrote none of them, and read each removed or changed line of the existing tests and checkers. The bug scripts were compared with the testers' originals
+by their syntax trees. The edits that are not listed are changed signatures, version numbers, style and added cases.
+
+| Edit | Verdict |
+|---|---|
+| `refuses_to_wipe_disks_past_the_failure_budget_without_force` wipes while the peers run | As strict. Wiping beside a stopped peer was the bug, and is now asserted to be refused. Every earlier refusal remains |
+| `readiness` and `clock_steps` wipe with `--force` | As strict. It is their set-up, and leaves the same disks |
+| The `divergence` tests expect `Diverged`, not `Unavailable` | Stricter. Commits and promotion are checked too |
+| `query_across_a_restore_fails_instead_of_summing_two_histories` expects `TOOOLD` for a lost `MIN` | Stricter. The original required a session to go back. The balances are still read, at a kept LSN |
+| `reports_a_plain_failure_only_if_no_attempt_can_have_committed` drops `TOOOLD` | As strict. A commit now gets it only for an LSN in a gap, after its id was looked up, and a failed read is `Unavailable`. Two new tests cover the same sequences |
+| The simulation accepts `TooOld` for a `MIN` in a gap | Stricter. Success there is now a violation |
+| An old backup is restored with `--no-open-commits` | Stricter. The refusal without it is asserted |
+| Ids with `SINCE` are kept: `commit_ids` in the compute and the log, the harness's expired commit, `forgotten_ids.py`, `backed_up_ids.py` | As strict. A resend must get its original reply, and `EXPIRED` is still required once the budget is full |
+| `forgotten_undated_id_is_found_in_the_log` commits without a resend, not with a current `SINCE`, while searches stall | The original required the second payment of `changed_since_pays_twice`. It is a cost of that fix: such a commit now needs the search |
+| The bench allows 24 bytes of log index for a change, not 22 | Looser by the two bytes of the wider checksum, as is the documented rule |
+| `promotes_a_replica_and_lets_a_candidate_take_over` pauses the former primary | As strict for the candidate. The former primary may now win too, and must still read every commit |
+| `suspended_machine_reads_stale` kills the log, and runs for a replica too | Stricter. It accepts only an error, and both roles read the old balance on `c5f2325` |
+| `old_backup_id_pays_twice` imports a checked-in backup | As strict. It pays twice on `c5f2325` |
+| `discard_frees_no_disk` measures both copies; the test of failed write-back cannot skip | Stricter |

@@ -138,7 +138,7 @@ impl Router {
                 Some(key) => hash_affinity(key, endpoint),
                 None if has_turn => 0,
                 None if (1..MAX_SHARED_BATCH).contains(&destination.outbox.len()) => 1,
-                None => 2 + self.endpoints.count_attempts(endpoint) as u64,
+                None => 2 + self.count_attempts_ahead(endpoint, options.priority) as u64,
             };
             let may_wait = destination.applied_lsn < Some(options.need_lsn);
             let rank = (health, may_wait, self.endpoints.get_preference(endpoint), order);
@@ -152,6 +152,13 @@ impl Router {
         (health == best_health
             || self.endpoints.get_latency(endpoint, now) <= Some(now - *submitted_at))
         .then_some(endpoint)
+    }
+
+    /// Returns the attempts at `endpoint`, without the prefetches that `priority` overtakes there.
+    fn count_attempts_ahead(&self, endpoint: usize, priority: Priority) -> usize {
+        let prefetches = &self.destinations[endpoint].windows[Priority::Prefetch as usize];
+        let overtaken_count = if priority == Priority::Prefetch { 0 } else { prefetches.in_flight };
+        self.endpoints.count_attempts(endpoint) - overtaken_count
     }
 
     /// Returns an unused endpoint that is due a copy of a request, to show how fast it is.

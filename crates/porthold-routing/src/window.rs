@@ -29,6 +29,8 @@ const JITTER_SECONDS: f64 = 0.004;
 /// The weight of a reply in the mean reordering, and the spread as a multiple of that mean.
 const REORDERING_GAIN: f64 = 1.0 / 16.0;
 const SPREAD_FACTOR: f64 = 3.0;
+/// The mean reordering needs this many replies to follow a step. Until then the maximum counts.
+const REORDERING_SAMPLES: u32 = 32;
 /// A run of replies counts once it has this length and duration.
 const MIN_RUN_COUNT: u32 = 5;
 const MIN_RUN_TIME: Duration = Duration::from_millis(20);
@@ -69,7 +71,7 @@ impl Run {
 #[derive(Clone, Copy, Debug)]
 struct Step {
     run: Run,
-    /// The longest time by which one of them was overtaken. The mean is too slow for a light client.
+    /// The longest time by which one of them was overtaken.
     max_reordering: Duration,
     /// It can become true again, since reordering shows only after the latencies that it explains.
     is_stable: bool,
@@ -180,7 +182,12 @@ impl Window {
         if let Some(Step { run, max_reordering, is_stable }) = &mut self.step {
             let is_complete = run.extend(seconds, now) && sent_at >= run.start + MIN_RUN_TIME;
             *max_reordering = reordering.max(*max_reordering);
-            let spread_seconds = spread_seconds.max(SPREAD_FACTOR * max_reordering.as_secs_f64());
+            let spread_seconds = match run.count {
+                ..=REORDERING_SAMPLES => {
+                    spread_seconds.max(SPREAD_FACTOR * max_reordering.as_secs_f64())
+                }
+                _ => spread_seconds,
+            };
             *is_stable = run.max_seconds <= run.min_seconds * (1.0 + STABLE_SHARE) + spread_seconds;
             if is_complete {
                 if *is_stable {

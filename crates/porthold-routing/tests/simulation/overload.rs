@@ -194,6 +194,22 @@ fn commits_keep_their_latency_on_a_full_link_with_other_seeds() {
 }
 
 #[test]
+fn reordering_of_many_replies_is_not_taken_for_a_step() {
+    set_seed(34);
+    replies_with_a_heavy_tail_do_not_hide_a_queue();
+    set_seed(37);
+    throttled_processor_serves_commits_first();
+}
+
+#[test]
+fn prefetches_do_not_unbalance_queries_with_other_seeds() {
+    for seed in 2..=8 {
+        set_seed(seed);
+        prefetches_that_wait_for_spare_capacity_do_not_unbalance_queries();
+    }
+}
+
+#[test]
 fn retries_are_bounded_when_every_server_fails() {
     for (error, max_ratio) in
         [(Error::Corrupt("block".into()), 2.2), (Error::Overloaded { retry_after_ms: 20 }, 1.2)]
