@@ -94,3 +94,24 @@ impl ManifestFile {
         paths.iter().try_for_each(|path| self.directory.remove_file(path))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use porthold_protocol::wire::LogRestoreMark;
+
+    use super::*;
+
+    #[test]
+    fn reads_a_version_3_mark_and_keeps_a_randomized_one_from_version_3() {
+        let (database, old_format) = (DatabaseId(1), FileFormat { version: 3, ..MANIFEST_FORMAT });
+        let create_manifest = |is_randomized| LogManifest {
+            restore_mark: Some(LogRestoreMark { id: 1, above_lsn: 2, is_randomized }),
+            ..LogManifest::default()
+        };
+        let old_bytes = old_format.encode_file(database, &create_manifest(false).encode_to_vec());
+        assert_eq!(parse_manifest(&old_bytes, database), Ok(create_manifest(false)));
+        let bytes = MANIFEST_FORMAT.encode_file(database, &create_manifest(true).encode_to_vec());
+        let outcome = old_format.select_version(&bytes).decode_file(&bytes, database);
+        assert!(matches!(outcome, Err(Error::Invalid(_))), "{outcome:?}");
+    }
+}
