@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use porthold_config::{ClusterConfig, Role};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{
     Error, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
     Result,
@@ -52,6 +52,16 @@ impl PageClient {
             ReadClient::new(&cluster, copies, transport, check_history.clone())
         });
         Ok(Self { shards: shards.collect::<Result<_>>()?, cluster })
+    }
+
+    /// Starts using the page nodes among `nodes` that this client lacks. It logs those that it cannot use.
+    pub fn add_copies(&self, nodes: &[NodeConfig]) {
+        for node in nodes.iter().filter(|node| node.role == Role::Page) {
+            let shard = node.shard.and_then(|shard| self.shards.get(shard as usize));
+            if let Some(Err(error)) = shard.map(|shard| shard.add_node(node)) {
+                tracing::warn!(node = node.name, %error, "cannot use an added page copy");
+            }
+        }
     }
 
     /// Adds the client's measurements, summed over shards.

@@ -149,6 +149,7 @@ impl Node for ComputeNode {
     }
 
     fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
+        self.pages.add_copies(nodes);
         self.port
             .set_computes(nodes.iter().filter(|node| node.role.is_compute()).cloned().collect());
     }

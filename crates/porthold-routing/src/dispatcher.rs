@@ -84,6 +84,10 @@ impl<R: Request> Dispatcher<R> {
         }
     }
 
+    pub(crate) fn add_endpoint(&mut self, name: &str) -> usize {
+        self.router.add_endpoint(name)
+    }
+
     /// Adds `request`, which completes by its deadline.
     pub fn submit(&mut self, request: R, now: Instant) {
         self.counters.requests_total += 1;

@@ -70,6 +70,14 @@ impl<R: Request> Driver<R> {
         }
     }
 
+    /// Adds an endpoint that is not serving yet, and returns its index.
+    pub fn add_endpoint(&self, name: &str) -> usize {
+        self.update_state(|state, _| {
+            state.senders.push(None);
+            state.dispatcher.add_endpoint(name)
+        })
+    }
+
     /// Runs `request`, which continues if the future is dropped.
     pub async fn call(&self, request: R) -> Result<R::Reply> {
         let (sender, receiver) = oneshot::channel();

@@ -59,6 +59,17 @@ pub(crate) struct Destination {
     windows: [Window; 3],
 }
 
+impl Destination {
+    fn new() -> Self {
+        Self {
+            applied_lsn: None,
+            outbox: VecDeque::new(),
+            is_distant: false,
+            windows: [Priority::Commit, Priority::Demand, Priority::Prefetch].map(Window::new),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Router {
     pub endpoints: EndpointSet,
@@ -76,14 +87,8 @@ pub(crate) struct Router {
 
 impl Router {
     pub fn new(endpoints: EndpointSet, now: Instant) -> Self {
-        let create_destination = |_| Destination {
-            applied_lsn: None,
-            outbox: VecDeque::new(),
-            is_distant: false,
-            windows: [Priority::Commit, Priority::Demand, Priority::Prefetch].map(Window::new),
-        };
         Self {
-            destinations: (0..endpoints.get_count()).map(create_destination).collect(),
+            destinations: (0..endpoints.get_count()).map(|_| Destination::new()).collect(),
             applied_lsn: None,
             settled_lsn: Lsn(0),
             settling: (Lsn(0), now),
@@ -91,6 +96,11 @@ impl Router {
             probe_at: now,
             endpoints,
         }
+    }
+
+    pub fn add_endpoint(&mut self, name: &str) -> usize {
+        self.destinations.push(Destination::new());
+        self.endpoints.add_endpoint(name)
     }
 
     pub fn set_applied_lsn(&mut self, endpoint: usize, applied_lsn: Option<Lsn>, now: Instant) {

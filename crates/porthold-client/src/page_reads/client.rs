@@ -2,20 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{DatabaseId, Error, LogPosition, Result, Shard};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
 use porthold_routing::{Driver, EndpointSet};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use super::connection::maintain_connection;
 use super::requests::WireRequest;
+
+/// The most nodes that can be added to a running client.
+const MAX_ADDED_NODES: usize = 16;
 
 /// Returns whether the position of a reply is in the client's history (invariant 12). False ends the
 /// node's connection, and an error replaces only that reply.
@@ -27,7 +32,32 @@ pub type HistoryCheck = Arc<dyn Fn(LogPosition) -> Result<bool> + Send + Sync>;
 /// until the client is dropped. Reads may be polled anywhere.
 pub struct ReadClient<R: WireRequest> {
     lanes: Vec<Arc<Lane<R>>>,
-    _tasks: JoinSet<()>,
+    /// The length of [`Connections::nodes`], for readers that must not take the lock.
+    node_count: AtomicUsize,
+    initial_node_count: usize,
+    connections: Mutex<Connections>,
+}
+
+struct Connections {
+    nodes: Vec<NodeConfig>,
+    transport: Transport,
+    /// The runtime of each lane.
+    runtimes: Vec<Handle>,
+    span: tracing::Span,
+    tasks: JoinSet<()>,
+}
+
+impl Connections {
+    /// Connects each of `lanes` to `node`, as its next endpoint.
+    fn connect_node<R: WireRequest>(&mut self, lanes: &[Arc<Lane<R>>], node: &NodeConfig) {
+        let index = self.nodes.len();
+        for (lane, runtime) in lanes.iter().zip(&self.runtimes) {
+            let task =
+                maintain_connection(lane.clone(), index, node.clone(), self.transport.clone());
+            self.tasks.spawn_on(task.instrument(self.span.clone()), runtime);
+        }
+        self.nodes.push(node.clone());
+    }
 }
 
 /// Aligned so that two workers' lanes share no cache line.
@@ -88,17 +118,49 @@ impl<R: WireRequest> ReadClient<R> {
                 compute_count,
                 driver: Driver::new(endpoints),
                 received_bytes: AtomicU64::new(0),
-                progress: nodes.iter().map(|_| AtomicCell::new(None)).collect(),
+                progress: (0..nodes.len() + MAX_ADDED_NODES)
+                    .map(|_| AtomicCell::new(None))
+                    .collect(),
             });
-            for (index, &node) in nodes.iter().enumerate() {
-                let task =
-                    maintain_connection(lane.clone(), index, node.clone(), transport.clone());
-                tasks.spawn_on(task.in_current_span(), runtime);
-            }
             lanes.push(lane.clone());
             tasks.spawn_on(async move { match lane.driver.run_timers().await {} }, runtime);
         }
-        Ok(Self { lanes, _tasks: tasks })
+        let mut connections = Connections {
+            nodes: Vec::new(),
+            transport: transport.clone(),
+            runtimes: runtimes[first_worker..][..lane_count].to_vec(),
+            span: tracing::Span::current(),
+            tasks,
+        };
+        nodes.iter().for_each(|node| connections.connect_node(&lanes, node));
+        Ok(Self {
+            lanes,
+            node_count: nodes.len().into(),
+            initial_node_count: nodes.len(),
+            connections: connections.into(),
+        })
+    }
+
+    /// Starts connecting to `node` too, unless the client has it.
+    pub fn add_node(&self, node: &NodeConfig) -> Result<()> {
+        let mut connections = self.connections.lock();
+        // The transport redirects only the initial addresses, so an added node that moves is added again.
+        let is_known = connections.nodes.iter().enumerate().any(|(index, known)| {
+            known.name == node.name
+                && (index < self.initial_node_count || known.address == node.address)
+        });
+        if is_known {
+            return Ok(());
+        } else if connections.nodes.len() == self.initial_node_count + MAX_ADDED_NODES {
+            return Err(Error::Invalid(format!(
+                "{MAX_ADDED_NODES} copies were added already; restart this node"
+            )));
+        }
+        connections.transport.connect(&node.address)?;
+        self.lanes.iter().for_each(|lane| _ = lane.driver.add_endpoint(&node.name));
+        connections.connect_node(&self.lanes, node);
+        self.node_count.store(connections.nodes.len(), Relaxed);
+        Ok(())
     }
 
     fn get_lane(&self) -> &Lane<R> {
@@ -113,7 +175,9 @@ impl<R: WireRequest> ReadClient<R> {
     /// Returns the highest applied LSN and the lowest durable LSN of the nodes that are serving,
     /// or `None` if none is. It never blocks.
     pub fn get_progress(&self) -> Option<Progress> {
-        let reports = self.get_lane().progress.iter().filter_map(AtomicCell::load);
+        let reports = self.get_lane().progress[..self.node_count.load(Relaxed)]
+            .iter()
+            .filter_map(AtomicCell::load);
         reports.reduce(|left, right| Progress {
             applied_lsn: left.applied_lsn.max(right.applied_lsn),
             durable_lsn: left.durable_lsn.min(right.durable_lsn),
