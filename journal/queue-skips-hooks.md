@@ -12,4 +12,5 @@
 | Run the hook through a write to `temp` before queueing | It runs before the script's changes, and the update hook still does not |
 | An own commit for every use of `NOCASE` or `RTRIM` | Ordinary scripts would lose group commit |
 
-A pre-update hook cannot be set through the extension interface, so its field cannot be located.
+The first fix missed the pre-update hook, on which the session extension builds its changesets. An extension cannot set it, so it is
+located from the WAL hook, which follows it in the structure.

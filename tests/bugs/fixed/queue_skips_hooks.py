@@ -1,4 +1,4 @@
-"""A queued script skips its caller's commit hook, and misses a collation that is close to NOCASE.
+"""A queued script skips its caller's hooks, and misses a collation that is close to NOCASE.
 
 The library reads both from the host's SQLite, which is not the one that the Rust tests link.
 --control: the script has a savepoint, and so a commit of its own.
@@ -17,13 +17,13 @@ def compare_names(*names):
     return (left > right) - (left < right)
 
 
-def count_commit_hook_calls(nodes):
+def count_hook_calls(nodes, function_name):
     host, handle = ctypes.CDLL(getattr(_sqlite3, "__file__", None)), ctypes.c_void_p()
     uri = f"file:bank?vfs=porthold&cluster={nodes.file}&role=primary"
     read_write_uri_flags, calls = 0x42, []
     assert host.sqlite3_open_v2(uri.encode(), ctypes.byref(handle), read_write_uri_flags, None) == 0
     hook = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(lambda _: calls.append(1) or 0)
-    host.sqlite3_commit_hook(handle, hook, None)
+    getattr(host, function_name)(handle, hook, None)
     sql = f"SELECT porthold_execute('{PREFIX} UPDATE users SET count = count + 1')"
     assert host.sqlite3_exec(handle, sql.encode(), None, None, None) == 0
     host.sqlite3_close(handle)
@@ -40,9 +40,9 @@ def main():
         connection.create_collation("NOCASE", compare_names)
         connection.execute("SELECT porthold_execute(?)", [PREFIX + script]).fetchall()
         (update_count,) = connection.execute("SELECT count FROM users").fetchone()
-        hook_count = count_commit_hook_calls(nodes)
-    print(f"expected: 1 update and 1 call of the hook; actual: {update_count=} {hook_count=}")
-    return int((update_count, hook_count) != (1, 1))
+        hook_counts = [count_hook_calls(nodes, f"sqlite3_{it}_hook") for it in ("commit", "preupdate")]
+    print(f"expected: 1 update and 1 call of each hook; actual: {update_count=} {hook_counts=}")
+    return int((update_count, hook_counts) != (1, [1, 1]))
 
 
 run_main(main)

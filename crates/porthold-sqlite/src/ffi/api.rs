@@ -103,6 +103,7 @@ declare_api! {
     166 extended_errcode / sqlite3_extended_errcode (*mut sqlite3) -> c_int;
     167 log / sqlite3_log (c_int, *const c_char, ...);
     170 stmt_status / sqlite3_stmt_status (*mut sqlite3_stmt, c_int, c_int) -> c_int;
+    175 wal_hook / sqlite3_wal_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     180 db_filename / sqlite3_db_filename (*mut sqlite3, *const c_char) -> *const c_char;
     182 db_release_memory / sqlite3_db_release_memory (*mut sqlite3) -> c_int;
     183 errstr / sqlite3_errstr (c_int) -> *const c_char;

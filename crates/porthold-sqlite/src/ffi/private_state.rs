@@ -46,8 +46,9 @@ struct Collation {
 
 /// The byte offsets of fields in `struct sqlite3`. Those that were not found are `None`.
 pub(super) struct Layout {
-    /// The callbacks of the commit, rollback and update hooks.
-    hooks: Option<[usize; 3]>,
+    /// The callbacks of the commit, rollback and update hooks, and of the pre-update hook if the
+    /// library has one.
+    hooks: Option<Vec<usize>>,
     locking_mode: Option<usize>,
     collations: Option<usize>,
 }
@@ -89,6 +90,14 @@ impl Layout {
             let busy_handler =
                 locate_callback(&|callback| _ = (api.busy_handler)(handle, callback, null_mut()));
 
+            let mut hooks = vec![commit, rollback, update];
+            if (api.compileoption_used)(c"ENABLE_PREUPDATE_HOOK".as_ptr()) != 0 {
+                // An extension cannot set this hook. Its callback is two words before the WAL hook's.
+                let wal =
+                    locate_callback(&|callback| _ = (api.wal_hook)(handle, callback, null_mut()));
+                hooks.push(wal.and_then(|offset| offset.checked_sub(2 * size_of::<usize>())));
+            }
+
             // The default locking mode is a byte before the hooks.
             let mut candidates: Vec<_> = (0..commit.unwrap_or(0)).collect();
             let modes = [(c"PRAGMA locking_mode=NORMAL", 0), (c"PRAGMA locking_mode=EXCLUSIVE", 1)];
@@ -98,10 +107,7 @@ impl Layout {
             }
 
             let mut layout = Self {
-                hooks: commit
-                    .zip(rollback)
-                    .zip(update)
-                    .map(|((commit, rollback), update)| [commit, rollback, update]),
+                hooks: hooks.into_iter().collect(),
                 locking_mode: <[_; 1]>::try_from(candidates).ok().map(|[offset]| offset),
                 collations: None,
             };
@@ -135,11 +141,11 @@ impl Layout {
         }
     }
 
-    /// Returns false only if `connection` is known to have no commit, rollback or update hook.
+    /// Returns false only if `connection` is known to have no commit, rollback, update or pre-update hook.
     pub fn may_have_hooks(&self, connection: RawConnection) -> bool {
         // SAFETY: each offset is that of a pointer.
         let is_set = |offset| unsafe { connection.read_field::<usize>(offset) } != 0;
-        self.hooks.is_none_or(|offsets| offsets.into_iter().any(is_set))
+        self.hooks.as_ref().is_none_or(|offsets| offsets.iter().copied().any(is_set))
     }
 
     /// Returns whether the last unqualified `PRAGMA locking_mode` is known to have been `EXCLUSIVE`.
