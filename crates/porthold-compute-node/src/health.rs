@@ -5,11 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use porthold_client::admin::{ProcessStatus, call_admin};
 use porthold_client::{LogClient, PageClient};
-use porthold_compute::Compute;
+use porthold_compute::{Compute, ComputeConfig};
 use porthold_core::PageService;
 use porthold_net::{IsolationCause, LastContact};
+use porthold_protocol::NodeState;
 use tokio::time::{Instant, sleep};
+
+use crate::port::PortState;
 
 const PAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -83,4 +88,49 @@ impl HealthMonitor {
         }
         self.page_contact.is_recent()
     }
+}
+
+/// While a shard isolates the compute, lets other candidates go first, and resigns if one is ready.
+pub(crate) async fn watch_isolation(port: Arc<PortState>) {
+    let PortState { compute, health, .. } = &*port;
+    if health.pages.is_none() {
+        return;
+    }
+    let is_cut_off =
+        || health.check_health(compute).isolation == Some(IsolationCause::ShardUnreachable);
+    loop {
+        sleep(PAGE_CHECK_INTERVAL).await;
+        compute.set_takeover_deferred(is_cut_off());
+        if is_cut_off()
+            && compute.get_status().is_primary
+            && has_ready_candidate(&port).await
+            && is_cut_off()
+        {
+            tracing::warn!("resigning, since a shard is unreachable and a candidate is ready");
+            compute.resign(Instant::now() + STATUS_TIMEOUT).await;
+        }
+    }
+}
+
+async fn has_ready_candidate(port: &PortState) -> bool {
+    let (nodes, name) = (port.computes.lock().clone(), &port.compute.config().identity.name);
+    let candidates = nodes
+        .iter()
+        .filter(|node| node.name != *name && ComputeConfig::is_node_candidate(node, &nodes));
+    let calls = candidates.map(|node| {
+        call_admin::<ProcessStatus>(
+            port.database,
+            node,
+            &port.credentials,
+            "/status",
+            None,
+            STATUS_TIMEOUT,
+        )
+    });
+    join_all(calls).await.into_iter().flatten().any(|status| {
+        status.node.state == NodeState::Running
+            && status.isolation.is_none()
+            // Isolation is reported after 5 s, and may have begun just after this compute's.
+            && status.node.metrics.get("unreachable_shards") == Some(&0.0)
+    })
 }

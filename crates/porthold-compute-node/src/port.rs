@@ -17,7 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::acceptor::accept_clients;
 use crate::event_loop::{NewConnection, Selector, run_event_loop};
-use crate::health::{Health, HealthMonitor};
+use crate::health::{Health, HealthMonitor, watch_isolation};
 use crate::limits::{BufferBudget, Limits};
 use crate::metrics::Counters;
 
@@ -96,6 +96,7 @@ pub(crate) struct NodeOptions {
 pub struct ClientPort {
     state: Arc<PortState>,
     acceptor: AbortHandle,
+    isolation_watch: AbortHandle,
     tasks: Mutex<JoinSet<()>>,
     _workers: Workers,
 }
@@ -167,10 +168,12 @@ impl ClientPort {
                 run_event_loop(&state, &state.loops[index], selector, arrivals).await;
             }));
         }
+        let isolation_watch = tasks.spawn(watch_isolation(state.clone()));
         let acceptor = tasks.spawn(accept_clients(listener, unix_listener, state.clone(), senders));
         Ok(Self {
             state,
             acceptor,
+            isolation_watch,
             tasks: Mutex::new(tasks),
             _workers: transport.workers().clone(),
         })
@@ -190,6 +193,7 @@ impl ClientPort {
     pub async fn shut_down(&self, deadline: Deadline) {
         // This drops the senders, which is what stops the event loops.
         self.acceptor.abort();
+        self.isolation_watch.abort();
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         let _ =
             tokio::time::timeout_at(deadline, async { while tasks.join_next().await.is_some() {} })

@@ -86,11 +86,15 @@ impl ComputeConfig {
                 Role::Primary => StartRole::PrimaryIfVacant,
                 _ => StartRole::PrimaryIfLastWriter,
             },
-            // In a cluster that fails over, a replaced primary takes over from its successor.
-            is_candidate: node.candidate
-                || node.role == Role::Primary && cluster.nodes.iter().any(|other| other.candidate),
+            is_candidate: Self::is_node_candidate(node, &cluster.nodes),
             ..Self::for_cluster(cluster, &node.name)
         }
+    }
+
+    /// Returns whether `node`, which is one of `nodes`, takes over by itself. In a cluster that fails
+    /// over, a replaced primary takes over from its successor.
+    pub fn is_node_candidate(node: &NodeConfig, nodes: &[NodeConfig]) -> bool {
+        node.candidate || node.role == Role::Primary && nodes.iter().any(|other| other.candidate)
     }
 
     fn from_settings(name: &str, page_count: u64, settings: &Settings) -> Self {
