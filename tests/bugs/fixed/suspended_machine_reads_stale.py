@@ -53,7 +53,7 @@ def read_after_suspend(role):
         with support.start_sqlite_process(f"{uri}&role={role}") as reader:
             del os.environ["LD_PRELOAD"]
             assert support.execute_in_process(reader, "SELECT balance FROM account") == "[(100,)]"
-            reader.send_signal(signal.SIGSTOP)
+            cluster.pause_process(reader)
             time.sleep(0.02)
             start_ns = time.monotonic_ns()
             try:

@@ -3,8 +3,8 @@
 
 docs/protocol.md says that after SIGTERM the port answers the running requests for up to 2 s. One multiplexed connection sends
 a commit every millisecond, and receives at 50 Mbit/s. It sends one read of 1 to 128 cached pages (at most 0.17 s on that link),
-and the primary gets SIGTERM 10 ms later. The read's reply must arrive whole, and so must the reply of every commit that took
-effect. In the control, the client sends nothing after the read.
+and the primary gets SIGTERM as the first byte of its reply arrives. That reply must arrive whole, and so must the reply of every
+commit that took effect. In the control, the client sends nothing after the read.
 """
 
 import contextlib
@@ -189,7 +189,7 @@ class Cluster:
 SLICES = [argument for page in range(100, 228) for argument in (page, 0, 8192)]
 
 
-def send_requests(connection, process, page_count: int, is_control: bool) -> None:
+def send_requests(connection, page_count: int, is_control: bool) -> None:
     with contextlib.suppress(OSError):
         for index in range(1001 if is_control else 5000):
             connection.socket.sendall(
@@ -199,7 +199,6 @@ def send_requests(connection, process, page_count: int, is_control: bool) -> Non
                 connection.socket.sendall(
                     encode_command("PAGE.READ", "MIN", 0, *SLICES[: 3 * page_count])
                 )
-                threading.Timer(0.01, process.terminate).start()
             time.sleep(0.001)
 
 
@@ -210,11 +209,13 @@ def run_shutdown(page_count: int, is_control: bool = False) -> dict:
         connection.call_command("PAGE.READ", "TIMEOUT", 10000, *SLICES)
         threading.Thread(
             target=send_requests,
-            args=(connection, cluster.processes["primary"], page_count, is_control),
+            args=(connection, page_count, is_control),
             daemon=True,
         ).start()
         try:
             while True:
+                if connection.reader.peek(1).startswith(b"*"):
+                    cluster.processes["primary"].terminate()
                 replies.append(connection.read_reply())
         except OSError as error:
             last_error = type(error).__name__

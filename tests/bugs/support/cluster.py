@@ -120,6 +120,20 @@ def wait_until(predicate, timeout, interval=0.05):
     return None
 
 
+def pause_process(process):
+    """Sends SIGSTOP, and waits for every thread: the others run until one has handled the signal."""
+    process.send_signal(signal.SIGSTOP)
+
+    def has_stopped():
+        flags = os.WSTOPPED | os.WEXITED | os.WNOWAIT | os.WNOHANG
+        try:
+            return os.waitid(os.P_PID, process.pid, flags) is not None
+        except ChildProcessError:
+            return True
+
+    assert wait_until(has_stopped, 60, 0.001) is not None, f"pid={process.pid} did not stop"
+
+
 class Cluster:
     def __init__(self, *options, all_candidates=False, keep_logs=None, has_network=False):
         """With `has_network`, each node runs in its own namespace, and `options` must include --replicas and --shards."""
@@ -261,8 +275,11 @@ class Cluster:
             return process.wait()
 
     def signal_node(self, name, signal_number):
-        if name in self.processes:
-            self.processes[name].send_signal(signal_number)
+        if process := self.processes.get(name):
+            if signal_number == signal.SIGSTOP:
+                pause_process(process)
+            else:
+                process.send_signal(signal_number)
 
     def get_admin(self, name, path, timeout=1):
         try:
