@@ -1,10 +1,12 @@
 //! Moves the outcomes of committed records into files.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Result};
+use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Record, Result};
 use porthold_protocol::log_codec::decode_commit_id_entries;
+use porthold_protocol::wire::log_snapshot::PinAge;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 use porthold_server::yield_cpu_if_due;
 
@@ -191,9 +193,42 @@ fn drop_oldest_files(
         files[..files.len().saturating_sub(1)].iter().take_while(is_dropped).count();
     if let Some(last) = files[..dropped_count].last() {
         snapshot.forgotten_times = collect_forgotten_times(storage, snapshot, last.through_lsn)?;
+        snapshot.pin_ages = collect_pin_ages(storage, snapshot, dropped_count)?;
         snapshot.commit_id_files.drain(..dropped_count);
     }
     Ok(())
+}
+
+/// Returns the greatest age at each pin before the end of the first `dropped_count` files. A backup
+/// at that pin needs it, since a greater one would expire the ids that follow the backup.
+fn collect_pin_ages(
+    storage: &Storage,
+    snapshot: &LogSnapshot,
+    dropped_count: usize,
+) -> Result<Vec<PinAge>> {
+    let state = storage.table.read().get_committed().state.clone().unwrap_or_default();
+    let Ok((Record::Retention(retention), _)) = Record::decode(&state.retention_record) else {
+        return Ok(Vec::new());
+    };
+    let lsns = BTreeSet::from_iter(retention.pins.iter().map(|pin| pin.lsn.0));
+    let mut ages = snapshot.pin_ages.clone();
+    ages.retain(|age| lsns.contains(&age.lsn));
+    for file in &snapshot.commit_id_files[..dropped_count] {
+        let mut file_lsns = lsns.range(file.after_lsn..file.through_lsn).peekable();
+        if file_lsns.peek().is_none() {
+            continue;
+        }
+        let bytes = read_commit_id_entries(&storage.directory, file)?;
+        let mut entries = bytes.as_chunks().0.iter().map(CommitIdEntry::decode).peekable();
+        let mut greatest_age = file.earlier_age;
+        for &lsn in file_lsns {
+            while let Some(entry) = entries.next_if(|entry| entry.lsn.0 <= lsn) {
+                greatest_age = greatest_age.max(entry.outcome.age.0);
+            }
+            ages.push(PinAge { lsn, greatest_age });
+        }
+    }
+    Ok(ages)
 }
 
 /// Returns the bounds of the times of the ids at or below the file boundary `through_lsn`.

@@ -27,6 +27,9 @@ pub(super) async fn serve_export(
     let ((files, mut last_interval, last_entries), snapshot) = plan.await?;
     // Every recent file may start above `through_lsn`.
     last_interval.after_lsn = last_interval.after_lsn.min(through_lsn.0);
+    for age in snapshot.pin_ages.iter().filter(|age| age.lsn >= through_lsn.0) {
+        last_interval.earlier_age = last_interval.earlier_age.min(age.greatest_age);
+    }
     let (forgotten_lsn, earlier_age) = match files.first() {
         Some(file) => (file.after_lsn, file.earlier_age),
         None => (last_interval.after_lsn, last_interval.earlier_age),

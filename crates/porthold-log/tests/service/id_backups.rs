@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, CommitIdBatch, CommitIdEntry, IdAge, LogBatch, LogService, LogWriter, Lsn,
-    encode_commit, encode_imported_ids,
+    CommitId, CommitIdBatch, CommitIdEntry, IdAge, LogBatch, LogService, LogWriter, Lsn, Pin,
+    Retention, encode_commit, encode_imported_ids,
 };
 use tokio::time::Instant;
 
@@ -59,6 +59,25 @@ async fn an_export_has_every_kept_outcome_through_its_lsn_despite_restarts() {
     for count in [60_000, 190_000, 199_990] {
         let outcomes = &history.commits[..count];
         assert_export(&export_batches(&log, outcomes[count - 1].lsn).await, outcomes);
+    }
+}
+
+#[tokio::test]
+async fn an_export_at_an_old_pin_expires_no_later_id() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    history.add_outcome(IdAge(500), None);
+    let lsn = history.get_end_lsn();
+    let pin = Pin { id: 1, lsn, expires_unix_ms: u64::MAX, remaining_ms: 1 << 40 };
+    history.add_retention(&Retention { horizon: lsn, pins: vec![pin] });
+    write_outcomes(&mut history, 200_000).await;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    loop {
+        let batches = export_batches(&log, lsn).await;
+        if batches.iter().all(|batch| batch.entries.is_empty()) {
+            assert_eq!(batches.last().unwrap().forgotten_age, IdAge(500));
+            break;
+        }
     }
 }
 
