@@ -29,6 +29,8 @@ use crate::{ClientPort, Limits, connect_relays};
 const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time that the port, and then the compute, gets to finish its work.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// With [`SHUTDOWN_TIMEOUT`] for the writer and the saving of the hot list, it fills a node's 10 s.
+const PORT_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(7500);
 /// A read that waits this long for replay or the log is explained by its `TIMEOUT` error.
 const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -212,7 +214,7 @@ impl Node for ComputeNode {
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             self.is_shutting_down.store(true, Ordering::SeqCst);
-            self.port.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+            self.port.shut_down(Deadline::now() + PORT_SHUTDOWN_TIMEOUT).await;
             self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
             if let Some((prewarmer, task)) = &self.prewarm {
                 task.abort();

@@ -13,6 +13,10 @@ pub(crate) const QUERY_DELAY_FACTOR: f32 = 10.0;
 /// minimum. So a stall of 300 ms raises it to 8 ms, and 600 ms of overload to 64 ms.
 const DOUBLING_SECONDS: f32 = 0.1;
 const MIN_STANDING_SECONDS: f32 = 0.001;
+/// A single stall of this length refuses nothing that has a longer timeout.
+const STALL_SECONDS: f32 = 0.3;
+/// What such a stall, and the round after it, can raise the standing wait to.
+const STALL_STANDING_SECONDS: f32 = 0.01;
 
 fn compute_growth(seconds: f32) -> f32 {
     (seconds / DOUBLING_SECONDS).exp2()
@@ -91,7 +95,11 @@ impl RoundTimer {
         if wait > standing {
             standing = wait.min(standing * compute_growth((now - self.started_at).as_secs_f32()));
         }
-        Arrival { time, delay_seconds: (wait * standing).sqrt() }
+        let mut delay_seconds = (wait * standing).sqrt();
+        if standing <= STALL_STANDING_SECONDS {
+            delay_seconds = delay_seconds.min(STALL_SECONDS / QUERY_DELAY_FACTOR);
+        }
+        Arrival { time, delay_seconds }
     }
 }
 
@@ -204,6 +212,14 @@ mod tests {
             timer.start_round(now);
             assert_eq!(timer.may_have_old_input(now), expected, "time_ms={time_ms}");
         }
+    }
+
+    #[test]
+    fn a_stall_of_300_ms_inside_a_round_refuses_no_longer_timeout() {
+        let start = Instant::now();
+        let now = start + Duration::from_millis(300);
+        let delay_seconds = RoundTimer::new(start).record_arrival(start, now).delay_seconds;
+        assert!(delay_seconds * QUERY_DELAY_FACTOR < 0.301, "delay_seconds={delay_seconds}");
     }
 
     #[test]
