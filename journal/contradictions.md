@@ -7,7 +7,7 @@ Where two statements differed, the stronger one was the target. "Text" means tha
 |---|---|---|---|
 | CON1 | A session went back after a restore | Fixed | `session-goes-back-after-restore.md` |
 | CON2 | An id runs twice within 24 hours | Fixed while `commit_id_budget` has room. An import without ids must be confirmed | `changed-since-pays-twice.md` |
-| CON3 | Two restores can share LSNs | **Open** | README, Known issues. The help of `mark-restored` no longer denies it |
+| CON3 | Two restores can share LSNs | **Open** | `repeated_restore_reuses_lsns`. The help of `mark-restored` no longer denies it |
 | CON4 | A miss gave `TOOOLD` where a hit succeeded | Fixed | `miss-too-old-where-hit-succeeds.md` |
 | CON5 | The mass restart | Text. The README gave the time to the first answer only, and now has the failed queries too. The full rate is still unconfirmed | README, Performance |
 | CON6 | Refusal past the failure budget | **Open.** To refuse, the log would have to wait for every observer, so one dead node would block its recovery. If every disk is old, no process can tell | `old_log_disks_start_new_history` (run) |
@@ -16,7 +16,7 @@ Where two statements differed, the stronger one was the target. "Text" means tha
 | CON9 | Storing `SINCE` | Text | docs/client.md, Commits: "store the id, its `since` and the operations" |
 | CON10 | A resend after `UNKNOWN` gets `EXPIRED` | Fixed for `SINCE`, as CON2. A UUIDv7 is still kept only among the last 4 million | docs/protocol.md, Committing and Errors |
 | CON11 | Retrying a commit | Text. The table is about one attempt, and a Redis client may have made several | docs/protocol.md, Errors: "with the same id" |
-| CON12 | Overload sustains itself | Fixed for a client's link. See the known issues for the rest | `client-link-collapse.md`, `untagged_backlog_persists` |
+| CON12 | Overload sustains itself | Fixed for a client's link. See the known issues for the rest | `client-link-collapse.md`, `untagged_backlog_commits_late` |
 | CON13 | When a read is refused | Not changed. The release note is true until refusals have recurred for 2 s. The stricter limits after that are what invariant 14 needs | docs/request-layer.md, Admission |
 | CON14 | A stall of 300 ms | Fixed (run). Tagged commands count as separate connections, and not as a pipeline | `stall-refuses-short-timeouts.md` |
 | CON15 | `AT` reads under overload | Text. The sentence is about processor time, for which they are never refused | docs/protocol.md, Errors |
