@@ -46,12 +46,22 @@ struct Signature {
     commit: Option<u64>,
 }
 
+/// An append with entries.
+struct SentEntries {
+    term: u64,
+    previous_index: u64,
+    last_index: u64,
+    last_term: u64,
+}
+
 pub(super) struct PeerLink {
     control: mpsc::Sender<Queued>,
     bulk: mpsc::Sender<Queued>,
     control_flags: Arc<StreamFlags>,
     bulk_flags: Arc<StreamFlags>,
     last_sent: Option<(Signature, Instant)>,
+    /// The last entries that were sent, unless the other node has said that it lacks them.
+    last_entries: Option<SentEntries>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
 
@@ -71,6 +81,7 @@ impl PeerLink {
             control_flags,
             bulk_flags,
             last_sent: None,
+            last_entries: None,
             _tasks: [control_task, bulk_task],
         }
     }
@@ -95,12 +106,36 @@ impl PeerLink {
         if self.is_repeat(&message, payload_bytes) {
             return;
         }
+        self.remove_repeated_entries(&mut message);
         // The stream reads payloads from the table, so a stalled stream keeps none allocated.
         message.entries.iter_mut().for_each(|entry| drop(entry.take_data()));
         if !is_bulk(message.msg_type as i32) {
             self.control.try_send((message, sender)).ok();
         } else if self.bulk.try_send((message, sender)).is_err() {
             self.bulk_flags.has_lost_messages.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Records that the other node has rejected an append after entry `index`.
+    pub fn record_rejection(&mut self, index: u64) {
+        self.last_entries.take_if(|sent| sent.last_index == index);
+    }
+
+    /// Replaces a repeated probe with an empty append after its entries, which may still be in the
+    /// network's buffers. The other node accepts that if it has them, and otherwise rejects it.
+    fn remove_repeated_entries(&mut self, message: &mut Message) {
+        let Some(last) = message.entries.last() else { return };
+        let (term, previous_index) = (message.term, message.index);
+        match &self.last_entries {
+            Some(sent) if (sent.term, sent.previous_index) == (term, previous_index) => {
+                (message.index, message.log_term) = (sent.last_index, sent.last_term);
+                message.entries.clear();
+            }
+            _ => {
+                let (last_index, last_term) = (last.index, last.term);
+                self.last_entries =
+                    Some(SentEntries { term, previous_index, last_index, last_term });
+            }
         }
     }
 

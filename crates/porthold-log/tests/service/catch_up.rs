@@ -84,6 +84,16 @@ async fn follower_closes_the_segments_that_a_snapshot_replaces() {
 
 #[tokio::test]
 async fn status_calls_make_the_leader_repeat_no_entries_on_a_slow_link() {
+    check_slow_link(false).await;
+}
+
+#[tokio::test]
+async fn leader_repeats_no_probe_that_is_still_on_a_slow_link() {
+    check_slow_link(true).await;
+}
+
+/// With `drops_entries`, the follower misses the first entries, so that the leader probes it.
+async fn check_slow_link(drops_entries: bool) {
     let cluster = TestCluster::start_with(|cluster| {
         cluster.options.election_timeout = crate::cluster::TIMEOUT;
         cluster.options.segment_bytes = 64 << 20;
@@ -92,9 +102,20 @@ async fn status_calls_make_the_leader_repeat_no_entries_on_a_slow_link() {
     let log = cluster.connect("primary");
     let mut history = History::open(&log).await;
     let [_, follower, _] = cluster.list_roles().await;
-    cluster.peer_link.nanoseconds_per_byte[follower].store(1000, Relaxed);
+    let node = cluster.get_node(follower);
+    if drops_entries {
+        node.execute_command(AdminCommand::StopIngest).await.unwrap();
+    } else {
+        cluster.peer_link.nanoseconds_per_byte[follower].store(1000, Relaxed);
+    }
     for _ in 0..60 {
         write_large_commit(&mut history).await;
+    }
+    if drops_entries {
+        sleep(REFUSAL_PERIOD).await;
+        cluster.peer_link.nanoseconds_per_byte[follower].store(1000, Relaxed);
+        cluster.peer_link.byte_counts[follower].store(0, Relaxed);
+        node.execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
     }
     // More rounds than the link's queue has messages.
     for _ in 0..1500 {

@@ -339,6 +339,8 @@ impl Driver<'_> {
             if message.msg_type == MessageType::MsgHeartbeatResponse {
                 peer.response_health.record_message();
                 peer.has_steady_links = header.has_steady_links;
+            } else if message.msg_type == MessageType::MsgAppendResponse && message.reject {
+                peer.link.record_rejection(message.index);
             }
         }
         if is_bulk(header.kind) && !self.shared.accepts_entries() {
