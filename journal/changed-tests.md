@@ -200,4 +200,6 @@ by their syntax trees. The edits that are not listed are changed signatures, ver
 | `promotes_a_replica_and_lets_a_candidate_take_over` pauses the former primary | As strict for the candidate. The former primary may now win too, and must still read every commit |
 | `suspended_machine_reads_stale` kills the log, and runs for a replica too | Stricter. It accepts only an error, and both roles read the old balance on `c5f2325` |
 | `old_backup_id_pays_twice` imports a checked-in backup | As strict. It pays twice on `c5f2325` |
+| `replies_lost_at_shutdown` signals at the first byte of the read's reply, not after 10 ms | As strict. The original required a reply to a read that may never have started. The edit fails on `c5f2325` in 2 of 2 runs |
+| `added_page_copy_is_unused` requires the commit | Stricter. The original also passed on a warning |
 | `discard_frees_no_disk` measures both copies; the test of failed write-back cannot skip | Stricter |
