@@ -4,7 +4,7 @@ The overload tester found it: on a link of 2 MB/s, 8 s at 4,000 commits a second
 
 **Cause.** The Rust client allowed 4,096 unanswered commits, which is seconds of that link. Each expired before it arrived.
 
-**Fix.** Commits also pass the request layer's `Window`, which keeps their queueing delay near 150 ms. The others wait in the client,
+**Fix.** Commits also pass the request layer's `Window`, which keeps the link's queueing delay, as heartbeats measure it, near 150 ms. The others wait in the client,
 for at most half of their timeout. A commit that a heartbeat overtakes waits in the node, and gives up its slot, so that the
 commits of a dead shard cannot block the rest. The script then had 2,113 a second, in one run on a busy machine.
 

@@ -107,6 +107,11 @@ impl Window {
         Self { limit: IDLE_LIMIT, target_seconds, ..Self::default() }
     }
 
+    /// As [`Self::new`], but with the highest limit until replies are late.
+    pub fn with_max_limit(priority: Priority) -> Self {
+        Self { limit: MAX_LIMIT, ..Self::new(priority) }
+    }
+
     /// Returns the most attempts that may be unanswered.
     #[inline]
     pub fn get_limit(&self) -> usize {

@@ -18,7 +18,7 @@ pub(super) struct CommitWindow {
 
 impl CommitWindow {
     pub fn new() -> Self {
-        let window = Window::new(Priority::Commit);
+        let window = Window::with_max_limit(Priority::Commit);
         let slot_count = window.get_limit();
         Self { slots: Arc::new(Semaphore::new(slot_count)), window, slot_count }
     }
@@ -29,9 +29,11 @@ impl CommitWindow {
     }
 
     /// Takes back the slot of an answered commit. [`Self::update_slots`] must follow.
-    pub fn record_reply(&mut self, sent_at: Instant, now: Instant) {
+    ///
+    /// Only `link_delay`, the latency of a heartbeat, counts: the node limits its own queues.
+    pub fn record_reply(&mut self, sent_at: Instant, link_delay: Duration, now: Instant) {
         self.release_slot();
-        self.window.record_reply(sent_at, Duration::ZERO, now);
+        self.window.record_reply(sent_at.max(now - link_delay), Duration::ZERO, now);
     }
 
     /// Takes back the slot of an unanswered commit. [`Self::update_slots`] must follow.
@@ -42,7 +44,7 @@ impl CommitWindow {
 
     /// Forgets the measurements of a connection whose slots have all been released.
     pub fn reset_window(&mut self) {
-        self.window = Window::new(Priority::Commit);
+        self.window = Window::with_max_limit(Priority::Commit);
     }
 
     /// Adds or removes free slots, to follow the window's limit.

@@ -121,6 +121,7 @@ struct Link<'a> {
     tick: Pin<Box<Sleep>>,
     ping_sent_at: Instant,
     answered_ping_sent_at: Instant,
+    ping_latency: Duration,
     is_ping_unanswered: bool,
     /// Since when the node has been [`Liveness::Lost`].
     lost_at: Option<Instant>,
@@ -163,6 +164,7 @@ impl<'a> Link<'a> {
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             ping_sent_at: now,
             answered_ping_sent_at: now,
+            ping_latency: Duration::ZERO,
             is_ping_unanswered: false,
             lost_at: None,
             commit_check: (now, 0),
@@ -273,13 +275,19 @@ impl<'a> Link<'a> {
         let (index, now, mut permit_count) = (self.index, Instant::now(), 0);
         let mut state = self.shared.state.lock();
         state.endpoints.record_progress(index, now);
+        let link_delay = match self.is_ping_unanswered {
+            true => self.ping_latency.max(now - self.ping_sent_at),
+            false => self.ping_latency,
+        };
         for (tag, response) in self.responses.drain(..) {
             if tag != PING_TAG {
-                permit_count += state.finish_request(index, tag, response, now, &mut self.wakers);
+                permit_count +=
+                    state.finish_request(index, tag, response, link_delay, now, &mut self.wakers);
             } else if std::mem::take(&mut self.is_ping_unanswered) {
-                self.answered_ping_sent_at = self.ping_sent_at;
+                (self.answered_ping_sent_at, self.ping_latency) =
+                    (self.ping_sent_at, now - self.ping_sent_at);
                 // The latency of a read depends on its misses, so only that of `PING` compares nodes.
-                state.endpoints.record_latency(index, now - self.ping_sent_at, now);
+                state.endpoints.record_latency(index, self.ping_latency, now);
                 state.nodes[index].is_ready =
                     !matches!(response, Response::Refused(Error::Unavailable(_)));
             }

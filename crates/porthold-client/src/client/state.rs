@@ -10,7 +10,7 @@ use porthold_routing::EndpointSet;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::commit_window::CommitWindow;
@@ -193,6 +193,7 @@ impl State {
         index: usize,
         tag: u64,
         response: Response,
+        link_delay: Duration,
         now: Instant,
         wakers: &mut Vec<Waker>,
     ) -> u32 {
@@ -201,7 +202,7 @@ impl State {
         if let Entry::Occupied(mut entry) = node.requests.entry(tag) {
             let request = entry.get_mut();
             if let Some(sent_at) = request.sent_at.take() {
-                node.commit_window.record_reply(sent_at, now);
+                node.commit_window.record_reply(sent_at, link_delay, now);
             }
             permit_count = std::mem::take(&mut request.permit_count);
             is_delivered = request.deliver_response(response, wakers);

@@ -199,26 +199,31 @@ async fn settles_an_open_commit_of_a_lost_session_without_raising_its_token() {
 
 #[tokio::test]
 async fn holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits() {
-    const COMMIT_COUNT: usize = 2000;
+    const CALLER_COUNT: u64 = 1500;
     let mut cluster = MockCluster::start(1).await;
+    cluster.lock_state().nodes[0].transfer_time = Some(Duration::from_millis(1));
     let (client, session) = (cluster.connect_client().await, Session::default());
-    let commits = (0..COMMIT_COUNT).map(|_| async {
-        client.commit(&session, &mut create_commit()).await.unwrap();
-    });
-    // No heartbeat can overtake a commit in this time.
-    let mut commits = std::pin::pin!(futures::future::join_all(commits));
-    let _ = tokio::time::timeout(Duration::from_millis(100), &mut commits).await;
-    let sent_count = client.get_statistics().request_count;
-    assert!((1..600).contains(&sent_count), "sent_count={sent_count}");
-
-    // The node answers heartbeats, and no commit until it has all of them.
-    join!(commits, async {
-        let mut requests = Vec::new();
-        while requests.len() < COMMIT_COUNT {
-            requests.push(cluster.receive_request().await);
+    let callers =
+        futures::future::join_all((0..CALLER_COUNT).map(|_| async {
+            while client.commit(&session, &mut create_commit()).await.is_ok() {}
+        }));
+    let check_window = async {
+        for _ in 0..CALLER_COUNT {
+            cluster.receive_request().await.send_reply(":70");
         }
-        requests.iter().for_each(|request| request.send_reply(":70"));
-    });
+        let queued_count = client.get_statistics().request_count - CALLER_COUNT;
+        assert!(queued_count < CALLER_COUNT / 2, "queued_count={queued_count}");
+
+        // More commits arrive although the node answers only heartbeats.
+        cluster.lock_state().nodes[0].transfer_time = None;
+        for _ in 0..queued_count + 2 {
+            cluster.receive_request().await;
+        }
+    };
+    tokio::select! {
+        _ = callers => panic!("every caller has failed"),
+        () = check_window => {}
+    }
 }
 
 #[tokio::test]
@@ -232,4 +237,18 @@ async fn an_lsn_in_the_gap_of_a_restore_settles_an_open_commit() {
     ] {
         assert_eq!(result.unwrap_err().to_string(), refusal[1..]);
     }
+}
+
+#[tokio::test]
+async fn a_slow_log_does_not_hold_commits_back() {
+    const COMMIT_COUNT: u64 = 2000;
+    let cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let mut commits = Vec::from_iter((0..COMMIT_COUNT).map(|_| create_commit()));
+    let mut calls =
+        Vec::from_iter(commits.iter_mut().map(|commit| Box::pin(client.commit(&session, commit))));
+    for call in &mut calls {
+        assert!(futures::poll!(call).is_pending());
+    }
+    assert!(client.get_statistics().request_count >= COMMIT_COUNT);
 }

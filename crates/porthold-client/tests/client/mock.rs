@@ -22,6 +22,8 @@ pub struct MockNode {
     /// A paused node discards requests, and keeps its connections open.
     pub is_paused: bool,
     pub is_unlisted: bool,
+    /// The time that each request takes on a slow link. The node then has one worker, and so one connection.
+    pub transfer_time: Option<Duration>,
     pub connection_count: usize,
     pub database: u128,
     /// The index and epoch of the primary that it reports instead of the current one.
@@ -168,6 +170,13 @@ async fn serve_connection(
                 tag,
                 output: output.clone(),
             };
+            let transfer_time = state.lock().nodes[node_index].transfer_time;
+            if let Some(transfer_time) = transfer_time {
+                while let Ok(Some(text)) = replies.try_recv() {
+                    let _ = socket.write_all(text.as_bytes()).await;
+                }
+                sleep(transfer_time).await;
+            }
             let mut state = state.lock();
             state.nodes[node_index].listing_count += usize::from(words[0] == "CLUSTER.NODES");
             match answer_control_command(&state, node_index, &words[0]) {
@@ -190,8 +199,9 @@ fn answer_control_command(state: &MockState, index: usize, name: &str) -> Option
         "PING" => reply.put_line(b'+', "PONG"),
         "INFO" => {
             let role = if primary_index == index { "master" } else { "slave" };
+            let worker_count = state.nodes[index].transfer_time.map_or(WORKER_COUNT, |_| 1);
             let text = format!(
-                "node:node-{index}\r\nworkers:{WORKER_COUNT}\r\nrole:{role}\r\n\
+                "node:node-{index}\r\nworkers:{worker_count}\r\nrole:{role}\r\n\
                  database:{:032x}\r\nepoch:{epoch}",
                 state.nodes[index].database
             );
