@@ -219,9 +219,8 @@ impl Elector {
         let shared = self.shared.clone();
         let (log, identity) = (&*shared.log, &shared.config.identity);
         let create_deadline = || Deadline::now() + STEP_TIMEOUT;
-        let refuse = |status: LogStatus| Error::ReadOnly {
-            primary: status.writer.and_then(|writer| writer.address),
-        };
+        let refuse =
+            |status: LogStatus| Error::ReadOnly { primary: status.get_primary_address().cloned() };
         let check_condition = |status: LogStatus| {
             let is_last = status.writer.as_ref().is_some_and(|last| last.name == identity.name);
             let is_allowed = match condition {

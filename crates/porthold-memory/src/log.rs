@@ -77,6 +77,7 @@ pub(crate) struct LogState {
     pub start_lsn: Lsn,
     pub writer: Option<WriterIdentity>,
     pub is_writer_active: bool,
+    pub is_writer_address_unconfirmed: bool,
     pub is_overloaded: bool,
     pub is_subscriber_behind: bool,
     pub is_congested: bool,
@@ -230,7 +231,7 @@ impl MemoryLog {
             writer: state.writer.clone(),
             is_writer_active: state.is_writer_active,
             is_writer_silent: false,
-            is_writer_address_unconfirmed: false,
+            is_writer_address_unconfirmed: state.is_writer_address_unconfirmed,
             retention: state.history.get_retention(end_lsn),
         }
     }
@@ -342,6 +343,11 @@ impl MemoryLog {
     /// until it is dropped.
     pub fn set_writer_active(&self, is_active: bool) {
         self.state.modify(|state| state.is_writer_active = is_active);
+    }
+
+    /// Sets [`LogStatus::is_writer_address_unconfirmed`].
+    pub fn set_writer_address_unconfirmed(&self, is_unconfirmed: bool) {
+        self.state.modify(|state| state.is_writer_address_unconfirmed = is_unconfirmed);
     }
 
     /// Sets what [`LogWriter::is_overloaded`](porthold_core::LogWriter::is_overloaded) returns.

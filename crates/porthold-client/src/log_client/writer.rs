@@ -253,7 +253,7 @@ impl Pipeline {
                 _ = heartbeats.tick() => {
                     if received_at.elapsed() >= limit.min(MAX_SILENCE_TIMEOUT) {
                         return Err(Error::Unavailable("the log leader is silent".into()));
-                    } else if self.call.has_shorter_route() {
+                    } else if !is_closing && self.call.has_shorter_route() {
                         return Err(Error::Unavailable("the log leader answers directly".into()));
                     }
                     let header = LogRequest { is_closing, ..LogRequest::default() };

@@ -202,6 +202,16 @@ async fn promotion_if_vacant_never_fences_an_active_writer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refused_promotion_names_no_unconfirmed_address() {
+    let cluster = Cluster::new();
+    let _primary = cluster.start_primary().await;
+    cluster.log.set_writer_address_unconfirmed(true);
+    let replica = cluster.start_replica().await;
+    let result = replica.promote_if_vacant(create_deadline()).await;
+    assert_eq!(result, Err(Error::ReadOnly { primary: None }));
+}
+
+#[tokio::test(start_paused = true)]
 async fn promotion_whose_reply_is_lost_is_completed_later() {
     let cluster = Cluster::new();
     let _primary = cluster.start_primary().await;

@@ -23,6 +23,18 @@ async fn write_large_commit(history: &mut History) {
 /// after which the log has no entry, and is cut off. The second takes no more entries.
 /// With `stalls_disk`, the snapshot never becomes durable.
 async fn install_snapshot(stalls_disk: bool) -> (TestCluster, [usize; 3]) {
+    let deadline = create_deadline();
+    loop {
+        let (cluster, roles @ [_, follower, _]) = catch_up_after_truncation(stalls_disk).await;
+        if cluster.get_metric(follower, "log_start_lsn") > 0 {
+            return (cluster, roles);
+        }
+        assert!(Instant::now() < deadline, "the follower never needs a snapshot");
+    }
+}
+
+/// As [`install_snapshot`], but an append that was in flight can make the snapshot unnecessary.
+async fn catch_up_after_truncation(stalls_disk: bool) -> (TestCluster, [usize; 3]) {
     let cluster =
         TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
             .await;
@@ -49,7 +61,7 @@ async fn install_snapshot(stalls_disk: bool) -> (TestCluster, [usize; 3]) {
         wait_until("the FIFO is created", create_fifo).await;
     }
     cluster.get_node(follower).execute_command(AdminCommand::HoldLag { bytes: 0 }).await.unwrap();
-    wait_until("the snapshot is installed", || has_log(history.get_end_lsn())).await;
+    wait_until("the follower has caught up", || has_log(history.get_end_lsn())).await;
     let count_entries = |index| cluster.get_metric(index, "log_entries_total");
     wait_until("the followers are level", || count_entries(follower) >= count_entries(other)).await;
     cluster.partition_node(follower);

@@ -8,7 +8,9 @@ use porthold_core::LogService;
 use porthold_net::Transport;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline, wait_until};
+use crate::cluster::{
+    CLIENT, NODE_COUNT, TestCluster, create_deadline, create_small_options, wait_until,
+};
 use crate::history::History;
 
 /// Longer than the second that a writer has to reconnect.
@@ -84,12 +86,33 @@ async fn writer_that_cannot_reach_a_new_leader_stays_open() {
 
 #[tokio::test]
 async fn new_leader_knows_that_the_writer_has_closed() {
-    let mut cluster = TestCluster::start().await;
+    // A dropped writer reports its close to one leader only, which must therefore stay.
+    let mut cluster = TestCluster::start_with_stable_leader().await;
+    let [leader, successor, _] = cluster.list_roles().await;
+    cluster.stop_node(successor).await;
+    cluster.options.election_timeout = create_small_options().election_timeout;
+    cluster.start_node(successor).await;
+    cluster.wait_until_running().await;
     let log = cluster.connect("observer");
-    drop(open_writer(&cluster).await);
+    let history = open_writer(&cluster).await;
+    let count_entries = |index| cluster.get_metric(index, "log_entries_total");
+    let entry_count = count_entries(leader);
+    drop(history);
     wait_until_closed(&log).await;
     // The leader may report the close before it has committed it.
-    sleep(OBSERVATION_PERIOD).await;
-    cluster.kill_node(cluster.find_leader().await).await;
+    wait_until("the successor has the close", || count_entries(successor) > entry_count).await;
+    cluster.kill_node(leader).await;
     wait_until_closed(&log).await;
+}
+
+#[tokio::test]
+async fn dropped_writer_closes_through_a_follower_although_the_leader_is_reachable_again() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    cluster.cut_link(CLIENT, cluster.find_leader().await);
+    let history = open_writer(&cluster).await;
+    cluster.heal_links();
+    // The first probe of the leader ends after 2.5 s, and the next heartbeat would change the route.
+    sleep(Duration::from_millis(2520)).await;
+    drop(history);
+    wait_until_closed(&cluster.connect("observer")).await;
 }
