@@ -170,7 +170,7 @@ The reviewer wrote none of them.
 | `fc8c7dd` copies the disks back in the test of partial restore marks | The original was wrong. Two current disks cannot tell a marked node that answers late from one that is down, and must serve then. The edit keeps every assertion, and `marked_disks_wait_for_the_third_mark` has two marks on current disks. Nothing showed that what the two nodes commit survives the remaining marks, which is now asserted |
 | `2948cda` and `a94c9b2` lower an ideal of the overload matrix only when a cell would fail | **Weaker, and reverted.** A peak may well be biased, but this retest could only turn a failure into a pass. By the recorded runs, `log-cpu`, `relays-replica-link`, `lag-log-cpu` and `load-3x-cpu` fail again, and so does `log-link` with three shards. They miss a speed target, and were neither tuned nor rerun |
 | `2948cda` replaced the limit of `primary-link`, 3, by 3.7 and 2.5 | **The original is restored** beside those two |
-| `chaos` gives commits their own connections | **Weaker, and restored.** No read was pipelined behind a commit. With `interface=client`, turn `shared_connections` off |
+| `chaos` gives commits their own connections | **Weaker, and restored.** No read was pipelined behind a commit. |
 | `5cdd811` raised the `log_memory` of `mass-restart` from 128 to 256 MiB | **Weaker, and restored.** The sizing rule asks for only 96 MiB. The published figures had 256, and say so |
 | `mass-restart` pins its replicas | Kept. It stands for separate machines, and changes latencies but no rate, fault or check |
 | The bench accepts `EXPIRED`, and an isolated node's reply to `PING` | As strict. The first is the new name of `UNKNOWN since=`, and the second gets that node's answers checked. The bench has always counted an error as a failure and never as a violation, so only `tests/independent` and the simulation judge whether an error was allowed |

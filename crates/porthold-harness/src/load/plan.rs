@@ -138,7 +138,8 @@ impl LoadPlan {
         let (commit_counts, query_counts): (Vec<_>, Vec<_>) =
             computes.iter().enumerate().map(count_connections).unzip();
         let combine_counts = |commit_counts: &[usize], query_counts: &[usize]| {
-            if !workload.shared_connections {
+            // The library shares its connections itself, and needs both counts.
+            if !workload.shared_connections || workload.interface == Interface::Client {
                 return [commit_counts, query_counts].concat();
             }
             let pairs = commit_counts.iter().zip(query_counts);

@@ -19,6 +19,8 @@ fn built_in_scenarios_are_valid() {
     {
         parse_scenario(text, &[]).unwrap();
     }
+    let (_, chaos) = built_in::SCENARIOS.iter().find(|(name, _)| *name == "chaos").unwrap();
+    parse_scenario(chaos, &["interface=client"]).unwrap();
 }
 
 #[test]

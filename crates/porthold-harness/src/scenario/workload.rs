@@ -185,13 +185,10 @@ impl Workload {
             ensure!(value > 0, "{key} is 0; it must be positive");
         }
         ensure!(self.connections <= 65_535, "connections = {} exceeds 65535", self.connections);
-        for (key, is_set) in [
-            ("primary_connections", self.primary_connections.is_some()),
-            ("shared_connections", self.shared_connections),
-        ] {
-            let is_resp = self.interface == Interface::Resp;
-            ensure!(!is_set || is_resp, "{key} applies only to interface = \"resp\"");
-        }
+        ensure!(
+            self.primary_connections.is_none() || self.interface == Interface::Resp,
+            "primary_connections applies only to interface = \"resp\""
+        );
         let durations = [
             ("warmup", self.warmup),
             ("duration", self.duration.unwrap_or_default()),
