@@ -60,7 +60,7 @@ impl SpaceMonitor {
         let free_bytes = storage.directory.measure_free_bytes()?;
         let log_bytes = storage.table.read().estimate_disk_bytes(shared.options.segment_bytes);
         // Each segment stays open, so the open-file limit bounds the log as the disk's size does.
-        let segment_count = storage.table.read().count_segments();
+        let segment_count = storage.table.read().count_planned_segments();
         let max_segments = shared.transport.descriptor_budget().data_files;
         let is_low =
             free_bytes < shared.options.min_free_disk_bytes || segment_count >= max_segments;

@@ -120,11 +120,16 @@ impl EntryTable {
         self.segments.len()
     }
 
-    /// Returns about how much the segments take once every entry is written.
-    pub fn estimate_disk_bytes(&self, segment_bytes: u32) -> u64 {
+    /// Returns the number of segments once every entry is written.
+    pub fn count_planned_segments(&self) -> usize {
         let last_segment = self.cursor.get_segment();
         let first_segment = self.segments.keys().next().copied().unwrap_or(last_segment);
-        u64::from(last_segment.saturating_sub(first_segment)) * u64::from(segment_bytes)
+        last_segment.saturating_sub(first_segment) as usize + 1
+    }
+
+    /// Returns about how much the segments take once every entry is written.
+    pub fn estimate_disk_bytes(&self, segment_bytes: u32) -> u64 {
+        (self.count_planned_segments() as u64 - 1) * u64::from(segment_bytes)
             + self.cursor.get_offset()
     }
 

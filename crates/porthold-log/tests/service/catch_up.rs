@@ -163,7 +163,6 @@ async fn recovery_stops_on_a_full_disk_and_resumes_once_the_others_truncate() {
         let has_ids = |path: &std::path::PathBuf| path.to_string_lossy().contains(&suffix);
         wait_until("ids are saved", || cluster.list_files(2, "ids").iter().any(has_ids)).await;
         cluster.stop_node(2).await;
-        // More than the writer's queue, which the count of segments lags by.
         for _ in 0..100 {
             write_large_commit(&mut history).await;
         }
@@ -173,7 +172,12 @@ async fn recovery_stops_on_a_full_disk_and_resumes_once_the_others_truncate() {
         let is_full = || cluster.get_metric(2, "log_is_disk_full") == 1;
         wait_until("recovery stops or ends", || is_full() || !is_loading()).await;
         sleep(REFUSAL_PERIOD).await;
-        assert!(is_loading() && cluster.list_files(2, "segment").len() < 140);
+        let (is_loading, segment_count) = (is_loading(), cluster.list_files(2, "segment").len());
+        // 41 before, 4 reserved, and one message of at most 7.
+        assert!(
+            is_loading && segment_count <= 52,
+            "is_loading={is_loading} segment_count={segment_count}"
+        );
 
         let reported_lsn = if needs_snapshot { history.get_end_lsn() } else { stopped_lsn };
         let first_path = &cluster.list_files(2, "segment")[0];
