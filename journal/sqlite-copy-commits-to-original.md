@@ -5,4 +5,4 @@
 - **Cause:** The process's computes were found by database id, which a copy shares.
 - **Fix:** A compute is reused only if the cluster also has one of its log addresses.
 - **Test:** `tests/bugs/fixed/sqlite_copy_commits_to_original.py`.
-- **Cost:** Descriptions of one cluster with no log address in common give a process two computes, of which only one can be the primary.
+- **Cost:** An alias gave a process two computes: see [alias-opens-second-compute.md](alias-opens-second-compute.md).

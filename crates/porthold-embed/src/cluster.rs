@@ -7,11 +7,12 @@ use std::time::Duration;
 use porthold_client::LogClient;
 use porthold_client::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
-use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role};
 use porthold_core::{Deadline, Error, Result};
 use porthold_net::{Credentials, Transport};
 use porthold_protocol::CallError;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::BlockingCompute;
 use crate::addresses::follow_addresses;
@@ -178,6 +179,36 @@ impl ClusterHandle {
     /// was opened from this handle or a clone keeps up to date.
     pub fn get_current_cluster(&self) -> ClusterConfig {
         self.current_cluster.borrow().clone()
+    }
+
+    /// Returns the description that the log nodes advertise, which has none of this handle's aliases
+    /// or proxies. The result is `None` if no log node of this database answers within `timeout`.
+    ///
+    /// # Errors
+    ///
+    /// As for [`BlockingCompute::start`].
+    pub fn fetch_advertised_cluster_blocking(
+        &self,
+        timeout: Duration,
+    ) -> Result<Option<ClusterConfig>> {
+        let cluster = self.get_current_cluster();
+        Ok(BackgroundRuntime::new(1)?.handle.block_on(async {
+            let mut requests = JoinSet::new();
+            for node in cluster.list_nodes(Role::Log) {
+                let (address, credentials) = (node.admin_address.clone(), self.credentials.clone());
+                requests.spawn(async move {
+                    fetch_cluster_config(&address, &credentials, timeout).await
+                });
+            }
+            while let Some(reply) = requests.join_next().await {
+                if let Ok(Ok(advertised)) = reply
+                    && advertised.database == cluster.database
+                {
+                    return Some(advertised);
+                }
+            }
+            None
+        }))
     }
 
     /// Starts a compute on the current Tokio runtime, and waits until it serves in `mode`.

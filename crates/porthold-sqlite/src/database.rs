@@ -19,6 +19,8 @@ use crate::store::Store;
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
 const REMEMBERED_COMMIT_IDS: usize = 1024;
+/// The longest wait for the addresses that a cluster's log nodes advertise.
+const ALIAS_TIMEOUT: Duration = Duration::from_secs(3);
 
 static STORES: Mutex<Vec<Arc<StoreSlot>>> = Mutex::new(Vec::new());
 /// The targets of the `handle` parameter.
@@ -187,17 +189,44 @@ fn is_same_cluster(left: &ClusterConfig, right: &ClusterConfig) -> bool {
             .any(|node| right.list_nodes(Role::Log).any(|other| other.address == node.address))
 }
 
-fn get_store_slot(cluster: &ClusterHandle) -> Arc<StoreSlot> {
-    let mut slots = STORES.lock();
-    slots.retain(|slot| Arc::strong_count(slot) > 1 || slot.store.lock().strong_count() > 0);
-    let slot = slots.iter().find(|slot| {
-        is_same_cluster(&slot.cluster.lock().get_current_cluster(), cluster.cluster())
-    });
-    slot.cloned().unwrap_or_else(|| {
-        let slot = Arc::new(StoreSlot { cluster: cluster.clone().into(), store: Mutex::default() });
-        slots.push(slot.clone());
-        slot
-    })
+/// Returns whether two handles with no address in common reach the same log nodes.
+fn is_alias(left: &ClusterHandle, right: &ClusterHandle, deadline: Deadline) -> VfsResult<bool> {
+    let fetch_advertised = |cluster: &ClusterHandle| {
+        // A copy must still open while its original is unreachable.
+        let timeout = (deadline.saturating_duration_since(Deadline::now()) / 2).min(ALIAS_TIMEOUT);
+        run_outside_runtime(|| cluster.fetch_advertised_cluster_blocking(timeout))
+    };
+    let Some(left) = fetch_advertised(left)? else { return Ok(false) };
+    Ok(fetch_advertised(right)?.is_some_and(|right| is_same_cluster(&left, &right)))
+}
+
+fn get_store_slot(cluster: &ClusterHandle, deadline: Deadline) -> VfsResult<Arc<StoreSlot>> {
+    let mut compared_slots = Vec::new();
+    loop {
+        let mut slots = STORES.lock();
+        slots.retain(|slot| Arc::strong_count(slot) > 1 || slot.store.lock().strong_count() > 0);
+        if let Some(slot) = slots.iter().find(|slot| {
+            is_same_cluster(&slot.cluster.lock().get_current_cluster(), cluster.cluster())
+        }) {
+            return Ok(slot.clone());
+        }
+        let candidate = slots.iter().find(|slot| {
+            slot.cluster.lock().cluster().database == cluster.cluster().database
+                && !compared_slots.iter().any(|other| Arc::ptr_eq(slot, other))
+        });
+        let Some(slot) = candidate.cloned() else {
+            let slot =
+                Arc::new(StoreSlot { cluster: cluster.clone().into(), store: Mutex::default() });
+            slots.push(slot.clone());
+            return Ok(slot);
+        };
+        drop(slots);
+        let open_cluster = slot.cluster.lock().clone();
+        if is_alias(cluster, &open_cluster, deadline)? {
+            return Ok(slot);
+        }
+        compared_slots.push(slot);
+    }
 }
 
 /// Returns this process's running compute for `cluster`. A new one starts as a replica.
@@ -208,7 +237,8 @@ fn open_store(
     fork_guard: ForkGuard,
 ) -> VfsResult<Arc<Store>> {
     let timeout = options.connection.timeout;
-    let (slot, deadline) = (get_store_slot(&cluster), Deadline::now() + timeout);
+    let deadline = Deadline::now() + timeout;
+    let slot = get_store_slot(&cluster, deadline)?;
     let mut open_store = slot.store.try_lock_until(deadline.into_std()).ok_or_else(|| {
         Error::Unavailable(format!(
             "another connection is still waiting for the log after timeout_ms={}",

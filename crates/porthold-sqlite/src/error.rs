@@ -44,6 +44,10 @@ pub(crate) enum VfsError {
     IncompleteImage(String),
     #[error("this statement was rolled back with the transaction of an earlier script that failed")]
     PendingRollback,
+    #[error(
+        "this statement did not run, because a read error that PRAGMA table_list may have ignored rolled back the transaction: {0}"
+    )]
+    UnreportedRollback(String),
     #[error(transparent)]
     Cluster(#[from] porthold_core::Error),
 }

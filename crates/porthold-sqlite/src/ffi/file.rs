@@ -291,6 +291,11 @@ unsafe extern "C" fn control_file(
                 }
                 if let Ok(file) = get_state(file) {
                     file.may_serialize |= borrow_text(*name) == Some(c"page_count");
+                    if borrow_text(*name)
+                        .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"table_list"))
+                    {
+                        file.has_listed_tables |= !file.get_connection().is_autocommit();
+                    }
                 }
                 let refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
                 let Some(reason) = refusal else { return SQLITE_NOTFOUND };

@@ -298,9 +298,20 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> Resu
     });
     let call = calls.next().filter(|call| call.schema == c"main" || calls.next().is_none());
     let text = "the main database, or exactly one attached, must use vfs=porthold";
-    let call = call.ok_or_else(|| VfsError::Refused(text.into()))?;
+    let mut call = call.ok_or_else(|| VfsError::Refused(text.into()))?;
     call.database.store().check_running()?;
-    match call.with_file(OpenFile::check_earlier_commit) {
+    let result = call.with_file(OpenFile::check_earlier_commit).and_then(|()| {
+        if matches!(call.options.position, Position::At(_)) {
+            return Ok(());
+        }
+        // SQLite keeps a lock that a running statement needs.
+        if call.with_file(|file| file.has_autocommit_lock()) {
+            connection.release_leaked_lock();
+            call.snapshot_lsn = call.with_file(|file| file.session.get_snapshot_lsn());
+        }
+        call.snapshot_lsn.map_or(Ok(()), |_| call.with_file(OpenFile::check_held_lock))
+    });
+    match result {
         Ok(()) => Ok(call),
         Err(error) => {
             Err(create_sql_error(report_error(&error, SQLITE_ERROR), error.to_string()).into())

@@ -48,6 +48,11 @@ pub(super) struct OpenFile {
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
     /// the next statement fails with it too.
     unreported_failure: Option<VfsError>,
+    /// Whether the current explicit transaction has compiled `PRAGMA table_list`, which connects each
+    /// virtual table and ignores its read errors, although they roll back the transaction.
+    pub has_listed_tables: bool,
+    /// The reason for such a rollback. The next write fails with it: the pragma would ignore a failed read.
+    unreported_rollback: Option<String>,
     failed_statements: FailedStatements,
     /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
     /// closes it and still keeps the lock, for the next transaction.
@@ -99,6 +104,8 @@ impl OpenFile {
             is_commit_allowed: None,
             returns_rows_early: false,
             unreported_failure: None,
+            has_listed_tables: false,
+            unreported_rollback: None,
             may_have_leaked_lock: false,
             failed_statements: FailedStatements::default(),
             is_rollback_pending: false,
@@ -162,6 +169,11 @@ impl OpenFile {
         }
     }
 
+    /// Returns whether the file is locked outside an explicit transaction, by a statement or by a leak.
+    pub fn has_autocommit_lock(&self) -> bool {
+        self.session.get_snapshot_lsn().is_some() && self.get_connection().is_autocommit()
+    }
+
     /// Records the failure of a file method, and the result code that SQLite gets for it.
     pub fn record_failure(&mut self, error: VfsError, code: c_int) {
         if !error.is_busy() {
@@ -170,6 +182,13 @@ impl OpenFile {
         // The read of the header during the open has no transaction, and no connection yet.
         if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
             self.failed_statements.record_error(self.get_connection());
+            // SQLite reports an unqualified pragma to no attached file.
+            if (self.has_listed_tables || self.layout.is_some())
+                && self.session.pipeline.is_none()
+                && !self.get_connection().is_autocommit()
+            {
+                self.unreported_rollback = Some(error.to_string());
+            }
         }
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
@@ -230,6 +249,9 @@ impl OpenFile {
 
     pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {
         self.check_earlier_commit()?;
+        if let Some(reason) = self.unreported_rollback.take() {
+            return Err(VfsError::UnreportedRollback(reason));
+        }
         let refusal = self.get_connection().find_early_result_refusal();
         if let Some(reason) = refusal
             && !self.session.options.allows_autocommit_returning
@@ -252,6 +274,7 @@ impl OpenFile {
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
+        self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
         // A commit has released the write lock by now.
         self.may_have_leaked_lock = keeps_snapshot
             && self.session.has_write_lock()

@@ -70,7 +70,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::TooLarge(_) => SQLITE_FULL,
         VfsError::EarlierCommit { code, .. } => *code,
         VfsError::IncompleteImage(_) => SQLITE_IOERR_READ,
-        VfsError::PendingRollback => SQLITE_IOERR_WRITE,
+        VfsError::PendingRollback | VfsError::UnreportedRollback(_) => SQLITE_IOERR_WRITE,
         VfsError::Refused(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {
