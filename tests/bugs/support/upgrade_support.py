@@ -1,7 +1,11 @@
 """Functions that the scripts in this directory share."""
 
+import json
+import os
+import subprocess
 import sys
-from cluster import wait_until
+import tomllib
+from cluster import Cluster, Endpoint, wait_until
 
 
 def require(condition, message):
@@ -23,3 +27,20 @@ def read_balance(cluster, name, page, timeout=15):
         return isinstance(replies[-1], list)
 
     return replies[-1] if wait_until(try_read, timeout, 0.2) is None else int(replies[-1][1][1])
+
+
+def open_fixture(archive):
+    """Returns a stopped cluster with the files of `archive`, a path below the upgrade fixtures, and its expected.json."""
+    nodes = Cluster("--replicas", 0)
+    path = f"{os.environ['PORTHOLD_SOURCE']}/crates/porthold/tests/fixtures/{archive}"
+    command = ["tar", "-xf", path, "--transform", "s,^porthold-data,.,"]
+    subprocess.run(command, cwd=nodes.directory, check=True)
+    with open(nodes.file, "rb") as file:
+        nodes.config = tomllib.load(file)
+    nodes.nodes = {node["name"]: node for node in nodes.config["node"]}
+    nodes.endpoints = {
+        name: Endpoint(*node["address"].split(":"), None, None)
+        for name, node in nodes.nodes.items()
+    }
+    with open(f"{nodes.directory}/expected.json") as file:
+        return nodes, json.load(file)
