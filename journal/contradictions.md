@@ -38,3 +38,5 @@ Where two statements differed, the stronger one was the target. "Text" means tha
 | CON31 | The options of `init` | Text (run) | docs/commands.md, init |
 | CON32 | A relay's children | Text: four of its own, and eight that fall back to it | `fallback_children_leave_slots_for_a_relays_own`. docs/relays.md, The tree |
 | CON33 | "Test services" | Text. They carry the promises of docs/promises.md | docs/comparison.md |
+
+`untagged_backlog_commits_late.py` once lost its connection: it used one TLS socket from two threads. One thread now sends and receives, with the same workload and limit.

@@ -3,8 +3,10 @@
 With --control, the backlog is too short for that.
 """
 
+import contextlib
+import select
+import ssl
 import sys
-import threading
 import time
 
 import cluster
@@ -19,10 +21,21 @@ with cluster.Cluster("--replicas", 0, "--shards", 1, has_network=True) as nodes:
         ["TXN.COMMIT", support.create_uuid_v7(), "WRITE", 1, 0, "x" * 1000]
         for _ in range(COMMIT_COUNT)
     ]
+    unsent = memoryview(b"".join(map(cluster.encode_command, commits)))
     connection, start = nodes.connect("primary", 60), time.monotonic()
-    threading.Thread(target=connection.send_commands, args=[commits], daemon=True).start()
-    late_count = sum(
-        isinstance(connection.read_reply(), int) and time.monotonic() - start > 3 for _ in commits
-    )
+    # One thread sends and receives, since a TLS socket is not thread-safe.
+    client, partial_line, reply_count, late_count = connection.socket, b"", 0, 0
+    client.setblocking(False)
+    while reply_count < COMMIT_COUNT:
+        assert any(select.select([client], [client] if unsent else [], [], 60)), f"{reply_count=}"
+        with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            if unsent:
+                unsent = unsent[client.send(unsent[: 16 << 10]) :]
+        with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            assert (chunk := client.recv(1 << 16)), f"the connection ended at {reply_count=}"
+            *lines, partial_line = (partial_line + chunk).split(b"\n")
+            reply_count += len(lines)
+            if time.monotonic() - start > 3:
+                late_count += sum(line.startswith(b":") for line in lines)
 print(f"expected: no commit succeeds 3 s after the backlog began; actual: late_count={late_count}")
 sys.exit(late_count > 0)
