@@ -89,16 +89,20 @@ impl RawConnection {
         unsafe { (get_api().set_last_insert_rowid)(self.0, rowid) }
     }
 
-    /// Returns the statements that have started and are not reset. None may be finalized meanwhile.
-    pub fn list_running_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
+    /// Returns the prepared statements. None may be finalized meanwhile.
+    pub fn list_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
         let api = get_api();
         // SAFETY: see `new`. Null asks for the first statement.
         let get_next = move |statement| unsafe {
             Some((api.next_stmt)(self.0, statement)).filter(|next| !next.is_null())
         };
         std::iter::successors(get_next(null_mut()), move |&statement| get_next(statement))
-            // SAFETY: SQLite has just listed the statement.
-            .filter(|&statement| unsafe { (api.stmt_busy)(statement) } != 0)
+    }
+
+    /// Returns the statements that have started and are not reset. None may be finalized meanwhile.
+    pub fn list_running_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        // SAFETY: SQLite has just listed the statement.
+        self.list_statements().filter(|&statement| unsafe { (get_api().stmt_busy)(statement) } != 0)
     }
 
     pub fn has_mutex(self) -> bool {

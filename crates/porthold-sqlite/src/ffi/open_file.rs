@@ -57,6 +57,12 @@ pub(super) struct OpenFile {
     /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
     /// closes it and still keeps the lock, for the next transaction.
     may_have_leaked_lock: bool,
+    /// Whether another database's R-tree can leak the lock, which this file is not told of. Every
+    /// read then marks the running statements.
+    has_foreign_rtree: bool,
+    /// Whether the mode has been exclusive under this lock. SQLite keeps the lock for one more
+    /// transaction after the mode is reset.
+    has_exclusive_lock_mode: bool,
     /// Whether a failed script's transaction could not be rolled back. Every file method then fails,
     /// which makes SQLite roll back.
     pub is_rollback_pending: bool,
@@ -107,6 +113,8 @@ impl OpenFile {
             has_listed_tables: false,
             unreported_rollback: None,
             may_have_leaked_lock: false,
+            has_foreign_rtree: false,
+            has_exclusive_lock_mode: false,
             failed_statements: FailedStatements::default(),
             is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
@@ -163,7 +171,15 @@ impl OpenFile {
             }
             self.may_have_leaked_lock = false;
         }
-        match self.layout.is_some_and(|layout| layout.is_locking_exclusive(self.get_connection())) {
+        if self.has_foreign_rtree {
+            if !self.session.has_write_lock() && self.get_connection().has_only_unmarked_reads() {
+                self.session.check_snapshot_is_current()?;
+            }
+            self.get_connection().mark_running_statements();
+        }
+        self.has_exclusive_lock_mode |=
+            self.layout.is_some_and(|layout| layout.is_locking_exclusive(self.get_connection()));
+        match self.has_exclusive_lock_mode {
             true => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
             false => Ok(()),
         }
@@ -244,6 +260,14 @@ impl OpenFile {
                 .preload_bytes(MAX_ALLOCATION_BYTES)
                 .inspect_err(|_| self.session.end_read())?;
         }
+        // A schema load or a backup locks with no running statement, and releases the lock itself.
+        let connection = self.get_connection();
+        self.has_foreign_rtree = self.session.pipeline.is_none()
+            && connection.has_rtree_outside(self.object)
+            && connection.list_running_statements().next().is_some();
+        if self.has_foreign_rtree {
+            connection.mark_running_statements();
+        }
         Ok(())
     }
 
@@ -275,6 +299,8 @@ impl OpenFile {
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
+        self.has_foreign_rtree &= keeps_snapshot;
+        self.has_exclusive_lock_mode &= keeps_snapshot;
         // A commit has released the write lock by now.
         self.may_have_leaked_lock = keeps_snapshot
             && self.session.has_write_lock()

@@ -352,3 +352,28 @@ fn rollback_under_an_r_tree_leaves_no_old_snapshot() {
     queue.execute_blocking(|connection| connection.execute_batch(CONFLICT)).unwrap_err();
     queue.execute_blocking(|connection| connection.execute_batch(DEPOSIT)).unwrap();
 }
+
+#[test]
+fn rollback_under_a_temporary_r_tree_fails_only_a_stale_read() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, connection) = (primary.create_accounts(5_000), primary.connect());
+    let sql = "CREATE VIRTUAL TABLE temp.places USING rtree(id, low, high)";
+    connection.execute_batch(sql).unwrap();
+
+    // A cursor keeps its snapshot, also past the end of its transaction.
+    connection.execute_batch("BEGIN; SELECT * FROM accounts").unwrap();
+    let mut statement = connection.prepare("SELECT balance FROM accounts").unwrap();
+    let mut balances = statement.query_map([], |row| row.get::<_, i64>(0)).unwrap();
+    balances.next().unwrap().unwrap();
+    connection.execute_batch("COMMIT").unwrap();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(balances.map(Result::unwrap).count(), 4_999);
+
+    let total = get_total(&connection);
+    let sql = "INSERT OR ROLLBACK INTO places SELECT 1, 1, 2 FROM accounts";
+    connection.execute_batch(sql).unwrap_err();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_fails(&connection, "SELECT sum(balance) FROM accounts", SQLITE_BUSY_SNAPSHOT);
+    assert_eq!(get_total(&connection), total + 1);
+}
