@@ -201,7 +201,7 @@ async fn settles_an_open_commit_of_a_lost_session_without_raising_its_token() {
 async fn holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits() {
     const CALLER_COUNT: u64 = 1500;
     let mut cluster = MockCluster::start(1).await;
-    cluster.lock_state().nodes[0].transfer_time = Some(Duration::from_millis(1));
+    cluster.lock_state().nodes[0].transfer_time = Some(Duration::from_millis(2));
     let (client, session) = (cluster.connect_client().await, Session::default());
     let callers =
         futures::future::join_all((0..CALLER_COUNT).map(|_| async {

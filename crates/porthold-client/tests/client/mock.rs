@@ -141,7 +141,7 @@ async fn serve_connection(
     socket.set_nodelay(true).unwrap();
     state.lock().nodes[node_index].connection_count += 1;
     let (output, mut replies) = unbounded_channel::<Option<String>>();
-    let (mut input, mut parser) = (Vec::new(), RequestParser::default());
+    let (mut input, mut parser) = (Vec::with_capacity(64 << 10), RequestParser::default());
     loop {
         let is_open = tokio::select! {
             result = socket.read_buf(&mut input) => result.is_ok_and(|length| length > 0),
@@ -153,6 +153,8 @@ async fn serve_connection(
         if !is_open {
             break;
         }
+        // The link keeps its rate although timers are late on a busy machine.
+        let mut transferred_at = tokio::time::Instant::now();
         while let Some((arguments, length)) = parser.parse_request(&input, usize::MAX).unwrap() {
             let mut words = Vec::from_iter(arguments.map(|it| it.escape_ascii().to_string()));
             parser.reset();
@@ -175,7 +177,8 @@ async fn serve_connection(
                 while let Ok(Some(text)) = replies.try_recv() {
                     let _ = socket.write_all(text.as_bytes()).await;
                 }
-                sleep(transfer_time).await;
+                transferred_at += transfer_time;
+                tokio::time::sleep_until(transferred_at).await;
             }
             let mut state = state.lock();
             state.nodes[node_index].listing_count += usize::from(words[0] == "CLUSTER.NODES");
