@@ -30,6 +30,8 @@ use crate::storage::{DiskWriter, PinnedSnapshot, Storage};
 
 const TICK: Duration = Duration::from_millis(20);
 const HEARTBEAT_TICKS: usize = 2;
+/// A candidate's timeout doubles at most this often, which lets a voter take 6 s to save its vote.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 const MAX_MESSAGES_IN_FLIGHT: usize = 64;
 /// Entries are refused while this many bytes wait for the disk, or for a majority.
 const MAX_BACKLOG_BYTES: u64 = 128 << 20;
@@ -75,6 +77,8 @@ struct Driver<'a> {
     unwritten_bytes: u64,
     /// The term and the vote that were last submitted to the disk.
     saved_vote: (u64, u64),
+    /// The terms in which this node has been a candidate since it last knew a leader.
+    candidacy_count: u32,
     /// The contents of the snapshot that the library has accepted and not yet handed back.
     snapshot: Option<PinnedSnapshot>,
     leader: Option<Leader>,
@@ -129,6 +133,7 @@ pub(crate) async fn run_driver(
         shared,
         storage,
         saved_vote: (raft.raft.term, raft.raft.vote),
+        candidacy_count: 0,
         raft,
         disk,
         peers: peers.collect(),
@@ -239,15 +244,29 @@ impl Driver<'_> {
         }
     }
 
+    /// Returns whether this tick counts towards the election timeout. An election waits for the
+    /// disks of the candidate and of a voter, so it would never finish within a fixed timeout.
+    fn should_advance_timer(&self) -> bool {
+        let raft = &self.raft.raft;
+        let doubling_count = self.candidacy_count.saturating_sub(1).min(MAX_TIMEOUT_DOUBLINGS);
+        let tick_stride = if raft.state == StateRole::Candidate { 1 << doubling_count } else { 1 };
+        raft.leader_id != INVALID_ID
+            || (self.tick_count.is_multiple_of(tick_stride)
+                && self.pending_writes.iter().all(|write| !write.has_vote))
+    }
+
     fn handle_tick(&mut self) {
         self.tick_count += 1;
         self.check_links();
         // The library panics in a campaign if its applied index is below the log's start.
         let can_campaign = self.find_unapplied_snapshot().is_none();
-        if can_campaign {
-            self.raft.tick();
-        } else {
+        if !can_campaign {
             self.raft.raft.election_elapsed += 1;
+        } else if self.should_advance_timer() {
+            self.raft.tick();
+        }
+        if self.raft.raft.leader_id != INVALID_ID {
+            self.candidacy_count = 0;
         }
         self.shared.applied_index.store(self.raft.raft.raft_log.applied, Ordering::Relaxed);
         let (term, state) = (self.raft.raft.term, self.raft.raft.state);

@@ -15,6 +15,7 @@ pub(super) struct PendingWrite {
     ready_number: u64,
     messages: Vec<Message>,
     payload_bytes: u64,
+    pub has_vote: bool,
     pub submitted_at: Instant,
 }
 
@@ -27,6 +28,7 @@ impl Driver<'_> {
         if self.saved_vote != (term, vote) {
             self.saved_vote = (term, vote);
             request.vote = Some(self.saved_vote);
+            self.candidacy_count += u32::from(vote == self.shared.id);
         }
         {
             let mut table = self.storage.table.write();
@@ -67,9 +69,16 @@ impl Driver<'_> {
             let payload_bytes =
                 request.frames.iter().map(|frame| frame.entry.data.len() as u64).sum();
             self.unwritten_bytes += payload_bytes;
+            let has_vote = request.vote.is_some();
             let (write_number, submitted_at) = (self.disk.submit(request), Instant::now());
-            let write =
-                PendingWrite { write_number, ready_number, messages, payload_bytes, submitted_at };
+            let write = PendingWrite {
+                write_number,
+                ready_number,
+                messages,
+                payload_bytes,
+                has_vote,
+                submitted_at,
+            };
             self.pending_writes.push_back(write);
         } else if let Some(write) = self.pending_writes.back_mut() {
             write.ready_number = ready_number;

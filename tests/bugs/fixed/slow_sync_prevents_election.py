@@ -1,4 +1,4 @@
-"""Two log nodes whose syncs are slow, yet fast enough to commit, never elect a leader.
+"""Two log nodes whose syncs are slow, yet fast enough to commit, must elect a leader.
 
 --control: the syncs have no delay.
 """
@@ -13,7 +13,7 @@ from log_support import commit_payment
 
 # Far above the threshold of 150 ms, so that a stalled process cannot let an election finish.
 SYNC_DELAY_US = 1 if "--control" in sys.argv else 750_000
-ELECTION_TIMEOUT_S = 22
+ELECTION_TIMEOUT_S = 60
 
 
 def delay_syncs(pid):
