@@ -4,5 +4,5 @@
 - **Cause:** the client port had 2 s of them.
 - **Fix:** it has 7.5 s. The rest is for closing the writer and saving the hot list.
 - **Test:** `tests/bugs/fixed/shutdown_drops_running_request.py`.
-- **Cost:** a long request, or a client that does not read, delays the exit by up to 5.5 s more, and on a primary the failover too.
+- **Cost:** a long request, or a client that does not read, delays the exit by up to 5.5 s more.
   A local cluster's supervisor still kills such a node after 3 s.

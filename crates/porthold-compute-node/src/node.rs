@@ -31,6 +31,8 @@ const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// With [`SHUTDOWN_TIMEOUT`] for the writer and the saving of the hot list, it fills a node's 10 s.
 const PORT_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(7500);
+/// A candidate can win the election that follows its own resignation.
+const RESIGN_INTERVAL: Duration = Duration::from_millis(100);
 /// A read that waits this long for replay or the log is explained by its `TIMEOUT` error.
 const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -214,7 +216,18 @@ impl Node for ComputeNode {
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             self.is_shutting_down.store(true, Ordering::SeqCst);
-            self.port.shut_down(Deadline::now() + PORT_SHUTDOWN_TIMEOUT).await;
+            // The port takes no new commit, so a long read must not keep a successor waiting.
+            let release_role = async {
+                tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+                loop {
+                    self.compute.resign(Deadline::now() + SHUTDOWN_TIMEOUT).await;
+                    tokio::time::sleep(RESIGN_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                () = self.port.shut_down(Deadline::now() + PORT_SHUTDOWN_TIMEOUT) => {}
+                () = release_role => {}
+            }
             self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;
             if let Some((prewarmer, task)) = &self.prewarm {
                 task.abort();

@@ -1,4 +1,4 @@
-"""After `SIGTERM`, one waiting read keeps the primary in its role for 7.5 s, while it accepts no commit.
+"""After `SIGTERM`, a waiting read must not keep the primary in its role for 7.5 s.
 
 With --control, no read is waiting.
 """
