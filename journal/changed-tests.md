@@ -209,4 +209,4 @@ A further reader ran these two against a build that lacks the behavior.
 | Edit | Verdict |
 |---|---|
 | `slow_sync_prevents_election` waits 60 s, not 22 | Looser as a time limit, and as strict for the bug. Without the fix there is no leader after 60 s either, and with it the script takes 13 s. It would miss an election that took 22 to 60 s, which no document rules out |
-| `holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits` uses a slow link | The first half is stricter: it fails if the window never shrinks, which the original did not check. The bound on the first burst is gone, as a recorded cost. The second half is looser: it still fails if overtaken commits keep their slots, but requires two further commits, not all. Requiring all fails, since a closed window reopens only with replies. `a_slow_log_does_not_hold_commits_back` covers an open window |
+| `holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits` uses a slow link | The first half is stricter: it fails if the window never shrinks, which the original did not check. The bound on the first burst is gone, as a recorded cost. The second half is looser: it still fails if overtaken commits keep their slots, but requires two further commits, not all. Requiring all failed, since a closed window reopened only with replies. An overtaken commit now counts as one, and the test requires all again. `a_slow_log_does_not_hold_commits_back` covers an open window |

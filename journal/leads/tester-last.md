@@ -17,6 +17,5 @@ Found: `waiting-read-delays-failover.md`.
 
 - A closed commit window reopens only with replies. Against a mock that answered only heartbeats, 1,500 commits did not all arrive
   before their callers gave up. Try a slow link followed by a dead shard on real processes.
-- `tests/bugs/manual/old_backup_id_pays_twice.py` is out of date: it stops at the import, which is now rightly refused without `--no-open-commits`.
 - A log candidate that has backed off fully waits up to 10 s after a lost vote, even once the disks are fast again. Read, not run.
 - Read only: the ages of old pins in an export, and the initial discard of an older backup's import.

@@ -28,7 +28,7 @@ impl CommitWindow {
         self.window.in_flight += 1;
     }
 
-    /// Takes back the slot of an answered commit. [`Self::update_slots`] must follow.
+    /// Takes back the slot of a commit that has arrived. [`Self::update_slots`] must follow.
     ///
     /// Only `link_delay`, the latency of a heartbeat, counts: the node limits its own queues.
     pub fn record_reply(&mut self, sent_at: Instant, link_delay: Duration, now: Instant) {

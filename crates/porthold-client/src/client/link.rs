@@ -327,8 +327,8 @@ impl<'a> Link<'a> {
             first_deadline = first_deadline.min(request.deadline);
             let has_arrived =
                 |sent_at: &mut Instant| *sent_at + MAX_OVERTAKE_TIME < self.answered_ping_sent_at;
-            if request.sent_at.take_if(has_arrived).is_some() {
-                node.commit_window.release_slot();
+            if let Some(sent_at) = request.sent_at.take_if(has_arrived) {
+                node.commit_window.record_reply(sent_at, self.ping_latency, now);
             }
             if !matches!(request.caller, Caller::Waiting(_)) {
                 continue;

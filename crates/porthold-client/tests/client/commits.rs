@@ -214,9 +214,9 @@ async fn holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits
         let queued_count = client.get_statistics().request_count - CALLER_COUNT;
         assert!(queued_count < CALLER_COUNT / 2, "queued_count={queued_count}");
 
-        // More commits arrive although the node answers only heartbeats.
+        // Every caller's commit arrives although the node answers only heartbeats.
         cluster.lock_state().nodes[0].transfer_time = None;
-        for _ in 0..queued_count + 2 {
+        for _ in 0..CALLER_COUNT {
             cluster.receive_request().await;
         }
     };
