@@ -8,7 +8,7 @@ import subprocess
 Call = collections.namedtuple("Call", "start_ms duration_ms primary_name result")
 
 
-def build_driver(directory, name="clients_driver"):
+def build_driver(directory, name="clients_driver", crates=("porthold-client",)):
     """Returns the path of program `name`. Set CARGO_TARGET_DIR to reuse an earlier build."""
     source = os.path.abspath(os.environ["PORTHOLD_SOURCE"])
     package = os.path.join(directory, name)
@@ -21,9 +21,9 @@ def build_driver(directory, name="clients_driver"):
     with open(f"{package}/Cargo.toml", "w") as file:
         file.write(
             f'[package]\nname = "{name}"\nversion = "0.0.0"\nedition = "2024"\n[workspace]\n[dependencies]\n'
-            f'porthold-client = {{ path = "{source}/crates/porthold-client" }}\n'
             'tokio = { version = "1", features = ["macros", "rt", "time"] }\n'
         )
+        file.writelines(f'{crate} = {{ path = "{source}/crates/{crate}" }}\n' for crate in crates)
     target = os.environ.get("CARGO_TARGET_DIR", f"{package}/target")
     subprocess.run(
         ["cargo", "build", "--quiet", "--release", "-j", "4", "--target-dir", target],
