@@ -1,0 +1,8 @@
+# A restored copy redirects the original's embedded computes
+
+- **Found by** the tester of earlier leads. A marked copy ran beside its original, and one of its nodes had the address of a stopped page node.
+  In a process that had the original open, a `DELETE` through the copy's cluster file emptied the original's table. In other runs, connections
+  to the original got `disk I/O error` after a rolling restart of its log nodes.
+- **Cause:** `follow_addresses` takes every address from any one node with its database id, which a copy shares. It publishes them while its
+  open connections still lead to the original, and `is_same_cluster` then matches the copy's log addresses.
+- **Test:** `tests/bugs/manual/copy_redirects_embedded_compute.py`. It waits for one cycle of the compute's polls.

@@ -1,0 +1,7 @@
+# One unreadable file keeps a node from starting
+
+- **Found by** the tester of earlier leads. With `EIO` on its manifest, a log node exits at every start, until an operator empties its directory.
+  With a flipped bit there it rebuilds. No data is lost.
+- **Cause:** `read_manifest` returns the read error, whereas an unreadable segment or id file counts as a lost disk. `read_owner` does the same for
+  `identity`, and `sync_files` for a run that cannot be opened, although `docs/page-service.md` says that such a run counts as corrupt.
+- **Test:** `tests/bugs/open/unreadable_file_prevents_start.py`.

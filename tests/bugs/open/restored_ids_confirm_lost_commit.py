@@ -1,0 +1,66 @@
+"""After a restore of a lagging log disk, the resend of a lost commit gets its old LSN and does not run.
+
+The follower's segment write is stalled, while it still writes commit id files. Its disk is restored
+on every log node, so that it does not matter from which the primary loads its ids.
+With --control, the write is not stalled.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import cluster
+import support
+from log_support import get_metric, split_log_nodes, write_log
+from sqlite_support import IS_CONTROL, pause_nodes
+
+DEPOSIT = ("TXN.COMMIT", "deposit", "ADD", 7, 0, 5)
+
+
+def stall_segment_writes(pid):
+    names = Path(f"/proc/{pid}/task").glob("*/comm")
+    thread = next(path.parent for path in names if path.read_text() == "log-writer\n")
+    options = ["-e", "trace=pwrite64", "-e", "inject=pwrite64:delay_enter=500000000"]
+    tracer = subprocess.Popen(["strace", *options, "-p", thread.name], stderr=subprocess.PIPE)
+    assert b"attached" in tracer.stderr.readline()
+    return tracer
+
+
+def has_recorded_ids(directory):
+    saved_at = (directory / "manifest").stat().st_mtime_ns
+    return any(path.stat().st_mtime_ns < saved_at for path in directory.glob("archive-*.ids"))
+
+
+os.environ["STRESS_DIRECTORY"] = "/dev/shm"
+with cluster.Cluster("--replicas", 0) as nodes:
+    nodes.create()
+    lsn = support.call_with_retry(nodes, "primary", "TXN.COMMIT", "first", "ADD", 7, 0, 100)
+    with pause_nodes(nodes, nodes.pages):
+        support.copy_directories(nodes, nodes.pages, ".", "copies")
+    _, follower, _ = split_log_nodes(nodes)
+    directory = Path(nodes.directory, follower, "data")
+    assert cluster.wait_until(lambda: get_metric(nodes, follower, "lsn") >= lsn, 30) is not None
+    tracers = [] if IS_CONTROL else [stall_segment_writes(nodes.processes[follower].pid)]
+    deposit_lsn = support.call_with_retry(nodes, "primary", *DEPOSIT)
+    assert isinstance(deposit_lsn, int), deposit_lsn
+    # A commit id file is written for each 32 MiB of log.
+    write_log(nodes, 34)
+    cluster.wait_until(lambda: has_recorded_ids(directory), 20)
+    for process in [nodes.processes[follower], *tracers]:
+        process.kill()
+    support.kill_nodes(nodes, nodes.nodes)
+
+    support.copy_directories(nodes, nodes.pages, "copies", ".")
+    for name in set(nodes.logs) - {follower}:
+        shutil.rmtree(Path(nodes.directory, name, "data"))
+        shutil.copytree(directory, Path(nodes.directory, name, "data"))
+    support.mark_restored(nodes)
+    support.start_nodes(nodes, nodes.nodes)
+    restored_balance = support.read_number(nodes, "primary", 7)
+    assert IS_CONTROL or restored_balance == 100, f"{restored_balance=}"
+    reply = support.call_with_retry(nodes, "primary", *DEPOSIT)
+    balance = support.read_number(nodes, "primary", 7)
+print(f"expected: balance=105; actual: {balance=} is_old_lsn={reply == deposit_lsn} {reply=}")
+sys.exit(balance != 105)
