@@ -210,3 +210,16 @@ A further reader ran these two against a build that lacks the behavior.
 |---|---|
 | `slow_sync_prevents_election` waits 60 s, not 22 | Looser as a time limit, and as strict for the bug. Without the fix there is no leader after 60 s either, and with it the script takes 13 s. It would miss an election that took 22 to 60 s, which no document rules out |
 | `holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits` uses a slow link | The first half is stricter: it fails if the window never shrinks, which the original did not check. The bound on the first burst is gone, as a recorded cost. The second half is looser: it still fails if overtaken commits keep their slots, but requires two further commits, not all. Requiring all failed, since a closed window reopened only with replies. An overtaken commit now counts as one, and the test requires all again. `a_slow_log_does_not_hold_commits_back` covers an open window |
+
+## Review of the test edits in `a8195a4`, `9e30be5`, `e97b9c1` and `6b585ab`
+
+The reviewer wrote none of them. The Rust tests ran twice on the unchanged code, where all passed, and twice with each named defect put in.
+
+| Edit | Verdict |
+|---|---|
+| `install_snapshot` starts again if the follower needed no snapshot | As strict. The original could miss its trigger. Only the set-up repeats, and a failure in it still fails the test. Keeping the replaced segments, and never counting the snapshot as applied, each fail 2 of 2 runs. A campaign before the snapshot is durable fails 9 of 10 on a busy machine: that test's fixed sleep is unchanged |
+| `new_leader_knows_that_the_writer_has_closed` has a stable leader, and waits for the successor's entry | As strict. It fails if the close is not logged, and if a new leader ignores it. The original's 2 s for the commit of the close are now 60 s, which no document rules out |
+| `signal_node` and `suspended_machine_reads_stale` wait until the process has stopped | Stricter. The fault is certain to be in place, and no assertion changed |
+| `replies_lost_at_shutdown` signals at the first byte of the read's reply | As strict. The rate, the link and both assertions are unchanged, and commits still arrive during the reply. It was not run again on an old build |
+| `untagged_backlog_commits_late` uses one thread | As strict. The commits, the link and the 3 s are unchanged, and a lost connection is still an exception. It shows 5,308 late commits, and its control none |
+| The mock's link keeps a schedule of 2 ms for each request | **As strict for the window, but it hid a bug.** With `63edfdc`, the test fails if the window never shrinks, if overtaken commits keep their slots, and if they do not reopen it. But its failures under load, a reset of a connection that was over 6 s behind, also happen on real processes, and the edit keeps the backlog below that. The case is now [an expected failure](discovery-resets-slow-read.md) |

@@ -1,6 +1,7 @@
 //! Drives the public API of `porthold-client`, and prints one line for each call.
 //!
 //! usage: clients_driver TARGET TIMEOUT_MS commit PAGE_COUNT CALL_COUNT
+//!        clients_driver TARGET TIMEOUT_MS read PAGE_COUNT
 //!        clients_driver TARGET TIMEOUT_MS stream DURATION_MS INTERVAL_MS
 //!
 //! TARGET is a cluster file, or NAME=ADDRESS[,NAME=ADDRESS...] for fixed nodes without discovery.
@@ -8,7 +9,7 @@
 
 use std::time::{Duration, Instant};
 
-use porthold_client::{Client, ClientOptions, Commit, Error, NodeAddress, PageId, Session};
+use porthold_client::{Client, ClientOptions, Commit, Error, NodeAddress, PageId, Session, Slice};
 
 fn get_primary_name(client: &Client) -> String {
     let primary = client.list_nodes().into_iter().find(|status| status.is_primary);
@@ -56,6 +57,14 @@ async fn main() -> Result<(), Error> {
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+    } else if arguments[3] == "read" {
+        let slices = Vec::from_iter((0..parse_number(4)).map(PageId).map(Slice::from_page));
+        let primary_name = get_primary_name(&client);
+        let result = match client.start_query(&Session::default()).read(&slices).await {
+            Ok(pages) => format!("OK {}", pages.lsn()),
+            Err(error) => error.to_string(),
+        };
+        println!("0 {} {primary_name} {result}", origin.elapsed().as_millis());
     } else {
         let mut tasks = Vec::new();
         while origin.elapsed() < Duration::from_millis(parse_number(4)) {

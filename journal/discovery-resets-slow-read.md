@@ -1,0 +1,7 @@
+# Discovery resets a slow read
+
+- **Found by:** the failover tester, while reviewing [mock-link-slows-under-load.md](mock-link-slows-under-load.md).
+- **Symptom:** A read whose reply takes 14 s was retried 6 times, and failed at its timeout of 28 s. A plain connection got the reply. With one replica, a reply of 17 s took 46 s. A backlog of 400 commits of 8 KiB was retried 1,214 times.
+- **Cause:** Discovery's request has a deadline of 1 s, and queues behind the transfer. 5 s later `handle_tick` calls its reply overdue, although bytes keep arriving. [discovery-resets-large-commit.md](discovery-resets-large-commit.md) extended that limit only for commits of at least 16 KiB.
+- **Open.** A fix to try: no reply is overdue while its connection makes progress.
+- **Test:** `tests/bugs/open/discovery_resets_slow_read.py`.
