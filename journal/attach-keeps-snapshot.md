@@ -7,4 +7,5 @@
 - **Test:** `refuses_a_read_after_an_attached_database_becomes_exclusive_inside_a_transaction`.
 - **Cost:** One load for each page of an attached file.
 
-**Still open** (`exclusive_attach_reads_old_header`): SQLite reads page 1, and with `mmap_size=0` every cached page, with no call to the VFS.
+**The rest** (`exclusive_attach_reads_old_header`): SQLite reads page 1, and with `mmap_size=0` every cached page, with no call to the VFS.
+The lock is now released as its transaction ends: see [sqlite-statement-trace.md](sqlite-statement-trace.md).

@@ -301,6 +301,7 @@ impl<'a> Session<'a> {
     }
 
     fn prepare_change(&mut self, [start, end]: [u64; 2]) -> VfsResult<&mut WriteSet> {
+        self.preloaded_bytes = Vec::new();
         let max_size = self.store.get_max_file_size();
         if end > max_size {
             return Err(VfsError::TooLarge(format!(

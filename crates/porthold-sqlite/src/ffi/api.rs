@@ -3,7 +3,7 @@
 //! The loadable extension must never call a linked SQLite, so from `rusqlite::ffi` the VFS uses only
 //! types and constants. That crate's own table refuses hosts older than its bindings.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::OnceLock;
 
 use rusqlite::ffi::{
@@ -15,11 +15,14 @@ use rusqlite::ffi::{
 const MIN_VERSION_NUMBER: c_int = 3_039_000;
 const LIBVERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
+const TRACE_V2_INDEX: usize = 214;
 
 pub(super) type EntryPoint =
     unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, *const sqlite3_api_routines) -> c_int;
 pub(super) type SqlFunction =
     unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+pub(super) type TraceSetter =
+    unsafe extern "C" fn(*mut sqlite3, c_uint, *const c_void, *mut c_void) -> c_int;
 
 /// Declares functions by their index in `sqlite3_api_routines`, which only ever grows at its end.
 macro_rules! declare_api {
@@ -52,13 +55,16 @@ declare_api! {
     13 busy_handler / sqlite3_busy_handler (*mut sqlite3, *const c_void, *mut c_void) -> c_int;
     14 busy_timeout / sqlite3_busy_timeout (*mut sqlite3, c_int) -> c_int;
     16 close / sqlite3_close (*mut sqlite3) -> c_int;
+    17 collation_needed / sqlite3_collation_needed (*mut sqlite3, *mut c_void, *const c_void) -> c_int;
     22 column_count / sqlite3_column_count (*mut sqlite3_stmt) -> c_int;
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
+    30 column_name / sqlite3_column_name (*mut sqlite3_stmt, c_int) -> *const c_char;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
     40 commit_hook / sqlite3_commit_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     48 data_count / sqlite3_data_count (*mut sqlite3_stmt) -> c_int;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
     57 finalize / sqlite3_finalize (*mut sqlite3_stmt) -> c_int;
+    58 free / sqlite3_free (*mut c_void);
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
     64 interrupt / sqlite3_interrupt (*mut sqlite3);
     65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
@@ -115,6 +121,7 @@ declare_api! {
     204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
     205 value_free / sqlite3_value_free (*mut sqlite3_value);
     212 db_cacheflush / sqlite3_db_cacheflush (*mut sqlite3) -> c_int;
+    215 expanded_sql / sqlite3_expanded_sql (*mut sqlite3_stmt) -> *mut c_char;
     216 set_last_insert_rowid / sqlite3_set_last_insert_rowid (*mut sqlite3, i64);
     245 uri_key / sqlite3_uri_key (*const c_char, c_int) -> *const c_char;
     252 txn_state / sqlite3_txn_state (*mut sqlite3, *const c_char) -> c_int;
@@ -164,6 +171,12 @@ pub(super) unsafe fn allocate_message(
         read_entry::<Mprintf>(table, MPRINTF_INDEX)
             .map_or(std::ptr::null_mut(), |mprintf| mprintf(c"%s".as_ptr(), text.as_ptr()))
     }
+}
+
+/// Returns `sqlite3_trace_v2`, unless SQLite was built with `SQLITE_OMIT_TRACE`.
+pub(super) fn get_trace_setter() -> Option<TraceSetter> {
+    // SAFETY: every supported version's table has this entry.
+    unsafe { read_entry(get_table(), TRACE_V2_INDEX) }
 }
 
 /// Returns the table that [`load_api`] accepted.

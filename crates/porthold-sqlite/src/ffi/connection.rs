@@ -48,6 +48,10 @@ impl RawConnection {
         self.get_pointer(schema, SQLITE_FCNTL_FILE_POINTER)
     }
 
+    pub fn find_schema<'a>(self, file: *mut sqlite3_file) -> Option<&'a CStr> {
+        self.list_schemas().find(|schema| self.get_file(schema) == file)
+    }
+
     /// Makes every statement fail, until none is running.
     pub fn interrupt_statements(self) {
         // SAFETY: see `new`.

@@ -101,7 +101,9 @@ unsafe fn get_state<'a>(file: *mut sqlite3_file) -> &'a mut VfsResult<OpenFile> 
 ///
 /// As for [`get_state`].
 #[inline]
-unsafe fn get_state_for_release<'a>(file: *mut sqlite3_file) -> Option<&'a mut OpenFile> {
+pub(super) unsafe fn get_state_for_release<'a>(
+    file: *mut sqlite3_file,
+) -> Option<&'a mut OpenFile> {
     // SAFETY: guaranteed by the caller.
     unsafe { get_state(file) }.as_mut().ok().filter(|_| !is_forked())
 }

@@ -22,6 +22,7 @@ use super::open_file::OpenFile;
 use super::permissions::{check_file_permission, check_write_permission};
 use super::report::{format_message, get_last_error, report_error};
 use super::script::{execute_script, explain_script};
+use super::trace::create_late_interrupt_error;
 use crate::error::{VfsError, VfsResult};
 use crate::export::export_file;
 use crate::options::ConnectionOptions;
@@ -143,11 +144,9 @@ impl Call<'_> {
     /// Returns the `token` of a commit. If the calling statement is interrupted, its next step would
     /// fail with `SQLITE_INTERRUPT`, as after a rollback, and drivers then discard the row.
     pub fn report_commit(&self, token: Lsn) -> Result<Lsn> {
-        self.connection.check_interrupt().map(|()| token).map_err(|_| {
-            let text =
-                format!("the statement was cancelled too late, and committed with token={token}");
-            porthold_core::Error::Unknown(text).into()
-        })
+        self.with_file(|file| file.get_tracer().map(|tracer| tracer.record_commit(token)));
+        let result = self.connection.check_interrupt();
+        result.map(|()| token).map_err(|_| create_late_interrupt_error(token).into())
     }
 
     pub fn check_interrupt(&self) -> Result<()> {
@@ -306,10 +305,13 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> Resu
         }
         // SQLite keeps a lock that a running statement needs.
         if call.with_file(|file| file.has_autocommit_lock()) {
-            connection.release_leaked_lock();
+            connection.release_leaked_lock(call.schema);
             call.snapshot_lsn = call.with_file(|file| file.session.get_snapshot_lsn());
         }
-        call.snapshot_lsn.map_or(Ok(()), |_| call.with_file(OpenFile::check_held_lock))
+        match call.snapshot_lsn {
+            Some(_) => call.with_file(OpenFile::check_held_lock),
+            None => call.with_file(|file| file.restore_tracer()),
+        }
     });
     match result {
         Ok(()) => Ok(call),

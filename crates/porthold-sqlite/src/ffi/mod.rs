@@ -20,6 +20,8 @@ mod refusals;
 mod report;
 mod script;
 mod statement;
+mod statement_checks;
+mod trace;
 mod transaction;
 mod vfs;
 

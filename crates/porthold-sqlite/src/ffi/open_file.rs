@@ -1,16 +1,19 @@
 //! The state of one open database file, and what each of SQLite's requests does to it.
 
 use std::ffi::{c_int, c_void};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
-use rusqlite::ffi::{SQLITE_IOERR_READ, sqlite3, sqlite3_file};
+use rusqlite::ffi::{SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
 use super::private_state::Layout;
 use super::refusals::{EXCLUSIVE_LOCKING_REASON, is_exclusive_locking_compiled_in};
 use super::script::{SharedQueue, VerifiedScripts};
+use super::trace::{TraceRegistration, Tracer};
+use super::transaction::is_interruption;
 use super::vfs::{set_contended_lock, take_retry_ticket};
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
@@ -51,12 +54,14 @@ pub(super) struct OpenFile {
     /// Whether the current explicit transaction has compiled `PRAGMA table_list`, which connects each
     /// virtual table and ignores its read errors, although they roll back the transaction.
     pub has_listed_tables: bool,
-    /// The reason for such a rollback. The next write fails with it: the pragma would ignore a failed read.
+    /// The reason for a rollback that SQLite may have ignored as it compiled a statement.
     unreported_rollback: Option<String>,
     failed_statements: FailedStatements,
     /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
     /// closes it and still keeps the lock, for the next transaction.
     may_have_leaked_lock: bool,
+    /// Whether a transaction began under an earlier one's lock, and has not used the file yet.
+    pub has_inherited_lock: bool,
     /// Whether another database's R-tree can leak the lock, which this file is not told of. Every
     /// read then marks the running statements.
     has_foreign_rtree: bool,
@@ -69,13 +74,15 @@ pub(super) struct OpenFile {
     /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
-    may_inherit_locking_mode: bool,
+    pub may_inherit_locking_mode: bool,
     /// Present if the file is attached, so that the mode can change while SQLite holds its lock.
     layout: Option<&'static Layout>,
     /// Whether an attached file has yet to be read through `xFetch`, which checks the mode.
     pub must_enable_fetch: bool,
     /// Whether the connection has compiled `PRAGMA page_count`, as `sqlite3_serialize` does.
     pub may_serialize: bool,
+    /// Present once the open is complete, if SQLite can trace statements.
+    trace_registration: Option<TraceRegistration>,
 }
 
 impl OpenFile {
@@ -113,6 +120,7 @@ impl OpenFile {
             has_listed_tables: false,
             unreported_rollback: None,
             may_have_leaked_lock: false,
+            has_inherited_lock: false,
             has_foreign_rtree: false,
             has_exclusive_lock_mode: false,
             failed_statements: FailedStatements::default(),
@@ -122,6 +130,7 @@ impl OpenFile {
             layout: None,
             must_enable_fetch: false,
             may_serialize: false,
+            trace_registration: None,
         })
     }
 
@@ -136,6 +145,15 @@ impl OpenFile {
         let Some(mode) = self.pending_mode else { return Ok(()) };
         let (connection, options) = (self.get_connection(), self.session.options);
         let is_attached = connection.get_file(c"main") != self.object;
+        let describe =
+            |error| VfsError::Refused(format!("cannot open a scratch connection: {error}"));
+        let layout = match Layout::get() {
+            Err(error) if is_interruption(&error) || options.allows_attach => {
+                return Err(describe(error));
+            }
+            // The host's automatic extensions can restrict the scratch connection.
+            result => result.ok(),
+        };
         // A database at a fixed LSN cannot become stale.
         if !matches!(options.position, Position::At(_)) {
             if is_attached && !options.allows_attach {
@@ -143,11 +161,15 @@ impl OpenFile {
             }
             self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
             if is_attached && options.allows_attach {
-                let describe =
-                    |error| VfsError::Refused(format!("cannot open a scratch connection: {error}"));
-                (self.layout, self.must_enable_fetch) =
-                    (Some(Layout::get().map_err(describe)?), true);
+                (self.layout, self.must_enable_fetch) = (layout, true);
             }
+        }
+        if let (None, Some(layout)) =
+            (&self.trace_registration, layout.and_then(|layout| layout.trace.as_ref()))
+        {
+            // SAFETY: this state is dropped as the file closes, and no other file's method is running.
+            self.trace_registration =
+                Some(unsafe { TraceRegistration::new(connection, self.object, layout) });
         }
         self.check_locking_mode()?;
         self.database.acquire_role(mode, options.timeout)?;
@@ -156,15 +178,38 @@ impl OpenFile {
     }
 
     fn check_locking_mode(&self) -> VfsResult<()> {
-        match self.may_inherit_locking_mode {
-            true => self.get_connection().check_locking_mode(),
-            false => Ok(()),
+        if !self.may_inherit_locking_mode {
+            return Ok(());
         }
+        let check_mode = || self.get_connection().check_locking_mode();
+        self.get_tracer().map_or_else(check_mode, |tracer| tracer.run_untraced(check_mode))
+    }
+
+    pub fn get_tracer(&self) -> Option<&Rc<Tracer>> {
+        self.trace_registration.as_ref().map(|registration| &registration.tracer)
+    }
+
+    /// Resumes tracing after the application has set its own callback. Fails if a transaction may have
+    /// ended meanwhile and left its snapshot.
+    #[inline]
+    pub fn restore_tracer(&self) -> VfsResult<()> {
+        let Some(tracer) = self.get_tracer() else { return Ok(()) };
+        if tracer.is_replaced()
+            && self.session.get_snapshot_lsn().is_some()
+            && self.session.pipeline.is_none()
+            && !self.get_connection().is_vacuum_running()
+            && (self.layout.is_some() || self.get_connection().has_rtree_outside(self.object))
+        {
+            self.session.check_snapshot_is_current()?;
+        }
+        tracer.install_callback();
+        Ok(())
     }
 
     /// Refuses a read under a lock that SQLite has kept from an earlier transaction.
     #[inline]
     pub fn check_held_lock(&mut self) -> VfsResult<()> {
+        self.restore_tracer()?;
         if self.may_have_leaked_lock {
             if self.get_connection().list_marked_statements().next().is_none() {
                 self.session.check_snapshot_is_current()?;
@@ -198,13 +243,9 @@ impl OpenFile {
         // The read of the header during the open has no transaction, and no connection yet.
         if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
             self.failed_statements.record_error(self.get_connection());
-            // SQLite reports an unqualified pragma to no attached file.
-            if (self.has_listed_tables || self.layout.is_some())
-                && self.session.pipeline.is_none()
-                && !self.get_connection().is_autocommit()
-            {
-                self.unreported_rollback = Some(error.to_string());
-            }
+        }
+        if [SQLITE_IOERR_READ, SQLITE_IOERR_LOCK].contains(&code) && self.may_hide_rollback() {
+            self.unreported_rollback = Some(error.to_string());
         }
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
@@ -216,6 +257,37 @@ impl OpenFile {
         }
     }
 
+    /// Returns whether an I/O error would roll back an explicit transaction, and might fail no call.
+    /// SQLite ignores one as it loads statistics, and as `PRAGMA table_list` connects virtual tables.
+    fn may_hide_rollback(&self) -> bool {
+        if self.pending_mode.is_some()
+            || self.session.pipeline.is_some()
+            || self.get_connection().is_autocommit()
+        {
+            return false;
+        }
+        match self.get_tracer() {
+            Some(tracer) => tracer.is_compiling() && self.get_connection().has_unchecked_query(),
+            // SQLite reports an unqualified pragma to no attached file.
+            None => self.has_listed_tables || self.layout.is_some(),
+        }
+    }
+
+    /// Returns the error for such a rollback, unless SQLite might ignore this one too.
+    #[inline]
+    pub fn find_unreported_rollback(&self) -> Option<VfsError> {
+        let reason = self.unreported_rollback.as_ref()?;
+        let is_compiling = self.get_tracer().is_some_and(|tracer| tracer.is_compiling());
+        (!is_compiling).then(|| VfsError::UnreportedRollback(reason.clone()))
+    }
+
+    /// Fails, once, with that error.
+    pub fn check_unreported_rollback(&mut self) -> VfsResult<()> {
+        let Some(error) = self.find_unreported_rollback() else { return Ok(()) };
+        self.unreported_rollback = None;
+        Err(error)
+    }
+
     /// Returns whether the running statement has had a read error, and so must not lock or read again.
     #[inline]
     pub fn has_pending_read_error(&mut self) -> bool {
@@ -225,6 +297,14 @@ impl OpenFile {
 
     fn is_serializing_unchecked(&self) -> bool {
         self.may_serialize && self.get_connection().is_serializing_unchecked()
+    }
+
+    /// Loads the file for a `sqlite3_serialize` that would ignore a read error.
+    pub fn preload_image(&mut self) -> VfsResult<()> {
+        match self.session.get_file_size() <= MAX_ALLOCATION_BYTES {
+            true => self.session.preload_bytes(MAX_ALLOCATION_BYTES),
+            false => Ok(()),
+        }
     }
 
     /// Fails, once, if the application may have missed the failure of a commit.
@@ -252,13 +332,16 @@ impl OpenFile {
         self.check_earlier_commit()?;
         self.check_locking_mode()?;
         self.complete_open()?;
+        self.restore_tracer()?;
+        // A statement that SQLite has compiled again starts with no trace event.
+        if self.get_tracer().is_some() {
+            self.check_unreported_rollback()?;
+        }
         self.session.begin_read()?;
         self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
         // The lock is the last request whose failure `sqlite3_serialize` reports.
-        if self.is_serializing_unchecked() && self.session.get_file_size() <= MAX_ALLOCATION_BYTES {
-            self.session
-                .preload_bytes(MAX_ALLOCATION_BYTES)
-                .inspect_err(|_| self.session.end_read())?;
+        if self.is_serializing_unchecked() {
+            self.preload_image().inspect_err(|_| self.session.end_read())?;
         }
         // A schema load or a backup locks with no running statement, and releases the lock itself.
         let connection = self.get_connection();
@@ -299,6 +382,7 @@ impl OpenFile {
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
+        self.has_inherited_lock &= keeps_snapshot;
         self.has_foreign_rtree &= keeps_snapshot;
         self.has_exclusive_lock_mode &= keeps_snapshot;
         // A commit has released the write lock by now.

@@ -1,20 +1,27 @@
 //! Reads the settings of a connection that SQLite's interface can replace but not return.
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
-//! scratch connection and finding the change. Nothing is written. See journal/queue-skips-hooks.md.
+//! scratch connection and finding the change. Only the result code of a halted statement is ever
+//! written. See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
 
-use rusqlite::ffi::{SQLITE_OK, SQLITE_OPEN_READWRITE, SQLITE_UTF8};
+use rusqlite::ffi::{
+    SQLITE_MISMATCH, SQLITE_OK, SQLITE_OPEN_READWRITE, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_UTF8,
+    sqlite3, sqlite3_stmt,
+};
 
-use super::api::get_api;
+use super::api::{TraceSetter, get_api, get_trace_setter};
 use super::connection::{OwnedConnection, RawConnection};
+use super::statement::Statement;
 
 /// The first version whose source has not been compared with the structures below.
 const UNVERIFIED_VERSION_NUMBER: c_int = 3_056_000;
+/// A prepared statement's structure is larger than this, and has its result code within it.
+const STATEMENT_PREFIX_BYTES: usize = 96;
 
 /// SQLite's `Hash`.
 #[repr(C)]
@@ -51,9 +58,33 @@ pub(super) struct Layout {
     hooks: Option<Vec<usize>>,
     locking_mode: Option<usize>,
     collations: Option<usize>,
+    pub trace: Option<TraceLayout>,
 }
 
-/// Only its address is used, and the scratch connection never calls it.
+/// The arguments of `sqlite3_trace_v2`.
+#[derive(Clone, Copy)]
+pub(super) struct Trace {
+    pub mask: c_uint,
+    pub callback: *const c_void,
+    pub argument: *mut c_void,
+}
+
+/// The byte offsets of the fields that a tracer needs.
+pub(super) struct TraceLayout {
+    setter: TraceSetter,
+    mask: usize,
+    callback: usize,
+    argument: usize,
+    running_count: usize,
+    /// The number of running statements, and of blobs, that use a database or end a transaction.
+    reader_count: usize,
+    /// A pointer that is null unless a statement is being compiled.
+    parser: usize,
+    /// In a prepared statement.
+    result_code: usize,
+}
+
+/// Only its address is used, and no connection calls it.
 extern "C" fn mark_field() {}
 
 impl Layout {
@@ -108,8 +139,9 @@ impl Layout {
 
             let mut layout = Self {
                 hooks: hooks.into_iter().collect(),
-                locking_mode: <[_; 1]>::try_from(candidates).ok().map(|[offset]| offset),
+                locking_mode: get_only_offset(&candidates),
                 collations: None,
+                trace: TraceLayout::locate_fields(scratch, commit.unwrap_or(0))?,
             };
             // The table of collations precedes the busy handler. No pointer is followed unless its count moves.
             if let Some(offset) =
@@ -175,6 +207,181 @@ impl Layout {
     }
 }
 
+fn get_only_offset(candidates: &[usize]) -> Option<usize> {
+    <[_; 1]>::try_from(candidates).ok().map(|[offset]| offset)
+}
+
+impl TraceLayout {
+    /// `length` is the offset of the commit hook, which only the parser follows.
+    fn locate_fields(scratch: RawConnection, length: usize) -> rusqlite::Result<Option<Self>> {
+        let Some(setter) = get_trace_setter() else { return Ok(None) };
+        let list_offsets = |length, size| (0..length).step_by(size).collect::<Vec<usize>>();
+        let [mut mask, mut callback, mut argument, mut running_count, mut reader_count] =
+            [1, size_of::<usize>(), size_of::<usize>(), size_of::<c_int>(), size_of::<c_int>()]
+                .map(|size| list_offsets(length, size));
+        let mut result_code = list_offsets(STATEMENT_PREFIX_BYTES, size_of::<c_int>());
+        let (api, marker) = (get_api(), mark_field as *const c_void);
+        // SAFETY: each read is aligned and within its structure. No statement runs while the callback is set.
+        unsafe {
+            for value in [5_u8, 10] {
+                let pointer = std::ptr::without_provenance_mut(usize::from(!value));
+                setter(scratch.as_ptr(), value.into(), marker, pointer);
+                mask.retain(|&offset| scratch.read_field::<u8>(offset) == value);
+                callback.retain(|&offset| scratch.read_field::<usize>(offset) == marker.addr());
+                argument.retain(|&offset| scratch.read_field::<usize>(offset) == pointer.addr());
+            }
+            setter(scratch.as_ptr(), 0, null(), null_mut());
+
+            let mut match_counts = |running: c_int, readers: c_int| {
+                running_count.retain(|&offset| scratch.read_field::<c_int>(offset) == running);
+                reader_count.retain(|&offset| scratch.read_field::<c_int>(offset) == readers);
+            };
+            let mut statements = Vec::new();
+            for (sql, running, readers) in [
+                (c"SELECT 1", 1, 0),
+                (c"PRAGMA user_version", 2, 1),
+                (c"PRAGMA user_version", 3, 2),
+            ] {
+                let statement = Statement::prepare(scratch, sql)?;
+                if (api.step)(statement.as_ptr()) != SQLITE_ROW {
+                    return Err(scratch.get_error());
+                }
+                match_counts(running, readers);
+                statements.push(statement);
+            }
+            drop(statements);
+            match_counts(0, 0);
+
+            for (sql, code) in [
+                (c"SELECT 1 LIMIT 'a'", SQLITE_MISMATCH),
+                (c"SELECT zeroblob(1 << 40)", SQLITE_TOOBIG),
+            ] {
+                let statement = Statement::prepare(scratch, sql)?;
+                if (api.step)(statement.as_ptr()) != code {
+                    return Err(scratch.get_error());
+                }
+                let fields = statement.as_ptr().cast::<c_int>();
+                result_code.retain(|&offset| fields.byte_add(offset).read_volatile() == code);
+            }
+        }
+        let parser = Self::locate_parser(scratch, length)?;
+        let create_layout = || {
+            Some(Self {
+                setter,
+                mask: get_only_offset(&mask)?,
+                callback: get_only_offset(&callback)?,
+                argument: get_only_offset(&argument)?,
+                running_count: get_only_offset(&running_count)?,
+                reader_count: get_only_offset(&reader_count)?,
+                parser: parser?,
+                result_code: get_only_offset(&result_code)?,
+            })
+        };
+        Ok(create_layout())
+    }
+
+    /// Compares the words from `start` on, inside and outside a callback of the parser.
+    fn locate_parser(scratch: RawConnection, start: usize) -> rusqlite::Result<Option<usize>> {
+        unsafe extern "C" fn copy_words(
+            words: *mut Vec<usize>,
+            handle: *mut sqlite3,
+            _: c_int,
+            _: *const c_char,
+        ) {
+            // SAFETY: the arguments are a vector and an open connection, which is read within its allocation.
+            unsafe {
+                let count = (get_api().msize)(handle.cast()) as usize / size_of::<usize>();
+                let read_word =
+                    |index| RawConnection::new(handle).read_field(index * size_of::<usize>());
+                *words = (0..count).map(read_word).collect();
+            }
+        }
+        let (mut inside, mut outside) = (Vec::new(), Vec::new());
+        let (api, handle, callback) = (get_api(), scratch.as_ptr(), copy_words as *const c_void);
+        // SAFETY: the callback is removed while its vector is alive.
+        let result = unsafe {
+            (api.collation_needed)(handle, (&raw mut inside).cast(), callback);
+            let result = scratch.query_rows(c"SELECT 'a' < 'b' COLLATE porthold_missing", |_| {});
+            (api.collation_needed)(handle, null_mut(), null());
+            copy_words(&raw mut outside, handle, 0, null());
+            result
+        };
+        if inside.is_empty() {
+            result?;
+        }
+        // The field precedes that of the callback.
+        let words =
+            inside.into_iter().take_while(|&word: &usize| word != callback.addr()).zip(outside);
+        let candidates: Vec<_> = (0..)
+            .step_by(size_of::<usize>())
+            .zip(words)
+            .filter(|&(offset, (inside, outside))| offset >= start && inside != 0 && outside == 0)
+            .map(|(offset, _)| offset)
+            .collect();
+        Ok(get_only_offset(&candidates))
+    }
+
+    pub fn is_compiling(&self, connection: RawConnection) -> bool {
+        // SAFETY: the offset is that of a pointer.
+        unsafe { connection.read_field::<usize>(self.parser) != 0 }
+    }
+
+    #[inline]
+    pub fn get_trace(&self, connection: RawConnection) -> Trace {
+        // SAFETY: each offset is that of a field of this type.
+        unsafe {
+            Trace {
+                mask: connection.read_field::<u8>(self.mask).into(),
+                callback: connection.read_field(self.callback),
+                argument: connection.read_field(self.argument),
+            }
+        }
+    }
+
+    /// # Safety
+    ///
+    /// The callback accepts the argument and the events of the mask, for as long as it is set.
+    pub unsafe fn set_trace(&self, connection: RawConnection, trace: Trace) {
+        // With a null callback SQLite would clear the mask, and so the bit of `sqlite3_profile`.
+        let callback =
+            if trace.callback.is_null() { mark_field as *const c_void } else { trace.callback };
+        // SAFETY: guaranteed by the caller.
+        unsafe { (self.setter)(connection.as_ptr(), trace.mask, callback, trace.argument) };
+    }
+
+    #[inline]
+    pub fn count_running_statements(&self, connection: RawConnection) -> usize {
+        // SAFETY: the offset is that of an integer.
+        unsafe { connection.read_field::<c_int>(self.running_count) as usize }
+    }
+
+    #[inline]
+    pub fn has_running_reader(&self, connection: RawConnection) -> bool {
+        // SAFETY: the offset is that of an integer.
+        unsafe { connection.read_field::<c_int>(self.reader_count) != 0 }
+    }
+
+    /// Returns whether `statement` has failed with `old_code`, and makes it return `new_code` if so.
+    ///
+    /// # Safety
+    ///
+    /// `statement` is prepared, and this thread has its connection.
+    pub unsafe fn replace_result_code(
+        &self,
+        statement: *mut sqlite3_stmt,
+        old_code: c_int,
+        new_code: c_int,
+    ) -> bool {
+        // SAFETY: the offset is that of an integer.
+        let code = unsafe { &mut *statement.byte_add(self.result_code).cast::<c_int>() };
+        let is_match = *code == old_code;
+        if is_match {
+            *code = new_code;
+        }
+        is_match
+    }
+}
+
 impl RawConnection {
     /// # Safety
     ///
@@ -190,4 +397,5 @@ fn locates_every_field_in_the_linked_sqlite() {
     super::register_vfs().unwrap();
     let layout = Layout::get().unwrap();
     assert!(layout.hooks.is_some() && layout.locking_mode.is_some() && layout.collations.is_some());
+    assert!(layout.trace.is_some());
 }

@@ -105,7 +105,7 @@ impl QueueConnection {
             // The connection's state tells whether it took effect, and its result does not.
             let _ = self.execute_script(c"ROLLBACK", &[]);
         } else if self.with_session(|session| session.get_snapshot_lsn()).is_some() {
-            self.raw.release_leaked_lock();
+            self.raw.release_leaked_lock(c"main");
         }
         self.raw.force_rollback()
     }

@@ -3,9 +3,9 @@
 //! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
 //! inherited by attached databases.
 
-use std::ffi::{CStr, CString, c_int};
+use std::ffi::{CStr, c_int};
 
-use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file};
+use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
@@ -34,18 +34,19 @@ impl RawConnection {
     /// Makes SQLite call `xFetch` for the pages of `file`, even those that it has cached, and returns
     /// whether it does. No method of `file` may be borrowing its state.
     pub fn enable_fetch(self, file: *mut sqlite3_file) -> bool {
-        self.list_schemas().find(|schema| self.get_file(schema) == file).is_some_and(|schema| {
-            let name = schema.to_string_lossy().replace('"', "\"\"");
-            let sql = CString::new(format!("PRAGMA \"{name}\".mmap_size=1073741824"));
-            self.query_rows(&sql.expect("the name has no NUL"), |_| {}).is_ok()
-        })
+        self.find_schema(file)
+            .is_some_and(|schema| self.run_pragma(schema, "mmap_size=1073741824").is_ok())
+    }
+
+    pub fn is_vacuum_running(self) -> bool {
+        let is_vacuum = |sql: &CStr| split_keyword(sql.to_bytes()).0 == "VACUUM";
+        self.list_running_writes().any(|(sql, _)| sql.is_some_and(is_vacuum))
     }
 
     /// Refuses a file that is being attached, unless it is the target of `VACUUM INTO`, which ends
     /// before the application can run a pragma.
     pub fn check_attach(self) -> VfsResult<()> {
-        let is_vacuum = |sql: &CStr| split_keyword(sql.to_bytes()).0 == "VACUUM";
-        if self.list_running_writes().any(|(sql, _)| sql.is_some_and(is_vacuum)) {
+        if self.is_vacuum_running() {
             return Ok(());
         }
         Err(VfsError::Refused(
@@ -96,17 +97,38 @@ impl RawConnection {
         })
     }
 
-    /// Returns whether a `sqlite3_serialize` is running that replaces unreadable pages with zeros.
-    pub fn is_serializing_unchecked(self) -> bool {
+    /// Returns whether `statement` writes while a pragma that SQLite counts as a write is unfinished.
+    /// In autocommit mode, only the last of them to end commits.
+    pub fn is_commit_deferred_by_pragma(self, statement: *mut sqlite3_stmt) -> bool {
         let api = get_api();
-        // SAFETY: see `RawConnection::new`. Statements are only inspected, and none is finalized meanwhile.
+        // SAFETY: see `RawConnection::new`. Statements are only inspected.
         unsafe {
-            (api.libversion_number)() < CHECKED_SERIALIZE_VERSION_NUMBER
-                && self.list_running_statements().any(|statement| {
-                    let sql = borrow_text((api.sql)(statement)).unwrap_or_default().to_bytes();
-                    sql.starts_with(b"PRAGMA \"") && sql.ends_with(b"\".page_count")
+            (api.stmt_readonly)(statement) == 0
+                && self.list_running_writes().filter_map(|(sql, _)| sql).any(|sql| {
+                    sql.as_ptr() != (api.sql)(statement)
+                        && split_keyword(sql.to_bytes()).0 == "PRAGMA"
                 })
         }
+    }
+
+    /// Returns whether a query is running whose error the compiler may ignore. It reports that of the
+    /// schema table's, which has no text.
+    pub fn has_unchecked_query(self) -> bool {
+        let api = get_api();
+        // SAFETY: see `RawConnection::new`. Statements are only inspected.
+        let is_schema_query = |statement| unsafe {
+            (api.sql)(statement).is_null()
+                && borrow_text((api.column_name)(statement, 0)) == Some(c"type")
+        };
+        let mut statements = self.list_running_statements().peekable();
+        statements.peek().is_some() && !statements.any(is_schema_query)
+    }
+
+    /// Returns whether a `sqlite3_serialize` is running that replaces unreadable pages with zeros.
+    pub fn is_serializing_unchecked(self) -> bool {
+        // SAFETY: see `RawConnection::new`. Statements are only inspected, and none is finalized meanwhile.
+        let get_sql = |statement| unsafe { borrow_text((get_api().sql)(statement)) };
+        self.list_running_statements().filter_map(get_sql).any(is_unchecked_serialize)
     }
 
     /// Returns the text of each running statement that writes, and whether it returns rows. None
@@ -135,6 +157,15 @@ const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows befo
 pub(super) const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
+
+/// Returns whether `sql` is the statement of a `sqlite3_serialize` that ignores read errors.
+pub(super) fn is_unchecked_serialize(sql: &CStr) -> bool {
+    let sql = sql.to_bytes();
+    sql.starts_with(b"PRAGMA \"")
+        && sql.ends_with(b"\".page_count")
+        // SAFETY: the function has no precondition.
+        && unsafe { (get_api().libversion_number)() } < CHECKED_SERIALIZE_VERSION_NUMBER
+}
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.
 pub(super) fn is_exclusive_locking_compiled_in() -> bool {

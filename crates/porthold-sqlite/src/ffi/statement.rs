@@ -62,6 +62,10 @@ impl Statement {
         }
     }
 
+    pub fn as_ptr(&self) -> *mut sqlite3_stmt {
+        self.handle
+    }
+
     fn get_parameter_count(&self) -> usize {
         // SAFETY: the statement is prepared or null.
         unsafe { (get_api().bind_parameter_count)(self.handle) as usize }
@@ -141,6 +145,13 @@ impl RawConnection {
     pub fn query_rows(self, sql: &CStr, read_row: impl FnMut(&Row)) -> rusqlite::Result<()> {
         // SAFETY: the statement is dropped here.
         unsafe { Statement::prepare(self, sql) }?.execute(&[], read_row)
+    }
+
+    /// Runs `pragma`, which has no NUL, on `schema`, and discards its rows.
+    pub fn run_pragma(self, schema: &CStr, pragma: &str) -> rusqlite::Result<()> {
+        let name = schema.to_string_lossy().replace('"', "\"\"");
+        let sql = CString::new(format!("PRAGMA \"{name}\".{pragma}"));
+        self.query_rows(&sql.expect("the text has no NUL"), |_| {})
     }
 
     /// Compiles the first statement of `sql`, which has no NUL, and returns its bytecode, with that

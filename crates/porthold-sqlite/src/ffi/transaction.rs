@@ -68,9 +68,9 @@ impl RawConnection {
 
     /// Ends the read transaction that SQLite leaves open if a statement rolls back while a virtual
     /// table has a blob open. Any statement that reads does so as it ends.
-    pub fn release_leaked_lock(self) {
+    pub fn release_leaked_lock(self, schema: &CStr) {
         // After a failure the lock is refused at its next use.
-        let _ = self.query_rows(c"PRAGMA schema_version", |_| {});
+        let _ = self.run_pragma(schema, "schema_version");
     }
 
     /// Returns the outcome of a `COMMIT` whose result was `result`.

@@ -8,4 +8,5 @@ mod queue;
 mod refusals;
 mod script_state;
 mod scripts;
+mod statement_trace;
 mod transactions;

@@ -157,8 +157,8 @@ fn inherited_exclusive_locking_leaves_no_reader_stale() {
     query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
     connection.execute_batch("COMMIT").unwrap();
     assert_eq!(get_total(&reader), 1_001);
-    assert_fails(&connection, DEPOSIT, SQLITE_IOERR_WRITE);
-    assert_last_error("locking_mode must be NORMAL");
+    assert_fails(&connection, DEPOSIT, SQLITE_PERM);
+    assert_last_error("locking_mode=EXCLUSIVE");
     reader.execute_batch(DEPOSIT).unwrap();
     assert_eq!(get_total(&reader), 1_002);
 }
@@ -348,6 +348,6 @@ fn refuses_a_read_after_an_attached_database_becomes_exclusive_inside_a_transact
     query_value::<String>(&reader, "PRAGMA locking_mode=EXCLUSIVE");
     reader.execute_batch("COMMIT").unwrap();
     writer.execute_batch(DEPOSIT).unwrap();
-    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
+    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_PERM);
     assert_last_error("locking_mode=EXCLUSIVE");
 }

@@ -341,7 +341,6 @@ fn rollback_under_an_r_tree_leaves_no_old_snapshot() {
 
     connection.execute_batch(CONFLICT).unwrap_err();
     writer.execute_batch(DEPOSIT).unwrap();
-    assert_fails(&connection, "SELECT sum(balance) FROM accounts", SQLITE_BUSY_SNAPSHOT);
     assert_eq!(get_total(&connection), 1_001);
 
     connection.query_row("SELECT porthold_execute(?)", [CONFLICT], |_| Ok(())).unwrap_err();
@@ -354,7 +353,7 @@ fn rollback_under_an_r_tree_leaves_no_old_snapshot() {
 }
 
 #[test]
-fn rollback_under_a_temporary_r_tree_fails_only_a_stale_read() {
+fn rollback_under_a_temporary_r_tree_leaves_no_old_snapshot() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let (writer, connection) = (primary.create_accounts(5_000), primary.connect());
@@ -374,6 +373,5 @@ fn rollback_under_a_temporary_r_tree_fails_only_a_stale_read() {
     let sql = "INSERT OR ROLLBACK INTO places SELECT 1, 1, 2 FROM accounts";
     connection.execute_batch(sql).unwrap_err();
     writer.execute_batch(DEPOSIT).unwrap();
-    assert_fails(&connection, "SELECT sum(balance) FROM accounts", SQLITE_BUSY_SNAPSHOT);
     assert_eq!(get_total(&connection), total + 1);
 }

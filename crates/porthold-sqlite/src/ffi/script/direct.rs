@@ -78,7 +78,7 @@ fn roll_back_transaction(call: &Call<'_>, abort_statement: Option<AbortStatement
     let connection = call.connection;
     if connection.is_autocommit() {
         if call.with_file(|file| file.session.get_snapshot_lsn()).is_some() {
-            connection.release_leaked_lock();
+            connection.release_leaked_lock(call.schema);
         }
         return;
     }

@@ -1,0 +1,141 @@
+//! What the start and the end of a statement do to a file.
+
+use std::ffi::CStr;
+
+use rusqlite::ffi::{SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt};
+
+use super::api::{borrow_text, get_api};
+use super::connection::RawConnection;
+use super::file::get_state_for_release;
+use super::open_file::OpenFile;
+use super::refusals::is_unchecked_serialize;
+use super::script::split_keyword;
+use super::statement::Instruction;
+use crate::error::{VfsError, VfsResult};
+
+const UNFINISHED_PRAGMA_REASON: &str = "the write would commit only when an unfinished PRAGMA is \
+    reset, where drivers ignore a failure; first fetch that statement's rows or close its cursor";
+
+/// Returns the state of a file, unless a writer queue manages its transactions.
+///
+/// # Safety
+///
+/// `file` is an open Porthold file, and the result is its only borrow.
+#[inline]
+unsafe fn get_checked_state<'a>(file: *mut sqlite3_file) -> Option<&'a mut OpenFile> {
+    // SAFETY: guaranteed by the caller.
+    unsafe { get_state_for_release(file) }.filter(|state| state.session.pipeline.is_none())
+}
+
+/// A statement that is at its first instruction, or at that of a trigger.
+pub(super) struct StatementStart {
+    pub statement: *mut sqlite3_stmt,
+    pub may_use_database: bool,
+    /// Whether no other statement is executing, and no explicit transaction is open.
+    pub is_outermost_autocommit: bool,
+    /// Whether no other statement is executing or between two rows.
+    pub is_only_statement: bool,
+}
+
+impl StatementStart {
+    /// Fails if the statement could give a wrong result that no method of `file` would prevent.
+    ///
+    /// # Safety
+    ///
+    /// The statement is running, and `file` is an open Porthold file whose state is not borrowed.
+    #[inline]
+    pub unsafe fn check_file(&self, file: *mut sqlite3_file) -> VfsResult<()> {
+        // SAFETY: guaranteed by the caller. No result is used after a statement has been compiled.
+        let get_state = || unsafe { get_checked_state(file) };
+        // SAFETY: guaranteed by the caller.
+        let get_sql =
+            || unsafe { borrow_text((get_api().sql)(self.statement)) }.unwrap_or_default();
+        let Some(state) = get_state() else { return Ok(()) };
+        if let Some(error) = state.find_unreported_rollback()
+            && (self.may_use_database || split_keyword(get_sql().to_bytes()).0 == "PRAGMA")
+        {
+            return Err(error);
+        } else if !self.may_use_database {
+            return Ok(());
+        }
+        let (connection, is_locked) =
+            (state.get_connection(), state.session.get_snapshot_lsn().is_some());
+        // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
+        state.has_inherited_lock |=
+            is_locked && self.is_outermost_autocommit && self.is_only_statement;
+        let may_serialize = is_locked && state.may_serialize;
+        if is_locked
+            && (state.has_inherited_lock || state.session.store.compute().is_stopped())
+            && connection.may_open_transaction(file, get_sql(), false)
+            && let Some(state) = get_state()
+        {
+            state.session.store.check_running()?;
+            state.session.check_snapshot_is_current()?;
+            state.has_inherited_lock = false;
+        }
+        if self.is_outermost_autocommit
+            && !self.is_only_statement
+            && connection.is_commit_deferred_by_pragma(self.statement)
+            && connection.may_open_transaction(file, get_sql(), true)
+        {
+            return Err(VfsError::Refused(UNFINISHED_PRAGMA_REASON.into()));
+        }
+        match may_serialize && is_unchecked_serialize(get_sql()) {
+            true => get_state().map_or(Ok(()), OpenFile::preload_image),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Records that a statement has failed with the error of [`StatementStart::check_file`].
+///
+/// # Safety
+///
+/// `file` is an open Porthold file whose state is not borrowed.
+pub(super) unsafe fn record_reported_error(file: *mut sqlite3_file) {
+    // SAFETY: guaranteed by the caller.
+    if let Some(state) = unsafe { get_checked_state(file) } {
+        let _ = state.check_unreported_rollback();
+    }
+}
+
+/// Makes SQLite release a lock that it has kept past the end of its transaction.
+///
+/// # Safety
+///
+/// As for [`record_reported_error`]. The connection has no explicit transaction and no running reader.
+#[inline]
+pub(super) unsafe fn release_unused_lock(file: *mut sqlite3_file) {
+    // SAFETY: guaranteed by the caller. The state is not used after a call of the connection.
+    let Some(state) = (unsafe { get_checked_state(file) }) else { return };
+    if state.session.get_snapshot_lsn().is_none() {
+        return;
+    }
+    let (connection, may_be_exclusive) = (state.get_connection(), state.may_inherit_locking_mode);
+    let Some(schema) = connection.find_schema(file) else { return };
+    // SAFETY: see `RawConnection::new`. Only a backup writes with no statement.
+    if unsafe { (get_api().txn_state)(connection.as_ptr(), schema.as_ptr()) } == SQLITE_TXN_WRITE {
+        return;
+    }
+    if may_be_exclusive {
+        // The connection's default stays, so the next lock is refused. So is this one, after a failure.
+        let _ = connection.run_pragma(schema, "locking_mode=NORMAL");
+    }
+    connection.release_leaked_lock(schema);
+}
+
+impl RawConnection {
+    /// Returns whether `sql` may use `file`, or with `is_write`, may write it.
+    #[cold]
+    fn may_open_transaction(self, file: *mut sqlite3_file, sql: &CStr, is_write: bool) -> bool {
+        let index = self.list_schemas().position(|schema| self.get_file(schema) == file);
+        let Ok((instructions, _)) = self.list_instructions(sql.to_bytes()) else {
+            return split_keyword(sql.to_bytes()).0 != "ROLLBACK";
+        };
+        instructions.iter().any(|Instruction { opcode, operands: [database, mode, ..], .. }| {
+            opcode == "Transaction"
+                && index == Some(*database as usize)
+                && (*mode != 0 || !is_write)
+        })
+    }
+}

@@ -1,0 +1,308 @@
+//! Observes the start and the end of each statement of a connection.
+//!
+//! While SQLite holds a lock, it can run a whole statement, and end a transaction, with no call to
+//! the VFS. Only the trace callback sees that. A connection has one, so this module forwards the
+//! application's events, and installs itself again after the application has replaced it.
+//! See journal/sqlite-statement-trace.md.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::rc::Rc;
+
+use porthold_core::Lsn;
+use rusqlite::ffi::{
+    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_SCHEMA,
+    SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_STMT, sqlite3_file, sqlite3_stmt,
+};
+
+use super::api::{borrow_text, get_api};
+use super::connection::RawConnection;
+use super::file::find_file;
+use super::fork::is_forked;
+use super::private_state::{Trace, TraceLayout};
+use super::report::report_error;
+use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
+use crate::error::VfsError;
+
+const OBSERVED_EVENTS: c_uint = SQLITE_TRACE_STMT | SQLITE_TRACE_PROFILE | SQLITE_TRACE_CLOSE;
+/// The bit of the mask that `sqlite3_trace` sets.
+const LEGACY_TRACE: c_uint = 0x40;
+/// The bit of the mask that `sqlite3_profile` sets. Its callback has a field of its own.
+const LEGACY_PROFILE: c_uint = 0x80;
+
+type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
+type LegacyTraceCallback = unsafe extern "C" fn(*mut c_void, *const c_char);
+
+/// A function can have several addresses, and a static has one value.
+static CALLBACK: TraceCallback = receive_event;
+
+/// Shared by the Porthold files of one connection.
+pub(super) struct Tracer {
+    connection: RawConnection,
+    layout: &'static TraceLayout,
+    files: RefCell<Vec<*mut sqlite3_file>>,
+    application_trace: Cell<Trace>,
+    /// Whether the running statements are the library's own.
+    is_suspended: Cell<bool>,
+    /// The statement that was interrupted as it started, and the result code that it must return.
+    refused_statement: Cell<Option<(*mut sqlite3_stmt, c_int)>>,
+    /// The running statements that have committed through an SQL function, with the last token.
+    committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
+}
+
+/// Keeps a file among those that a tracer checks.
+pub(super) struct TraceRegistration {
+    pub tracer: Rc<Tracer>,
+    file: *mut sqlite3_file,
+}
+
+impl TraceRegistration {
+    /// # Safety
+    ///
+    /// `file` is a Porthold file of `connection`, and drops the result as it closes. The state of no
+    /// other file is borrowed.
+    pub unsafe fn new(
+        connection: RawConnection,
+        file: *mut sqlite3_file,
+        layout: &'static TraceLayout,
+    ) -> Self {
+        let mut schemas =
+            connection.list_schemas().filter(|schema| connection.get_file(schema) != file);
+        let tracer = schemas.find_map(|schema| {
+            // SAFETY: guaranteed by the caller.
+            unsafe { find_file(connection, schema) }?.as_ref().ok()?.get_tracer().cloned()
+        });
+        let tracer = tracer.unwrap_or_else(|| {
+            Rc::new(Tracer {
+                connection,
+                layout,
+                files: RefCell::default(),
+                application_trace: Cell::new(layout.get_trace(connection)),
+                is_suspended: Cell::new(false),
+                refused_statement: Cell::new(None),
+                committed_statements: RefCell::default(),
+            })
+        });
+        tracer.files.borrow_mut().push(file);
+        tracer.install_callback();
+        Self { tracer, file }
+    }
+}
+
+impl Drop for TraceRegistration {
+    fn drop(&mut self) {
+        self.tracer.files.borrow_mut().retain(|&file| file != self.file);
+    }
+}
+
+impl Tracer {
+    fn owns_trace(&self, trace: Trace) -> bool {
+        trace.callback == CALLBACK as *const c_void && std::ptr::addr_eq(trace.argument, self)
+    }
+
+    /// Returns whether the application has set a trace callback since [`Self::install_callback`].
+    #[inline]
+    pub fn is_replaced(&self) -> bool {
+        !self.owns_trace(self.layout.get_trace(self.connection))
+    }
+
+    pub fn is_compiling(&self) -> bool {
+        self.layout.is_compiling(self.connection)
+    }
+
+    /// Does nothing if the callback is installed.
+    #[inline]
+    pub fn install_callback(self: &Rc<Self>) {
+        let current = self.layout.get_trace(self.connection);
+        if !self.owns_trace(current) {
+            self.application_trace.set(current);
+            // These may have ended unobserved.
+            self.committed_statements.borrow_mut().clear();
+        } else if current.mask & OBSERVED_EVENTS == OBSERVED_EVENTS {
+            return;
+        }
+        let application = self.application_trace.get();
+        // `VACUUM` clears the mask while it runs, and then restores it.
+        if current.mask == 0 && !application.callback.is_null() {
+            return;
+        }
+        let events = application.mask & !(LEGACY_TRACE | LEGACY_PROFILE) | OBSERVED_EVENTS;
+        let trace = Trace {
+            mask: events | current.mask & LEGACY_PROFILE,
+            callback: CALLBACK as *const c_void,
+            argument: Rc::as_ptr(self).cast_mut().cast(),
+        };
+        // SAFETY: the tracer removes the callback before it is freed.
+        unsafe { self.layout.set_trace(self.connection, trace) };
+    }
+
+    fn remove_callback(&self) {
+        let (current, mut trace) =
+            (self.layout.get_trace(self.connection), self.application_trace.get());
+        if self.owns_trace(current) {
+            trace.mask = trace.mask & !LEGACY_PROFILE | current.mask & LEGACY_PROFILE;
+            // SAFETY: the application set this callback.
+            unsafe { self.layout.set_trace(self.connection, trace) };
+        }
+    }
+
+    /// Runs statements that are neither checked nor shown to the application. A file's state may be
+    /// borrowed meanwhile.
+    pub fn run_untraced<T>(&self, run: impl FnOnce() -> T) -> T {
+        let was_suspended = self.is_suspended.replace(true);
+        let result = run();
+        self.is_suspended.set(was_suspended);
+        result
+    }
+
+    /// Records that the statement which is calling an SQL function has committed.
+    pub fn record_commit(&self, token: Lsn) {
+        let api = get_api();
+        // SAFETY: SQLite has just listed the statement.
+        let may_be_caller = |&handle: &_| unsafe {
+            // One that is at a row may be an unrelated cursor.
+            borrow_text((api.sql)(handle)).is_some_and(|sql| {
+                (api.data_count)(handle) == 0
+                    || sql.to_string_lossy().to_ascii_lowercase().contains("porthold_")
+            })
+        };
+        let mut statements = self.committed_statements.borrow_mut();
+        let running_count = self.layout.count_running_statements(self.connection);
+        let running = self.connection.list_running_statements().take(running_count);
+        for handle in running.filter(may_be_caller) {
+            statements.retain(|&(other, _)| other != handle);
+            statements.push((handle, token));
+        }
+    }
+
+    /// The list is not borrowed between two items.
+    fn list_files(&self) -> impl Iterator<Item = *mut sqlite3_file> {
+        (0..).map_while(|index| self.files.borrow().get(index).copied())
+    }
+
+    /// # Safety
+    ///
+    /// The arguments are those of a `SQLITE_TRACE_STMT` event.
+    unsafe fn handle_start(&self, statement: *mut sqlite3_stmt, text: *const c_char) {
+        let Self { connection, layout, .. } = *self;
+        // SAFETY: guaranteed by the caller.
+        let sql = unsafe { (get_api().sql)(statement) };
+        // A run that began before the callback was installed has had no event at its end.
+        self.refused_statement.update(|refused| refused.filter(|&(handle, _)| handle != statement));
+        self.committed_statements.borrow_mut().retain(|&(handle, _)| {
+            // SAFETY: guaranteed by the caller. Only a write has triggers.
+            handle != statement || text != sql && unsafe { (get_api().stmt_readonly)(handle) } == 0
+        });
+        // The events of a trigger and of a nested statement have another text.
+        let is_outermost = text == sql;
+        let start = StatementStart {
+            statement,
+            may_use_database: layout.has_running_reader(connection),
+            is_outermost_autocommit: is_outermost && connection.is_autocommit(),
+            is_only_statement: layout.count_running_statements(connection) == 1,
+        };
+        // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
+        let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
+        if let Err(error) = result {
+            let code =
+                if matches!(error, VfsError::Refused(_)) { SQLITE_PERM } else { SQLITE_IOERR_READ };
+            self.refused_statement.set(Some((statement, report_error(&error, code))));
+            // SQLite ignores the callback's result, and checks for an interrupt before the first read.
+            connection.interrupt_statements();
+        }
+    }
+
+    /// # Safety
+    ///
+    /// `statement` is that of a `SQLITE_TRACE_PROFILE` event. It has halted, or is about to be reset.
+    unsafe fn handle_end(&self, statement: *mut sqlite3_stmt) {
+        let Self { connection, layout, .. } = *self;
+        let commit = (self.committed_statements.borrow_mut())
+            .extract_if(.., |(handle, _)| *handle == statement)
+            .next();
+        // SAFETY: as in `handle_start`.
+        unsafe {
+            if let Some((handle, code)) = self.refused_statement.get()
+                && handle == statement
+            {
+                self.refused_statement.set(None);
+                // After `SQLITE_SCHEMA`, the statement would run again with no interrupt and no event.
+                if [SQLITE_INTERRUPT, SQLITE_SCHEMA]
+                    .into_iter()
+                    .any(|old_code| layout.replace_result_code(statement, old_code, code))
+                {
+                    self.list_files().for_each(|file| record_reported_error(file));
+                }
+            }
+            if let Some((_, token)) = commit
+                && layout.replace_result_code(statement, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC)
+            {
+                report_error(&create_late_interrupt_error(token).into(), SQLITE_IOERR_FSYNC);
+            }
+            if !layout.has_running_reader(connection) && connection.is_autocommit() {
+                self.list_files().for_each(|file| release_unused_lock(file));
+            }
+        }
+    }
+
+    /// # Safety
+    ///
+    /// The arguments are those of an event.
+    unsafe fn forward_event(&self, event: c_uint, subject: *mut c_void, detail: *mut c_void) {
+        let (api, Trace { mask, callback, argument }) = (get_api(), self.application_trace.get());
+        // SAFETY: the mask tells the callback's type, and has neither bit if the callback is null.
+        unsafe {
+            if mask & event != 0 {
+                let callback = std::mem::transmute::<*const c_void, TraceCallback>(callback);
+                callback(event, argument, subject, detail);
+            } else if mask & LEGACY_TRACE != 0 && event == SQLITE_TRACE_STMT {
+                let callback = std::mem::transmute::<*const c_void, LegacyTraceCallback>(callback);
+                if std::ptr::addr_eq(detail, (api.sql)(subject.cast())) {
+                    let text = (api.expanded_sql)(subject.cast());
+                    callback(argument, text);
+                    (api.free)(text.cast());
+                } else {
+                    callback(argument, detail.cast());
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Tracer {
+    fn drop(&mut self) {
+        self.remove_callback();
+    }
+}
+
+pub(super) fn create_late_interrupt_error(token: Lsn) -> porthold_core::Error {
+    let text = format!("the statement was cancelled too late, and committed with token={token}");
+    porthold_core::Error::Unknown(text)
+}
+
+unsafe extern "C" fn receive_event(
+    event: c_uint,
+    tracer: *mut c_void,
+    subject: *mut c_void,
+    detail: *mut c_void,
+) -> c_int {
+    // SAFETY: SQLite passes the argument of `install_callback`, and those that it documents for the
+    // event. The new reference keeps the tracer if the application's callback detaches its last file.
+    unsafe {
+        Rc::increment_strong_count(tracer.cast::<Tracer>());
+        let tracer = Rc::from_raw(tracer.cast::<Tracer>());
+        if tracer.is_suspended.get() {
+            return 0;
+        }
+        tracer.forward_event(event, subject, detail);
+        tracer.run_untraced(|| match event {
+            // A connection that is closing its files accepts no call.
+            SQLITE_TRACE_CLOSE => tracer.remove_callback(),
+            _ if is_forked() => {}
+            SQLITE_TRACE_STMT => tracer.handle_start(subject.cast(), detail.cast()),
+            SQLITE_TRACE_PROFILE => tracer.handle_end(subject.cast()),
+            _ => {}
+        });
+    }
+    0
+}

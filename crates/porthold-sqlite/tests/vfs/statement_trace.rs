@@ -1,0 +1,249 @@
+//! Statements that SQLite runs, and transactions that it ends, with no call to the VFS.
+#![allow(unsafe_code)]
+
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+
+use porthold_core::{Deadline, Error};
+use rusqlite::Connection;
+use rusqlite::ffi::*;
+use rusqlite::functions::FunctionFlags;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+
+use crate::fixture::*;
+
+const CONFLICT: &str = "INSERT OR ROLLBACK INTO places SELECT 1, 1, 2 FROM accounts";
+const CREATE_RTREE: &str = "CREATE VIRTUAL TABLE temp.places USING rtree(id, low, high)";
+const SUM: &str = "SELECT sum(balance) FROM accounts";
+
+fn attach_database(connection: &Connection, node: &Node, schema: &str) {
+    let uri = format!("{}&allow_attach=1", node.database.get_uri());
+    connection.execute("ATTACH ? AS ?", [&uri, schema]).unwrap();
+}
+
+thread_local! {
+    static TRACED_TEXTS: std::cell::RefCell<Vec<String>> = const { std::cell::RefCell::new(Vec::new()) };
+}
+
+/// Records each statement in `TRACED_TEXTS`.
+fn set_trace(connection: &Connection, is_legacy: bool) {
+    type Callback = unsafe extern "C" fn(*mut c_void, *const c_char);
+    unsafe extern "C" {
+        fn sqlite3_trace(_: *mut sqlite3, _: Callback, _: *mut c_void) -> *mut c_void;
+    }
+    unsafe extern "C" fn record_text(argument: *mut c_void, text: *const c_char) {
+        assert_eq!(argument.addr(), 7);
+        // SAFETY: SQLite passes a C string.
+        let text = unsafe { CStr::from_ptr(text) }.to_string_lossy().into();
+        TRACED_TEXTS.with_borrow_mut(|texts| texts.push(text));
+    }
+    unsafe extern "C" fn record_event(
+        event: c_uint,
+        argument: *mut c_void,
+        _: *mut c_void,
+        text: *mut c_void,
+    ) -> c_int {
+        assert_eq!(event, SQLITE_TRACE_STMT);
+        // SAFETY: this event has a text.
+        unsafe { record_text(argument, text.cast()) };
+        0
+    }
+    let argument = std::ptr::without_provenance_mut(7);
+    // SAFETY: the connection is open, and no callback follows the argument.
+    unsafe {
+        match is_legacy {
+            true => _ = sqlite3_trace(connection.handle(), record_text, argument),
+            false => {
+                _ = sqlite3_trace_v2(
+                    connection.handle(),
+                    SQLITE_TRACE_STMT,
+                    Some(record_event),
+                    argument,
+                )
+            }
+        }
+    }
+}
+
+#[test]
+fn transaction_after_a_rollback_under_an_r_tree_has_a_new_snapshot() {
+    for (schema, mmap_size) in [("main", 0), ("main", 1 << 30), ("temp", 0), ("temp", 1 << 30)] {
+        let cluster = Cluster::new();
+        let primary = cluster.start_primary();
+        let (writer, connection) = (primary.create_accounts(10), primary.connect());
+        set_trace(&connection, false);
+        let sql = format!("PRAGMA mmap_size={mmap_size}; {}", CREATE_RTREE.replace("temp", schema));
+        connection.execute_batch(&sql).unwrap();
+        assert_contains(connection.execute_batch(CONFLICT).unwrap_err(), "UNIQUE constraint");
+        writer.execute_batch(&format!("{DEPOSIT}; PRAGMA user_version=1")).unwrap();
+        connection.execute_batch("BEGIN").unwrap();
+        assert_eq!(query_value::<i64>(&connection, "PRAGMA user_version"), 1);
+        assert_eq!(get_total(&connection), 1_001);
+    }
+}
+
+#[test]
+fn lock_that_cannot_be_released_fails_only_a_stale_read() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, mut connection) = (primary.create_accounts(10), primary.connect());
+    connection.execute_batch(CREATE_RTREE).unwrap();
+    let deny_pragmas = |context: AuthContext<'_>| match context.action {
+        AuthAction::Pragma { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    };
+    connection.authorizer(Some(deny_pragmas)).unwrap();
+    connection.execute_batch(CONFLICT).unwrap_err();
+    assert_eq!(get_total(&connection), 1_000);
+    connection.execute_batch(CONFLICT).unwrap_err();
+    connection.execute_batch("SELECT porthold_token(); BEGIN").unwrap();
+    writer.execute_batch(DEPOSIT).unwrap();
+    for _ in 0..2 {
+        assert_fails(&connection, SUM, SQLITE_BUSY_SNAPSHOT);
+    }
+    connection.execute_batch("ROLLBACK").unwrap();
+    assert_eq!(get_total(&connection), 1_001);
+}
+
+#[test]
+fn exclusive_locking_that_begins_in_a_transaction_keeps_no_lock() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, connection) = (primary.create_accounts(10), Connection::open_in_memory().unwrap());
+    attach_database(&connection, &primary, "bank");
+    for (statement, end, reads_header) in
+        [(SUM, "COMMIT", false), (SUM, "COMMIT", true), (DEPOSIT, "ROLLBACK", true)]
+    {
+        let sql = format!("BEGIN; {statement}; PRAGMA locking_mode=EXCLUSIVE; {end}");
+        connection.execute_batch(&sql).unwrap();
+        writer.execute_batch(DEPOSIT).unwrap();
+        if reads_header {
+            assert_fails(&connection, "PRAGMA bank.user_version", SQLITE_PERM);
+        }
+        connection.execute_batch("PRAGMA locking_mode=NORMAL").unwrap();
+        assert_eq!(get_total(&connection), get_total(&writer));
+    }
+}
+
+#[test]
+fn open_transaction_reads_nothing_once_its_compute_has_stopped() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    let sql = format!("PRAGMA mmap_size=0; CREATE TABLE temp.notes (text); BEGIN; {SUM}");
+    connection.execute_batch(&sql).unwrap();
+    primary.block_on(primary.database.compute().shut_down(Deadline::now() + TIMEOUT));
+    for sql in ["PRAGMA user_version", "SELECT * FROM sqlite_schema", SUM] {
+        assert_fails(&connection, sql, SQLITE_IOERR_READ);
+    }
+    connection
+        .execute_batch("SELECT porthold_last_error(); SELECT * FROM notes; ROLLBACK")
+        .unwrap();
+}
+
+#[test]
+fn interrupt_after_a_function_has_committed_reports_the_commit() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    let handle = connection.get_interrupt_handle();
+    let handle = std::panic::AssertUnwindSafe(handle);
+    connection
+        .create_scalar_function("send_interrupt", 1, FunctionFlags::empty(), move |_| {
+            handle.interrupt();
+            Ok(0)
+        })
+        .unwrap();
+    let sql = "SELECT send_interrupt(CASE WHEN ? THEN porthold_execute(?) END)";
+    let mut statement = connection.prepare(sql).unwrap();
+    for (commits, code) in [(true, SQLITE_IOERR_FSYNC), (false, SQLITE_INTERRUPT)] {
+        let rows = statement.query_map((commits, DEPOSIT), |_| Ok(())).unwrap();
+        let error = rows.collect::<rusqlite::Result<()>>().unwrap_err();
+        assert_eq!(error.sqlite_extended_error_code(), Some(code));
+        assert_last_error("committed with token=");
+        assert_eq!(get_total(&connection), 1_001);
+    }
+}
+
+#[test]
+fn application_keeps_its_trace_callback() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let main = primary.create_accounts(10);
+    for (is_legacy, argument) in [(false, "?"), (true, "1")] {
+        let check_trace = |connection: &Connection| {
+            TRACED_TEXTS.take();
+            connection.query_row("SELECT ?", [1], |_| Ok(())).unwrap();
+            assert_eq!(TRACED_TEXTS.take(), [format!("SELECT {argument}")]);
+        };
+        TRACED_TEXTS.take();
+        set_trace(&main, is_legacy);
+        for sql in ["VACUUM", SUM, "VACUUM"] {
+            main.execute_batch(sql).unwrap();
+            assert_eq!(TRACED_TEXTS.take(), [sql]);
+            check_trace(&main);
+        }
+        let local = Connection::open_in_memory().unwrap();
+        set_trace(&local, is_legacy);
+        attach_database(&local, &primary, "first");
+        attach_database(&local, &primary, "second");
+        for sql in [SUM, "DETACH first", SUM, "DETACH second"] {
+            local.execute_batch(sql).unwrap();
+            check_trace(&local);
+        }
+    }
+}
+
+#[test]
+fn rollback_that_the_compiler_ignores_fails_the_statement() {
+    for sql in [DEPOSIT, SUM, "PRAGMA table_list", "SELECT * FROM pragma_table_list"] {
+        let cluster = Cluster::new();
+        // The schema and the accounts share the first block, which every open reads.
+        let schema =
+            "PRAGMA page_size=4096; CREATE TABLE accounts AS SELECT 1 AS id, 100 AS balance;
+            CREATE TABLE filler AS SELECT zeroblob(1000000)";
+        let unreadable = match sql.contains("table_list") {
+            true => {
+                "CREATE VIRTUAL TABLE notes USING fts5(text); CREATE VIRTUAL TABLE titles USING fts5(text)"
+            }
+            false => "ANALYZE",
+        };
+        cluster
+            .start_primary()
+            .connect()
+            .execute_batch(&format!("{schema}; {unreadable}"))
+            .unwrap();
+        let primary = cluster.start_primary();
+        let mut connection = primary.try_connect("&timeout_ms=3000").unwrap();
+        let pages = primary.pages.clone();
+        connection.rollback_hook(Some(move || pages.gates().requests.open())).unwrap();
+        connection.execute_batch("BEGIN; PRAGMA user_version=1").unwrap();
+        primary.pages.gates().requests.fail_all(Error::Invalid("the fetch failed".into()));
+        assert_fails(&connection, sql, SQLITE_IOERR_WRITE);
+        assert_last_error("rolled back the transaction");
+        assert_eq!(get_total(&connection), 100, "{sql}");
+        connection.execute_batch(DEPOSIT).unwrap();
+    }
+}
+
+#[test]
+fn refuses_a_write_whose_commit_waits_for_an_unfinished_pragma() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    primary.connect().execute_batch("PRAGMA auto_vacuum=INCREMENTAL").unwrap();
+    let (connection, reader) = (primary.create_accounts(100), primary.connect());
+    connection
+        .execute_batch("DELETE FROM accounts WHERE id > 9; CREATE TABLE temp.notes (text)")
+        .unwrap();
+    for pragma in ["journal_mode", "wal_checkpoint", "incremental_vacuum"] {
+        let total = get_total(&reader);
+        let mut statement = connection.prepare(&format!("PRAGMA {pragma}")).unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        connection.execute_batch("INSERT INTO notes SELECT id FROM accounts").unwrap();
+        assert_fails(&connection, DEPOSIT, SQLITE_PERM);
+        assert_last_error("unfinished PRAGMA");
+        drop(rows);
+        connection.execute_batch(DEPOSIT).unwrap();
+        assert_eq!(get_total(&reader), total + 1);
+    }
+}
