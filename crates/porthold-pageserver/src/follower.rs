@@ -43,8 +43,8 @@ pub(crate) struct Follower {
     ingest_jobs: mpsc::Sender<IngestJob>,
     /// The highest end of the log that was read to hold a lag.
     log_end_lsn: Lsn,
-    /// Horizons that were applied, and when their grace period ends. Ascending.
-    pending_horizons: VecDeque<(Instant, Lsn)>,
+    /// Horizons that were applied.
+    pending_horizons: PendingHorizons,
 }
 
 impl Follower {
@@ -57,7 +57,13 @@ impl Follower {
                 outcome.send(ingested_store.apply_batch(&batch, limit_lsn)).ok();
             }
         });
-        Self { shared, store, ingest_jobs, log_end_lsn: Lsn(0), pending_horizons: VecDeque::new() }
+        Self {
+            shared,
+            store,
+            ingest_jobs,
+            log_end_lsn: Lsn(0),
+            pending_horizons: PendingHorizons::default(),
+        }
     }
 
     /// Follows the log until it no longer has the next record, then returns the log's start. Fails
@@ -94,7 +100,7 @@ impl Follower {
     async fn apply_batch(&mut self, mut batch: ShardBatch) -> Result<()> {
         self.store.follow_lineage(self.shared.log.get_lineage())?;
         loop {
-            while !self.has_room() {
+            while !self.store.has_room() {
                 sleep(BACKPRESSURE_INTERVAL).await;
                 self.raise_horizon();
             }
@@ -114,11 +120,6 @@ impl Follower {
         }
     }
 
-    fn has_room(&self) -> bool {
-        let pending_horizon = self.pending_horizons.back().map_or(Lsn(0), |(_, horizon)| *horizon);
-        self.store.has_room() && !self.store.needs_space_for_collection(pending_horizon)
-    }
-
     /// Applies the records of `batch` through `limit_lsn`, and removes them from it.
     async fn apply_prefix(&mut self, batch: &mut ShardBatch, limit_lsn: Lsn) -> Result<()> {
         let applied = if batch.count_bytes() <= MAX_INLINE_BATCH_BYTES {
@@ -134,7 +135,8 @@ impl Follower {
         let applied = applied?;
         batch.skip_through(applied.lsn);
         if let Some(horizon) = applied.horizon {
-            self.defer_horizon(horizon);
+            self.pending_horizons
+                .defer_horizon(horizon, self.shared.cluster.settings.max_staleness);
         }
         Ok(())
     }
@@ -156,20 +158,32 @@ impl Follower {
         }
     }
 
+    fn raise_horizon(&mut self) {
+        if let Some(horizon) = self.pending_horizons.take_due_horizon() {
+            self.store.raise_horizon(horizon);
+        }
+    }
+}
+
+/// Horizons, and when their grace period ends. Ascending.
+#[derive(Default)]
+pub(crate) struct PendingHorizons(VecDeque<(Instant, Lsn)>);
+
+impl PendingHorizons {
     /// A compute serves for `max_staleness` without news of the log. Waiting twice that long lets
     /// every compute refuse an LSN before this node does (invariant 10).
-    fn defer_horizon(&mut self, horizon: Lsn) {
-        let due = Instant::now() + 2 * self.shared.cluster.settings.max_staleness;
-        match self.pending_horizons.back_mut() {
+    pub fn defer_horizon(&mut self, horizon: Lsn, max_staleness: Duration) {
+        let due = Instant::now() + 2 * max_staleness;
+        match self.0.back_mut() {
             Some((last_due, last_horizon)) if due <= *last_due => *last_horizon = horizon,
-            _ => self.pending_horizons.push_back((due + HORIZON_INTERVAL, horizon)),
+            _ => self.0.push_back((due + HORIZON_INTERVAL, horizon)),
         }
     }
 
-    fn raise_horizon(&mut self) {
+    /// Removes the horizons whose grace period has ended, and returns the last.
+    pub fn take_due_horizon(&mut self) -> Option<Lsn> {
         let now = Instant::now();
-        while let Some((_, horizon)) = self.pending_horizons.pop_front_if(|(due, _)| *due <= now) {
-            self.store.raise_horizon(horizon);
-        }
+        let due_count = self.0.partition_point(|(due, _)| *due <= now);
+        self.0.drain(..due_count).next_back().map(|(_, horizon)| horizon)
     }
 }

@@ -74,9 +74,13 @@ async fn flush_memtables(shared: &Shared, store: &Arc<Store>) -> Infallible {
         // After a failure the memtable stays, the durable LSN stops, and a new file is written.
         if let Err(error) = run_blocking(move || run_in_time_slices(|| flushed_store.flush())).await
         {
-            tracing::error!(%error, "cannot flush a memtable");
-            shared.failed_flush_count.fetch_add(1, Relaxed);
-            sleep(RETRY_INTERVAL).await;
+            if store.get_flush_delay().is_none() || store.is_full() {
+                tracing::error!(%error, "cannot flush a memtable");
+                shared.failed_flush_count.fetch_add(1, Relaxed);
+            }
+            // The flush may have made a collection due.
+            shared.run_flushed.notify_one();
+            timeout(RETRY_INTERVAL, shared.runs_merged.notified()).await.ok();
             continue;
         }
         shared.failed_flush_count.store(0, Relaxed);
@@ -89,7 +93,7 @@ async fn merge_runs(shared: &Shared, store: &Arc<Store>) -> Infallible {
     loop {
         let store = store.clone();
         match run_blocking(move || run_in_time_slices(|| store.merge())).await {
-            Ok(true) => {}
+            Ok(true) => shared.runs_merged.notify_waiters(),
             Ok(false) => drop(timeout(RETRY_INTERVAL, shared.run_flushed.notified()).await),
             Err(error) => {
                 tracing::error!(%error, "cannot merge runs");

@@ -89,6 +89,7 @@ async fn start_page_node(
         ingest_mode: Mutex::new(IngestMode::Follow),
         memtable_frozen: Default::default(),
         run_flushed: Default::default(),
+        runs_merged: Default::default(),
         failed_flush_count: 0.into(),
         failure: Default::default(),
         damage_count: 0.into(),

@@ -89,6 +89,7 @@ pub(crate) struct Shared {
     pub ingest_mode: Mutex<IngestMode>,
     pub memtable_frozen: Notify,
     pub run_flushed: Notify,
+    pub runs_merged: Notify,
     /// Flushes that have failed since the last one that succeeded.
     pub failed_flush_count: AtomicU64,
     pub damage_count: AtomicU64,

@@ -18,7 +18,7 @@ use porthold_protocol::NodeState;
 use porthold_routing::{EndpointSet, Failover};
 use tokio::time::{Instant, sleep};
 
-use crate::follower::Follower;
+use crate::follower::{Follower, PendingHorizons};
 use crate::maintenance::maintain_store;
 use crate::rebuild::{CopyError, copy_runs};
 use crate::state::{Shared, run_blocking};
@@ -69,8 +69,7 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
 }
 
 /// Compares the opened runs with the log, which an idle log's subscription does not (invariant 12).
-/// Returns the log's end.
-async fn verify_history(shared: &Shared, store: &Store) -> Result<Lsn> {
+async fn verify_history(shared: &Shared, store: &Store) -> Result<LogStatus> {
     let position = store.get_durable_position();
     let outcome = read_status(shared).await.and_then(|status| {
         if status.end_lsn < position.lsn || shared.log.get_lineage().contradicts(position) {
@@ -79,7 +78,7 @@ async fn verify_history(shared: &Shared, store: &Store) -> Result<Lsn> {
                 position.lsn
             )));
         }
-        Ok(status.end_lsn)
+        Ok(status)
     });
     *store.history_state.lock() =
         if outcome.is_ok() { HistoryState::Verified } else { HistoryState::Diverged };
@@ -87,10 +86,23 @@ async fn verify_history(shared: &Shared, store: &Store) -> Result<Lsn> {
 }
 
 /// Returns once the log lacks this node's history. A subscription past the log's end only waits.
+///
+/// Until then, a store that cannot write takes its horizon from the log's status: the record that
+/// lets it free space may be behind more changes than it can ingest.
 async fn wait_for_divergence(shared: &Shared, store: &Store) -> Error {
+    let mut pending_horizons = PendingHorizons::default();
     loop {
-        if let Err(error) = verify_history(shared, store).await {
-            return error;
+        let log_horizon = match verify_history(shared, store).await {
+            Ok(status) => status.retention.horizon,
+            Err(error) => return error,
+        };
+        pending_horizons.defer_horizon(log_horizon, shared.cluster.settings.max_staleness);
+        let cannot_write = shared.failed_flush_count.load(Relaxed) > 0
+            || store.get_flush_delay().is_some()
+            || store.is_blocked_by_failed_merge();
+        if let Some(horizon) = pending_horizons.take_due_horizon().filter(|_| cannot_write) {
+            // A restore can lower the log's horizon.
+            store.raise_horizon(horizon.min(log_horizon).min(store.get_progress().applied_lsn));
         }
         sleep(HISTORY_CHECK_INTERVAL).await;
     }
@@ -147,7 +159,7 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
     };
     let reach_log = async {
         match verify_history(shared, store).await {
-            Ok(end_lsn) => wait_for_lsn(end_lsn).await,
+            Ok(status) => wait_for_lsn(status.end_lsn).await,
             // `supervise` fails the node.
             Err(_) => std::future::pending().await,
         }

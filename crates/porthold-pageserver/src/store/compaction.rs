@@ -13,10 +13,12 @@ use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_ent
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_MEMTABLES, MAX_RUNS, MEMTABLE_BYTES, Store, join_lineages};
+use super::{MAX_MEMTABLES, MAX_RUNS, Store, join_lineages};
 
 /// For this long after a merge fails, only smaller ones start.
 const MERGE_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The time for a collection to start once the horizon allows it.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(4);
 
 impl Store {
     /// Makes the oldest memtable durable, freezing it first if it is the only one.
@@ -29,6 +31,7 @@ impl Store {
         }
         drop(ingest);
         let memtable = self.layers.read().memtables[0].clone();
+        self.admit_flush(&memtable)?;
         let lineage = self.layers.read().lineage.clone();
         let plan = RunPlan {
             start_lsn: memtable.start_lsn,
@@ -71,38 +74,24 @@ impl Store {
         }
         // This closes the inputs, without which their files cannot be freed gradually.
         inputs.into_iter().for_each(|run| run.is_merging.store(false, Relaxed));
-        self.remove_files(&outcome?);
-        Ok(true)
+        let outcome = outcome.map(|retired_paths| self.remove_files(&retired_paths));
+        self.reserve.lock().finish_merge();
+        outcome.map(|()| true)
     }
 
     /// Returns whether ingest waits for merges that fail.
     pub fn is_blocked_by_failed_merge(&self) -> bool {
-        self.has_recent_failed_merge()
-            && (self.list_runs().len() >= MAX_RUNS || self.needs_space_for_collection(Lsn(0)))
-    }
-
-    fn has_recent_failed_merge(&self) -> bool {
         let failed_merge = *self.failed_merge.lock();
         failed_merge.is_some_and(|(failed_at, _)| failed_at.elapsed() < 2 * MERGE_RETRY_DELAY)
+            && self.list_runs().len() >= MAX_RUNS
     }
 
-    /// Returns whether further flushes would take the space that is needed to fold the versions
-    /// below the horizon, or below `pending_horizon`. A full disk could then never be freed.
-    pub fn needs_space_for_collection(&self, pending_horizon: Lsn) -> bool {
-        let layers = self.layers.read().clone();
-        let horizon = pending_horizon.max(Lsn(self.horizon.load(Relaxed)));
-        let list_expired = || layers.runs.iter().take_while(|run| run.index.end_lsn <= horizon);
-        let data_bytes = list_expired().map(|run| run.index.folded_bytes).max().unwrap_or(0);
-        let reserved_bytes = 2 * data_bytes + MEMTABLE_BYTES as u64;
-        let memtable_bytes: usize = layers.memtables.iter().map(|it| it.get_size_bytes()).sum();
-        // An ordinary collection starts at twice the data, and must not stop ingest.
-        list_expired().map(|run| run.index.get_blocks_end()).sum::<u64>()
-            >= reserved_bytes + data_bytes / 4
-            && (self.directory.measure_free_bytes()).is_ok_and(|free_bytes| {
-                // Waiting cannot help a collection that does not fit.
-                let can_fit = free_bytes >= data_bytes || !self.has_recent_failed_merge();
-                can_fit && free_bytes < reserved_bytes + 2 * memtable_bytes as u64
-            })
+    /// Returns whether flushes have waited for longer than a horizon's grace period, and no
+    /// collection is in progress.
+    pub fn is_full(&self) -> bool {
+        let max_delay = 2 * self.cluster.settings.max_staleness + FULL_DISK_DELAY;
+        self.get_flush_delay().is_some_and(|delay| delay > max_delay)
+            && self.list_runs().first().is_none_or(|run| !run.is_merging.load(Relaxed))
     }
 
     pub(super) fn remove_files(&self, paths: &[PathBuf]) {
@@ -137,15 +126,23 @@ impl Store {
             .map_or(u64::MAX, |(_, input_bytes)| input_bytes / 2);
         let run_bytes = self.layers.read().count_run_bytes();
         let unreserved_bytes = self.max_layer_bytes.load(Relaxed).saturating_sub(run_bytes);
-        let free_bytes =
-            self.directory.measure_free_bytes().unwrap_or(u64::MAX).min(unreserved_bytes);
+        let disk_free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
+        let free_bytes = disk_free_bytes.min(unreserved_bytes);
+        let mut reserve = self.reserve.lock();
         let rewritten_index = runs.iter().position(|run| {
             run.needs_rewrite.load(Relaxed)
                 && !run.is_merging.load(Relaxed)
                 && run.size_bytes <= max_input_bytes
         });
         let indexes = (rewritten_index.map(|index| index..index + 1)).or_else(|| {
-            choose_merge(&Vec::from_iter(summaries), horizon, max_input_bytes, free_bytes)
+            let summaries = Vec::from_iter(summaries);
+            choose_merge(
+                &summaries,
+                horizon,
+                max_input_bytes,
+                free_bytes,
+                reserve.get_awaited_data_bytes(),
+            )
         })?;
         let inputs = runs[indexes].to_vec();
         let data_bytes = inputs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0);
@@ -154,6 +151,7 @@ impl Store {
             self.max_layer_bytes.store(max_layer_bytes.saturating_sub(data_bytes / 64), Relaxed);
         }
         inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
+        reserve.start_merge(run_bytes.saturating_add(disk_free_bytes));
         Some(inputs)
     }
 

@@ -33,6 +33,9 @@ pub(super) struct Directory {
     pub written_bytes: AtomicU64,
     /// The end and the files of each chain of an interrupted import that the loaded chain covers.
     pub imported_chains: Mutex<Vec<(LogPosition, Vec<PathBuf>)>>,
+    /// The size of a simulated disk.
+    #[cfg(test)]
+    pub capacity_bytes: Mutex<Option<u64>>,
 }
 
 /// A file whose name is `START-END.run` or `START-END.damaged`, in hexadecimal.
@@ -50,6 +53,8 @@ impl Directory {
             is_closed: false.into(),
             written_bytes: 0.into(),
             imported_chains: Mutex::default(),
+            #[cfg(test)]
+            capacity_bytes: Mutex::default(),
         }
     }
 
@@ -151,6 +156,10 @@ impl Directory {
     }
 
     pub fn measure_free_bytes(&self) -> Result<u64> {
+        #[cfg(test)]
+        if let Some(capacity_bytes) = *self.capacity_bytes.lock() {
+            return Ok(capacity_bytes.saturating_sub(super::tests::measure_directory(&self.path)));
+        }
         let usage = rustix::fs::statvfs(&self.path);
         let usage = usage.map_err(|error| self.describe_io_error(error.into()))?;
         // A file system without a size reports no blocks.
@@ -283,6 +292,10 @@ impl PendingFile<'_> {
             let outcome =
                 self.writer.flush().and_then(|()| self.writer.get_ref().as_file().sync_data());
             outcome.map_err(|error| self.directory.describe_io_error(error))?;
+            #[cfg(test)]
+            if self.directory.measure_free_bytes() == Ok(0) {
+                return Err(self.directory.describe_io_error(io::ErrorKind::StorageFull.into()));
+            }
             self.synced_bytes = self.size_bytes;
         }
         Ok(())

@@ -179,6 +179,12 @@ impl Memtable {
         self.partitions.iter().map(|partition| partition.read().slots.len() as u64).sum()
     }
 
+    /// Returns whether a page has several entries that a flush at `horizon` would not all fold.
+    pub fn has_unfoldable_versions(&self, horizon: Lsn) -> bool {
+        let is_unfoldable = |history: &History| history.last_lsn > horizon;
+        self.partitions.iter().any(|partition| partition.read().histories.iter().any(is_unfoldable))
+    }
+
     /// Returns the pages that have entries, in no order. It holds no lock between items.
     pub fn list_pages(&self) -> impl Iterator<Item = PageId> {
         self.partitions

@@ -33,12 +33,19 @@ pub(super) struct RunSummary {
     pub is_merging: bool,
 }
 
+/// Returns whether folding `block_bytes` into `data_bytes` frees enough for a flush to wait for it.
+pub(super) fn is_worth_collecting(block_bytes: u64, data_bytes: u64) -> bool {
+    block_bytes >= data_bytes + data_bytes / 4 + MIN_RUN_BYTES
+}
+
 /// Returns the indexes of the runs to merge next, given all of them, oldest first.
+/// `awaited_data_bytes` is their folded size, if a flush waits for a collection.
 pub(super) fn choose_merge(
     runs: &[RunSummary],
     horizon: Lsn,
     max_input_bytes: u64,
     free_bytes: u64,
+    awaited_data_bytes: Option<u64>,
 ) -> Option<Range<usize>> {
     let sum_sizes = |inputs: &[RunSummary]| inputs.iter().map(|run| run.size_bytes).sum::<u64>();
     let can_merge = |inputs: &[RunSummary]| {
@@ -50,11 +57,13 @@ pub(super) fn choose_merge(
     let expired_bytes: u64 = expired.iter().map(|run| run.block_bytes).sum();
     // It starts earlier if its output fits now, and might not after the next flush.
     let data_bytes = expired.iter().map(|run| run.folded_bytes).max().unwrap_or(0);
-    let is_urgent = (data_bytes..data_bytes + data_bytes / 16 + MEMTABLE_BYTES as u64)
+    let is_urgent = (data_bytes..data_bytes + data_bytes / 8 + MEMTABLE_BYTES as u64)
         .contains(&free_bytes)
         && expired_bytes >= data_bytes + data_bytes / 2 + MIN_RUN_BYTES;
+    let is_awaited =
+        awaited_data_bytes.is_some_and(|bytes| is_worth_collecting(expired_bytes, bytes));
     if let Some(oldest) = expired.first()
-        && (is_urgent || expired_bytes >= 2 * oldest.folded_bytes + MIN_RUN_BYTES)
+        && (is_urgent || is_awaited || expired_bytes >= 2 * oldest.folded_bytes + MIN_RUN_BYTES)
         && !is_folded
         && can_merge(expired)
     {
@@ -161,7 +170,7 @@ mod tests {
         };
         let runs = [create_run(0, 1000), create_run(1, 800)];
         for (free_mebibytes, expected) in [(1200, None), (1100, Some(0..2)), (900, None)] {
-            assert_eq!(choose_merge(&runs, Lsn(2), u64::MAX, free_mebibytes << 20), expected);
+            assert_eq!(choose_merge(&runs, Lsn(2), u64::MAX, free_mebibytes << 20, None), expected);
         }
     }
 }

@@ -13,6 +13,7 @@ mod layer;
 mod listing;
 mod memtable;
 mod merge;
+mod reserve;
 mod run;
 mod run_index;
 mod run_writer;
@@ -44,6 +45,7 @@ use self::export::RunExport;
 pub(crate) use self::import::RunImport;
 use self::layer::PageBuilder;
 use self::memtable::Memtable;
+use self::reserve::Reserve;
 use self::run::Block;
 pub(crate) use self::run::{IoMode, Run};
 use self::run_index::RunIndex;
@@ -118,7 +120,7 @@ pub(crate) enum HistoryState {
     Diverged,
 }
 
-/// Lock order: `files_lock` or `ingest_lock`, then `layers`.
+/// Lock order: `files_lock` or `ingest_lock`, then `reserve`, then `layers`.
 #[derive(Debug)]
 pub(crate) struct Store {
     cluster: Arc<ClusterConfig>,
@@ -140,6 +142,7 @@ pub(crate) struct Store {
     max_layer_bytes: AtomicU64,
     /// When a merge last failed, and the size of its inputs.
     failed_merge: Mutex<Option<(Instant, u64)>>,
+    reserve: Mutex<Reserve>,
     pub history_state: Mutex<HistoryState>,
 }
 
@@ -170,6 +173,7 @@ impl Store {
             exports: Mutex::default(),
             max_layer_bytes: u64::MAX.into(),
             failed_merge: Mutex::default(),
+            reserve: Mutex::default(),
             history_state: Mutex::new(HistoryState::Unverified),
         })
     }

@@ -208,10 +208,20 @@ impl<'a> Block<'a> {
 
     /// Applies the run's entries of `page` through `lsn`, and returns the LSN of the last.
     pub fn apply(&self, page: PageId, lsn: Lsn, image: &mut [u8]) -> Result<Option<Lsn>> {
+        self.visit_patches(page, lsn, |patch| patch.apply_to_slice(0, image))
+    }
+
+    /// Calls `visit` with the patches that [`Self::apply`] applies.
+    pub fn visit_patches(
+        &self,
+        page: PageId,
+        lsn: Lsn,
+        mut visit: impl FnMut(PatchView<'_>),
+    ) -> Result<Option<Lsn>> {
         if self.entries.starts_with(&page.0.to_le_bytes()) {
-            PatchView::parse(self.checkpoint)?.apply_to_slice(0, image);
+            visit(PatchView::parse(self.checkpoint)?);
         }
-        visit_patches(self.entries, page, lsn, |patch| patch.apply_to_slice(0, image))
+        visit_patches(self.entries, page, lsn, visit)
     }
 }
 

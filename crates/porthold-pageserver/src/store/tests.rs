@@ -490,3 +490,99 @@ fn an_export_keeps_merged_runs_only_while_there_is_space() {
     fixture.store.release_exported_runs(u64::MAX);
     assert!(export.advance_to(0).is_ok() && export.advance_to(1).is_ok());
 }
+
+pub(super) fn measure_directory(path: &Path) -> u64 {
+    fs::read_dir(path).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum()
+}
+
+/// Commits the changes of a round.
+type Workload = fn(&mut Fixture, u64);
+
+/// Each has about 1 MiB of data, of which a round writes an eighth or less.
+const OVERWRITING_WORKLOADS: [Workload; 4] = [
+    |fixture, round| {
+        for page in 0..16 {
+            fixture.commit(&[], &[(round % 8 * 16 + page, 0, &[round as u8; PAGE_SIZE])]);
+        }
+    },
+    |fixture, round| {
+        for page in 0..128 {
+            fixture.commit(&[], &[(page, round as usize % 8 * 1024, &[round as u8; 1024])]);
+        }
+    },
+    |fixture, round| {
+        for index in 0..64 {
+            let page = 10 + round % 16 * 64 + index;
+            fixture.commit(&[], &[(1, index as usize, &[round as u8; 500]), (page, 0, &[1; 1000])]);
+        }
+    },
+    |fixture, round| {
+        for page in round * 16..(round + 1) * 16 {
+            let discard = PageRange { first: PageId(page), count: 1 };
+            fixture.commit(&[discard], &[(page + 128, 0, &[1; PAGE_SIZE])]);
+        }
+    },
+];
+
+#[test]
+fn estimates_the_folded_size_within_the_margin_of_the_reserve() {
+    for (index, write_round) in OVERWRITING_WORKLOADS.into_iter().enumerate() {
+        let mut fixture = Fixture::new();
+        for round in 0..27 {
+            write_round(&mut fixture, round);
+            fixture.store.flush().unwrap();
+        }
+        let estimate = reserve::estimate_data_bytes(&fixture.store.list_runs()).unwrap();
+        fixture.store.merge_runs(&fixture.store.list_runs(), fixture.log.end_lsn()).unwrap();
+        let actual = fixture.store.list_runs()[0].index.get_blocks_end();
+        assert!(estimate.abs_diff(actual) < actual / 32, "{index}: {estimate} != {actual}");
+    }
+}
+
+#[test]
+fn a_disk_that_history_has_filled_is_freed_once_the_horizon_rises() {
+    const CAPACITY_BYTES: Option<u64> = Some(4 << 20);
+    for (index, write_round) in OVERWRITING_WORKLOADS.into_iter().enumerate() {
+        let mut fixture = Fixture::new();
+        *fixture.store.directory.capacity_bytes.lock() = CAPACITY_BYTES;
+        let is_full = (0..100).any(|round| {
+            write_round(&mut fixture, round);
+            while fixture.store.merge() == Ok(true) {}
+            fixture.store.flush().is_err()
+        });
+        let used_bytes = measure_directory(fixture.directory.path());
+        assert!(is_full && used_bytes > 2600 << 10, "workload={index} used_bytes={used_bytes}");
+        fixture.reopen();
+        *fixture.store.directory.capacity_bytes.lock() = CAPACITY_BYTES;
+        fixture.catch_up();
+        assert!(fixture.store.flush().is_err(), "workload={index}");
+        fixture.store.raise_horizon(fixture.log.end_lsn());
+        assert_eq!(fixture.store.merge(), Ok(true), "workload={index}");
+        fixture.store.flush().unwrap();
+        fixture.check_versions();
+    }
+}
+
+#[test]
+fn data_without_old_versions_can_fill_the_disk() {
+    let mut fixture = Fixture::new();
+    *fixture.store.directory.capacity_bytes.lock() = Some(1100 << 10);
+    for round in 0..8 {
+        OVERWRITING_WORKLOADS[0](&mut fixture, round);
+        fixture.store.flush().unwrap();
+    }
+}
+
+#[test]
+fn a_memtable_whose_history_would_fill_the_disk_waits_for_the_horizon() {
+    let mut fixture = Fixture::new();
+    *fixture.store.directory.capacity_bytes.lock() = Some(3200 << 10);
+    (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
+    fixture.store.flush().unwrap();
+    (8..20).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
+    assert!(fixture.store.flush().is_err());
+    fixture.store.raise_horizon(fixture.log.end_lsn());
+    fixture.store.flush().unwrap();
+    assert_eq!(fixture.store.merge(), Ok(true));
+    fixture.check_versions();
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use porthold_core::{Deadline, Error, Lsn, PageId, PageRequest, PageService};
+use porthold_core::{Deadline, Error, Lsn, PageId, PageRequest, PageService, Retention};
 use porthold_protocol::AdminCommand::{HoldLag, StopIngest};
 use porthold_protocol::NodeState;
 
@@ -127,6 +127,20 @@ async fn reports_no_durable_progress_while_writes_fail() {
     fs::create_dir(&directory).unwrap();
     wait_until(|| service.client.get_durable_lsn() == Some(lsn)).await;
     service.wait_for_state(0, NodeState::Running).await;
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_write_learns_a_horizon_that_it_has_not_ingested() {
+    let service = Service::start(|spec| spec.copy_count = 1).await;
+    fs::remove_dir(service.locate_directory(0)).unwrap();
+    let applied_lsn = service.write_pages(10);
+    wait_until(|| service.get_node(0).get_status().lsn == applied_lsn).await;
+    service.execute_command(0, StopIngest).await;
+    let horizon = service.write_pages(1);
+    service.log.commit_retention(&Retention { horizon, pins: Vec::new() });
+    wait_until(|| service.get_metric(0, "horizon_lsn") == applied_lsn.0).await;
+    let image = service.client.get_page(create_request(9, applied_lsn, horizon)).await.unwrap();
+    assert_eq!((image.page_lsn, image.through_lsn), (applied_lsn, applied_lsn));
 }
 
 #[tokio::test]

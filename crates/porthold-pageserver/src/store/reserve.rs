@@ -1,0 +1,213 @@
+//! Keeps the space that a collection needs. A merge writes its output before it removes its inputs,
+//! so a disk that flushes have filled could never be freed.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use porthold_core::{Error, Lsn, PageId, Patch, Result};
+use porthold_server::yield_cpu_if_due;
+
+use super::Store;
+use super::entry::Entry;
+use super::memtable::Memtable;
+use super::merge::is_worth_collecting;
+use super::run::{Block, IoMode, Run};
+
+/// The folded size of the runs is estimated from this many pages.
+const SAMPLE_COUNT: u32 = 512;
+/// An estimate is used until flushes or merges have changed this fraction of the runs.
+const STALE_ESTIMATE_DIVISOR: u64 = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Reserve {
+    /// Merges that are writing their output or removing their inputs.
+    merge_count: usize,
+    /// The size of the runs plus the free space, before the first of those merges.
+    capacity_bytes: u64,
+    estimate: Option<DataEstimate>,
+    /// Since when flushes wait for a collection.
+    deferred_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct DataEstimate {
+    /// The size of the runs' blocks once folded, and before.
+    data_bytes: u64,
+    block_bytes: u64,
+    /// What was flushed after the estimate.
+    flushed_bytes: u64,
+}
+
+impl Reserve {
+    pub fn start_merge(&mut self, capacity_bytes: u64) {
+        if self.merge_count == 0 {
+            self.capacity_bytes = capacity_bytes;
+        }
+        self.merge_count += 1;
+    }
+
+    pub fn finish_merge(&mut self) {
+        self.merge_count -= 1;
+        if self.merge_count == 0 {
+            self.capacity_bytes = 0;
+        }
+    }
+
+    /// Returns the folded size of the runs, if a flush waits for their collection.
+    pub fn get_awaited_data_bytes(&self) -> Option<u64> {
+        self.deferred_at.and(self.estimate).map(|estimate| estimate.data_bytes)
+    }
+}
+
+impl Store {
+    /// Returns for how long flushes have waited for a collection, if they do.
+    pub fn get_flush_delay(&self) -> Option<Duration> {
+        self.reserve.lock().deferred_at.map(|deferred_at| deferred_at.elapsed())
+    }
+
+    /// Fails if a flush of `memtable` would take the space of a collection that fits now.
+    pub(super) fn admit_flush(&self, memtable: &Memtable) -> Result<()> {
+        let flush_bytes = memtable.get_size_bytes() as u64;
+        let reserved_bytes = self.find_exceeded_reserve(memtable);
+        let mut reserve = self.reserve.lock();
+        let deferred_at = reserve.deferred_at.take();
+        if let Some(reserved_bytes) = reserved_bytes? {
+            reserve.deferred_at = deferred_at.or_else(|| Some(Instant::now()));
+            return Err(Error::Unavailable(format!(
+                "no space for flush_bytes={flush_bytes} until old versions expire: removing them \
+                 needs reserved_bytes={reserved_bytes}"
+            )));
+        }
+        reserve.estimate.iter_mut().for_each(|estimate| estimate.flushed_bytes += flush_bytes);
+        Ok(())
+    }
+
+    fn find_exceeded_reserve(&self, memtable: &Memtable) -> Result<Option<u64>> {
+        let flush_bytes = memtable.get_size_bytes() as u64;
+        let (runs, available_bytes) = {
+            let (_files, reserve) = (self.files_lock.lock(), self.reserve.lock());
+            let layers = self.layers.read().clone();
+            // Merges return the space that they hold.
+            let unused_bytes = reserve.capacity_bytes.saturating_sub(layers.count_run_bytes());
+            let free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
+            (layers.runs.clone(), free_bytes.max(unused_bytes))
+        };
+        let block_bytes = count_block_bytes(&runs);
+        // The margins are for the output's index and the estimate's error.
+        let compute_reserve = |data_bytes: u64| data_bytes + data_bytes / 16 + block_bytes / 128;
+        // A flush of new pages enlarges the output by its own size.
+        let has_space =
+            |data_bytes| available_bytes >= compute_reserve(data_bytes) + 2 * flush_bytes;
+        if flush_bytes == 0 || has_space(block_bytes) {
+            return Ok(None);
+        }
+        let cached = self.reserve.lock().estimate.filter(|estimate| {
+            estimate.flushed_bytes.max(estimate.block_bytes.abs_diff(block_bytes))
+                <= block_bytes / STALE_ESTIMATE_DIVISOR
+        });
+        let estimate = match cached {
+            Some(estimate) => estimate,
+            None => {
+                let data_bytes = estimate_data_bytes(&runs)?;
+                DataEstimate { data_bytes, block_bytes, flushed_bytes: 0 }
+            }
+        };
+        self.reserve.lock().estimate = Some(estimate);
+        let data_bytes = estimate.data_bytes;
+        // On a small disk, one memtable can hold the old versions that fill it.
+        let can_shrink = available_bytes < compute_reserve(data_bytes) + flush_bytes
+            && is_worth_collecting(block_bytes + flush_bytes, data_bytes)
+            && memtable.has_unfoldable_versions(Lsn(self.horizon.load(Relaxed)));
+        // Waiting cannot help a collection that does not fit, or that frees little.
+        let can_help = available_bytes >= data_bytes
+            && (can_shrink || is_worth_collecting(block_bytes, data_bytes));
+        Ok((can_help && !has_space(data_bytes)).then(|| compute_reserve(data_bytes)))
+    }
+}
+
+fn count_block_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.index.get_blocks_end()).sum()
+}
+
+/// Returns about the size of the blocks of `runs` once every version is folded. The indexes cannot
+/// tell: runs may share pages or not, and a page's patches may overlap or not.
+///
+/// It samples the stored bytes, and measures the share of each one's page that folding keeps.
+pub(super) fn estimate_data_bytes(runs: &[Arc<Run>]) -> Result<u64> {
+    let sample_bytes = count_block_bytes(runs) as f64 / f64::from(SAMPLE_COUNT);
+    // The irrational step keeps a periodic layout from biasing the samples.
+    let mut offsets = (0..SAMPLE_COUNT)
+        .map(f64::from)
+        .map(|index| ((index + (index * std::f64::consts::SQRT_2).fract()) * sample_bytes) as u64)
+        .peekable();
+    let (mut run_offset, mut data_bytes, mut buffer) = (0, 0.0, Vec::new());
+    for run in runs {
+        let end_offset = run_offset + run.index.get_blocks_end();
+        while let Some(offset) = offsets.next_if(|offset| *offset < end_offset) {
+            if let Some(page) = find_page_at(run, offset - run_offset, &mut buffer)? {
+                data_bytes += sample_bytes * measure_kept_share(runs, page, &mut buffer)?;
+            }
+        }
+        run_offset = end_offset;
+    }
+    Ok(data_bytes as u64)
+}
+
+/// Returns the page whose entry or checkpoint is at `offset` in the file of `run`.
+fn find_page_at(run: &Run, offset: u64, buffer: &mut Vec<u8>) -> Result<Option<PageId>> {
+    let locations = &run.index.block_locations;
+    let Some(block) = locations.partition_point(|block| block.offset <= offset).checked_sub(1)
+    else {
+        return Ok(None);
+    };
+    run.read_block(block, IoMode::Blocking, buffer)?;
+    let mut entries = Block::parse(buffer)?.entries;
+    while let Some(entry) = Entry::split_first(&mut entries)? {
+        if locations[block].offset + (buffer.len() - entries.len()) as u64 > offset {
+            return Ok(Some(entry.page));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the folded size of `page` divided by its size in `runs`. Reads two blocks of each at most.
+fn measure_kept_share(runs: &[Arc<Run>], page: PageId, buffer: &mut Vec<u8>) -> Result<f64> {
+    let (max_lsn, mut folded) = (Lsn(u64::MAX), Patch::default());
+    let (mut stored_bytes, mut kept_lsn) = (0, None);
+    for run in runs {
+        yield_cpu_if_due();
+        if run.index.filter.may_contain(page.0)
+            && let Some(last_block) = run.find_block(page, max_lsn)
+        {
+            let first_block = run.find_block(page, Lsn(0)).unwrap_or(0);
+            if first_block < last_block {
+                let locations = &run.index.block_locations;
+                run.read_block(first_block, IoMode::Blocking, buffer)?;
+                stored_bytes += count_page_bytes(buffer, page)?
+                    + (locations[last_block].offset - locations[first_block + 1].offset);
+            }
+            run.read_block(last_block, IoMode::Blocking, buffer)?;
+            stored_bytes += count_page_bytes(buffer, page)?;
+            let block = Block::parse(buffer)?;
+            kept_lsn = block.visit_patches(page, max_lsn, |patch| folded.fold(patch))?.or(kept_lsn);
+        }
+        if run.index.discards.find_last(page, max_lsn) > kept_lsn {
+            folded.zero_page();
+            kept_lsn = None;
+        }
+    }
+    let kept = kept_lsn.map(|lsn| Entry { page, lsn, patch: folded.view().as_bytes() });
+    Ok(kept.map_or(0, Entry::count_bytes) as f64 / stored_bytes.max(1) as f64)
+}
+
+/// Returns the bytes of the encoded `block` that belong to `page`.
+fn count_page_bytes(block: &[u8], page: PageId) -> Result<u64> {
+    let mut entries = Block::parse(block)?.entries;
+    let (mut remaining_bytes, mut page_bytes) = (block.len(), 0);
+    while let Some(entry) = Entry::split_first(&mut entries)? {
+        page_bytes += if entry.page == page { remaining_bytes - entries.len() } else { 0 };
+        remaining_bytes = entries.len();
+    }
+    Ok(page_bytes as u64)
+}
