@@ -1,6 +1,8 @@
 //! Where a SQLite file is stored. Page 0 is the superblock, and the file follows in blocks of one
 //! page each, whatever SQLite's own page size is. Bytes past the file's size are unspecified.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, BufMut};
 use porthold_config::SQLITE_MAGIC;
 use porthold_core::{DatabaseId, Error, FileFormat, PAGE_SIZE, PageId, Result, compute_checksum};
@@ -32,10 +34,31 @@ pub(crate) fn encode_superblock(name: &str, file_size: u64) -> Superblock {
     superblock
 }
 
-/// Returns the size of the file called `name`, which is 0 in an unwritten cluster.
-pub(crate) fn decode_superblock(superblock: &Superblock, name: &str) -> Result<u64> {
+/// Returns the name of the database at a URI's `path`. A checksum replaces a directory that is too long.
+pub(crate) fn derive_database_name(path: &str) -> String {
+    let Some((directory, file_name)) = path.rsplit_once('/').filter(|(_, name)| !name.is_empty())
+    else {
+        return if path.ends_with('/') { String::new() } else { path.into() };
+    };
+    let components = directory.split('/').filter(|component| !["", "."].contains(component));
+    let prefix: String = components.flat_map(|component| [component, "/"]).collect();
+    let checksum = format!("{:08x}/", compute_checksum(prefix.as_bytes()));
+    let mut names = [prefix, checksum].into_iter().map(|prefix| prefix + file_name);
+    names.find(|name| name.len() <= MAX_NAME_BYTES).unwrap_or_else(|| file_name.into())
+}
+
+/// Releases before 0.4.0 recorded no directory, so a recorded name without one matches in any.
+pub(crate) fn matches_name(recorded_name: &str, name: &str) -> bool {
+    name == recorded_name || name.rsplit('/').next() == Some(recorded_name)
+}
+
+/// Returns the size and the recorded name of the file called `name`, or `None` in an unwritten cluster.
+pub(crate) fn decode_superblock<'a>(
+    superblock: &'a Superblock,
+    name: &str,
+) -> Result<Option<(u64, Cow<'a, str>)>> {
     if *superblock == [0; _] {
-        return Ok(0);
+        return Ok(None);
     }
     if !superblock.starts_with(&FORMAT.magic) {
         return Err(Error::Invalid("page 0 of the cluster holds data that is not SQLite's".into()));
@@ -48,13 +71,13 @@ pub(crate) fn decode_superblock(superblock: &Superblock, name: &str) -> Result<u
     let mut fields = &content[FileFormat::HEADER_BYTES..];
     let file_size = fields.get_u64_le();
     let stored_name = fields.split(|&byte| byte == 0).next().unwrap_or_default();
-    if stored_name != name.as_bytes() {
+    let stored_name = String::from_utf8_lossy(stored_name);
+    if !matches_name(&stored_name, name) {
         return Err(Error::Invalid(format!(
-            "the cluster holds the database {:?}, not {name:?}, and holds only one",
-            String::from_utf8_lossy(stored_name)
+            "the cluster holds the database {stored_name:?}, not {name:?}, and holds only one"
         )));
     }
-    Ok(file_size)
+    Ok(Some((file_size, stored_name)))
 }
 
 #[cfg(test)]
@@ -64,7 +87,7 @@ mod tests {
     #[test]
     fn rejects_every_damaged_byte() {
         let superblock = encode_superblock("bank", 4096);
-        assert_eq!(decode_superblock(&superblock, "bank"), Ok(4096));
+        assert_eq!(decode_superblock(&superblock, "bank"), Ok(Some((4096, "bank".into()))));
         for index in 0..superblock.len() {
             let mut damaged = superblock;
             damaged[index] ^= 1;

@@ -1,7 +1,7 @@
 //! One SQLite file on one compute: the state that all its connections share.
 
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,7 +11,9 @@ use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOption
 use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::{ForkGuard, SharedQueue};
-use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock};
+use crate::layout::{
+    BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock, matches_name,
+};
 use crate::lease::Lease;
 use crate::view::View;
 use crate::write_lock::{WriteGuard, WriteLock};
@@ -24,6 +26,8 @@ const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
 
 pub(crate) struct Store {
     name: String,
+    /// The name in the superblock, once one has been read.
+    recorded_name: OnceLock<String>,
     compute: BlockingCompute,
     pub write_lock: Arc<WriteLock>,
     /// The number of open handles that asked for the primary role. Held across a change of role.
@@ -51,6 +55,7 @@ impl Store {
         }
         Ok(Self {
             name: name.into(),
+            recorded_name: OnceLock::new(),
             compute,
             write_lock: Arc::default(),
             primary_count: Mutex::new(0),
@@ -61,7 +66,7 @@ impl Store {
     }
 
     pub fn name(&self) -> &str {
-        &self.name
+        self.recorded_name.get().unwrap_or(&self.name)
     }
 
     pub fn compute(&self) -> &Compute {
@@ -165,7 +170,11 @@ impl Store {
         let mut superblock = [0; _];
         let commit_lsn =
             self.read_page(snapshot, (SUPERBLOCK_PAGE, 0), &mut superblock, timeout)?;
-        let file_size = decode_superblock(&superblock, &self.name)?;
+        let file_size =
+            decode_superblock(&superblock, &self.name)?.map_or(0, |(file_size, name)| {
+                self.recorded_name.get_or_init(|| name.into());
+                file_size
+            });
         Ok(Version { view: View { lsn: snapshot.lsn(), file_size, ..View::default() }, commit_lsn })
     }
 
@@ -204,12 +213,12 @@ impl Store {
 
     /// Refuses `name` unless it is this file's.
     pub fn check_name(&self, name: &str) -> VfsResult<()> {
-        if name == self.name {
+        if matches_name(self.name(), name) {
             return Ok(());
         }
         Err(VfsError::Refused(format!(
             "the cluster is open as the database {:?}, not {name:?}, and holds only one",
-            self.name
+            self.name()
         )))
     }
 }

@@ -13,7 +13,7 @@ use super::api::{allocate_message, get_api, load_api};
 use super::connection::RawConnection;
 use super::file::find_file;
 use super::functions::register_functions;
-use super::mistaken_file::reject_mistaken_file;
+use super::mistaken_file::{reject_mistaken_file, wrap_local_open};
 use super::report::{PRINTS_REFUSALS, format_message};
 use super::vfs::register_vfs_object;
 
@@ -57,7 +57,11 @@ pub(super) unsafe fn install_extension(table: *const sqlite3_api_routines) -> Re
             code => code,
         }
     };
-    if code == SQLITE_OK { Ok(()) } else { Err(format!("cannot register the VFS: code={code}")) }
+    if code != SQLITE_OK {
+        return Err(format!("cannot register the VFS: code={code}"));
+    }
+    wrap_local_open();
+    Ok(())
 }
 
 /// Runs at the end of every `sqlite3_open`, and unlike `xOpen` can fail it with a message.

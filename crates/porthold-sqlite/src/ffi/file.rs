@@ -61,13 +61,21 @@ pub(super) unsafe fn open_database_file(
 ) -> c_int {
     let state = OpenFile::new(file, name, parameters, flags & SQLITE_OPEN_READONLY != 0);
     let is_read_only = state.as_ref().is_ok_and(|file| file.session.options.is_read_only);
-    let (base, state) = (sqlite3_file { pMethods: &METHODS }, Box::into_raw(Box::new(state)));
     // SAFETY: guaranteed by the caller.
-    unsafe { file.cast::<FileObject>().write(FileObject { base, state }) };
+    unsafe { initialize_file(file, state) };
     match is_read_only {
         true => flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY,
         false => flags,
     }
+}
+
+/// # Safety
+///
+/// `file` has room for a [`FileObject`].
+pub(super) unsafe fn initialize_file(file: *mut sqlite3_file, state: VfsResult<OpenFile>) {
+    let (base, state) = (sqlite3_file { pMethods: &METHODS }, Box::into_raw(Box::new(state)));
+    // SAFETY: guaranteed by the caller.
+    unsafe { file.cast::<FileObject>().write(FileObject { base, state }) };
 }
 
 /// Returns the state of a schema's file, if it is a Porthold database.

@@ -18,6 +18,7 @@ use super::journal::{JournalObject, open_journal};
 use super::refusals::MULTIPLE_DATABASES_REASON;
 use super::report::report_error;
 use crate::error::VfsError;
+use crate::layout::derive_database_name;
 use crate::write_lock::{Ticket, WriteLock};
 
 pub(super) const VFS_NAME: &CStr = c"porthold";
@@ -138,8 +139,8 @@ unsafe extern "C" fn open_file(
         }
         if flags & SQLITE_OPEN_MAIN_DB != 0 {
             let full_path = CStr::from_ptr(path).to_string_lossy();
-            let name = full_path.rsplit('/').next().unwrap_or_default();
-            let flags = open_database_file(file, name, &list_parameters(path), flags);
+            let name = derive_database_name(full_path.split_once('/').unwrap_or_default().1);
+            let flags = open_database_file(file, &name, &list_parameters(path), flags);
             output_flags.as_mut().into_iter().for_each(|output| *output = flags);
             return SQLITE_OK;
         }

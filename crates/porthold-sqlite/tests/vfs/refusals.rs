@@ -255,6 +255,51 @@ fn refuses_a_local_file_whose_name_was_meant_for_a_cluster() {
 }
 
 #[test]
+fn refuses_a_mistaken_uri_in_a_local_connection() {
+    let connection = Connection::open_in_memory().unwrap();
+    porthold_sqlite::register_vfs().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("bank").display().to_string();
+    for sql in ["ATTACH ? AS bank", "VACUUM INTO ?"] {
+        for (uri, expected) in [
+            (format!("file:{path}?dir=data&role=primary"), "without vfs=porthold"),
+            (format!("{path}?vfs=porthold&dir=data"), "start it with file:"),
+        ] {
+            let error = connection.execute(sql, [uri]).unwrap_err();
+            assert_eq!(error.sqlite_error_code(), Some(ErrorCode::CannotOpen));
+            assert_last_error(expected);
+        }
+    }
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
+    connection.execute("VACUUM INTO ?", [format!("file:{path}?mode=rwc")]).unwrap();
+}
+
+#[test]
+fn name_includes_the_directory_of_the_first_commit() {
+    let open_path = |node: &Node, path: &str| {
+        let uri = node.database.get_uri();
+        Connection::open(format!("file:{path}?{}", uri.split_once('?').unwrap().1))
+    };
+    let start_primary =
+        |cluster: &Cluster, name| cluster.start_node(name, LARGE_CACHE_BYTES, |_| {}).promote();
+    let cluster = Cluster::new();
+    let primary = start_primary(&cluster, "production/bank");
+    primary.create_accounts(1);
+    assert_eq!(get_total(&open_path(&primary, "./production/bank").unwrap()), 100);
+    for path in ["staging/bank", "bank", &format!("{}/bank", "x".repeat(100))] {
+        assert_contains(open_path(&primary, path).unwrap_err(), "holds only one");
+    }
+    let error = start_primary(&cluster, "staging/bank").try_connect("").unwrap_err();
+    assert_contains(error, "holds only one");
+
+    // Earlier releases recorded only the last component, and a commit must not change it.
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(2);
+    start_primary(&cluster, "production/bank").connect().execute_batch(DEPOSIT).unwrap();
+    assert_eq!(get_total(&cluster.start_replica().connect()), 201);
+}
+
+#[test]
 fn refuses_bad_uris_with_a_reason() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
