@@ -4,6 +4,7 @@
   One such disk among the three is enough, whenever the primary loads its ids from that node.
 - **Cause:** a log node counts an entry as committed before its own disk has it (`handle_ready`), and `Recorder::record_outcomes` writes id files
   up to that LSN. A copy taken while the segment writes lag has ids past its log's end. `mark-restored` accepts it, and those ids end up inside the gap.
-- **Also, from reading:** `fetch_snapshot` installs id files that are ahead of the receiver's log until it has caught up, and an older copy of a
+- **With no disk fault:** `fetch_snapshot` installs id files that are ahead of the receiver's log until it has caught up, and an older copy of a
   disk is beyond a change to the recorder. So the restore itself has to drop the ids inside its gap.
 - **Test:** `tests/bugs/open/restored_ids_confirm_lost_commit.py`.
+  `tests/bugs/manual/restored_snapshot_confirms_lost_commit.py` shows the case of a snapshot.
