@@ -163,26 +163,35 @@ impl CacheWriter {
     /// there. `lsn` must be at or above every applied change.
     ///
     /// Cached pages are kept if the log's page sets prove them unchanged, or else rolled forward.
+    /// The visible LSN never decreases: if a restored log ends below it, reads wait for the log to
+    /// reach it, and replay continues from there.
     ///
     /// # Panics
     ///
     /// With nothing changed, if `lsn` is below an applied change, or after 2^28 skips.
     pub fn skip_to(&mut self, lsn: Lsn) {
-        if lsn <= self.cache.visible_lsn() {
+        if lsn <= self.cache.visible_lsn() && !self.has_diverged {
             return;
         }
+        let lsn = lsn.max(self.cache.visible_lsn());
         let mut state = self.cache.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
         state.pool.begin_generation(self.cache.visible_lsn());
         let old_history = state.history.skip_to(lsn);
+        let mut abandoned_waiters = Vec::new();
         if std::mem::take(&mut self.has_diverged) {
             state.pool.abandon_survivors();
+            abandoned_waiters = state.loads.remove_all_loads();
         }
         self.claim_shared_file(&mut state, lsn);
         state.replayed_lsn = lsn;
         self.start_catch_up(&mut state);
         drop((state, old_history));
         self.set_visible_lsn(lsn);
+        for waiters in abandoned_waiters {
+            let message = "the log's history was replaced during the read";
+            waiters.deliver_result(&Err(Error::Unavailable(message.into())));
+        }
     }
 
     /// Raises the retention horizon. Reads below it fail whatever is cached (invariant 10).

@@ -1,21 +1,23 @@
 //! Connects a compute to a running cluster's services.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use porthold_client::LogClient;
 use porthold_client::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role};
-use porthold_core::{Deadline, Error, Result};
+use porthold_core::{Deadline, Error, LsnGaps, Result};
 use porthold_net::{Credentials, Transport};
 use porthold_protocol::CallError;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::BlockingCompute;
-use crate::addresses::follow_addresses;
+use crate::addresses::{
+    REQUEST_TIMEOUT, fetch_gaps, follow_addresses, get_gaps, shares_log_majority,
+};
 use crate::blocking::BackgroundRuntime;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +44,8 @@ pub struct ClusterHandle {
     cluster: Arc<ClusterConfig>,
     /// `cluster`, with the addresses that its nodes last advertised. Clones share it.
     current_cluster: watch::Sender<ClusterConfig>,
+    /// The log client of the last compute that was opened from this handle or a clone.
+    open_log: watch::Sender<Weak<LogClient>>,
     credentials: Credentials,
 }
 
@@ -166,6 +170,7 @@ impl ClusterHandle {
             timeout: DEFAULT_TIMEOUT,
             current_cluster: watch::Sender::new(cluster.clone()),
             cluster: Arc::new(cluster),
+            open_log: watch::Sender::default(),
             credentials,
         }
     }
@@ -181,34 +186,59 @@ impl ClusterHandle {
         self.current_cluster.borrow().clone()
     }
 
-    /// Returns the description that the log nodes advertise, which has none of this handle's aliases
-    /// or proxies. The result is `None` if no log node of this database answers within `timeout`.
+    /// Returns whether most of the current log addresses of the two handles are equal.
+    pub fn shares_log_addresses(&self, other: &Self) -> bool {
+        shares_log_majority(&self.get_current_cluster(), &other.get_current_cluster())
+    }
+
+    /// Returns whether the two handles reach one log, as through an alias or a proxy. The result is
+    /// `false` for a restored copy, and if the admin ports of either side do not answer.
     ///
     /// # Errors
     ///
-    /// As for [`BlockingCompute::start`].
-    pub fn fetch_advertised_cluster_blocking(
-        &self,
-        timeout: Duration,
-    ) -> Result<Option<ClusterConfig>> {
+    /// The error of this handle's log, if it gives no status by `deadline`, and as for
+    /// [`BlockingCompute::start`].
+    pub fn reaches_same_log_blocking(&self, other: &Self, deadline: Deadline) -> Result<bool> {
+        let get_remaining_time = || deadline.saturating_duration_since(Deadline::now());
+        BackgroundRuntime::new(1)?.handle.block_on(async {
+            let gaps = self.find_gaps(get_remaining_time()).await?;
+            // A copy must still open while its original is unreachable.
+            let admin_timeout = (get_remaining_time() / 2).min(REQUEST_TIMEOUT);
+            let (cluster, other_cluster, other_gaps) = tokio::join!(
+                self.fetch_advertised_cluster(admin_timeout),
+                other.fetch_advertised_cluster(admin_timeout),
+                other.find_gaps(admin_timeout)
+            );
+            Ok(Some(gaps) == other_gaps.ok()
+                && (cluster.zip(other_cluster))
+                    .is_some_and(|(left, right)| shares_log_majority(&left, &right)))
+        })
+    }
+
+    async fn find_gaps(&self, timeout: Duration) -> Result<LsnGaps> {
+        if let Some(gaps) = get_gaps(&self.open_log.borrow()) {
+            return Ok(gaps);
+        }
+        fetch_gaps(self.get_current_cluster(), &self.credentials, timeout).await
+    }
+
+    /// Returns a log node's own description, which has none of this handle's aliases or proxies.
+    async fn fetch_advertised_cluster(&self, timeout: Duration) -> Option<ClusterConfig> {
         let cluster = self.get_current_cluster();
-        Ok(BackgroundRuntime::new(1)?.handle.block_on(async {
-            let mut requests = JoinSet::new();
-            for node in cluster.list_nodes(Role::Log) {
-                let (address, credentials) = (node.admin_address.clone(), self.credentials.clone());
-                requests.spawn(async move {
-                    fetch_cluster_config(&address, &credentials, timeout).await
-                });
+        let mut requests = JoinSet::new();
+        for node in cluster.list_nodes(Role::Log) {
+            let (address, credentials) = (node.admin_address.clone(), self.credentials.clone());
+            requests
+                .spawn(async move { fetch_cluster_config(&address, &credentials, timeout).await });
+        }
+        while let Some(reply) = requests.join_next().await {
+            if let Ok(Ok(advertised)) = reply
+                && advertised.database == cluster.database
+            {
+                return Some(advertised);
             }
-            while let Some(reply) = requests.join_next().await {
-                if let Ok(Ok(advertised)) = reply
-                    && advertised.database == cluster.database
-                {
-                    return Some(advertised);
-                }
-            }
-            None
-        }))
+        }
+        None
     }
 
     /// Starts a compute on the current Tokio runtime, and waits until it serves in `mode`.
@@ -226,6 +256,7 @@ impl ClusterHandle {
         let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), name)?);
         let pages = log.connect_pages()?;
         let weak_log = Arc::downgrade(&log);
+        self.open_log.send_replace(weak_log.clone());
         tokio::spawn(async move {
             follow_addresses(weak_log, transport, &cluster, self.current_cluster).await
         });

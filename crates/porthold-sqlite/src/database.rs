@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error};
 use porthold_embed::{BlockingCompute, ClusterHandle, Compute, LEASE_DURATION, OpenMode, Position};
 use rusqlite::Connection;
@@ -19,8 +18,6 @@ use crate::store::Store;
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
 const REMEMBERED_COMMIT_IDS: usize = 1024;
-/// The longest wait for the addresses that a cluster's log nodes advertise.
-const ALIAS_TIMEOUT: Duration = Duration::from_secs(3);
 
 static STORES: Mutex<Vec<Arc<StoreSlot>>> = Mutex::new(Vec::new());
 /// The targets of the `handle` parameter.
@@ -180,34 +177,14 @@ impl Drop for Handle {
     }
 }
 
-/// A restored copy has the id of its original, and none of its log nodes if both run. One of a
-/// cluster's own may be moving.
-fn is_same_cluster(left: &ClusterConfig, right: &ClusterConfig) -> bool {
-    left.database == right.database
-        && left
-            .list_nodes(Role::Log)
-            .any(|node| right.list_nodes(Role::Log).any(|other| other.address == node.address))
-}
-
-/// Returns whether two handles with no address in common reach the same log nodes.
-fn is_alias(left: &ClusterHandle, right: &ClusterHandle, deadline: Deadline) -> VfsResult<bool> {
-    let fetch_advertised = |cluster: &ClusterHandle| {
-        // A copy must still open while its original is unreachable.
-        let timeout = (deadline.saturating_duration_since(Deadline::now()) / 2).min(ALIAS_TIMEOUT);
-        run_outside_runtime(|| cluster.fetch_advertised_cluster_blocking(timeout))
-    };
-    let Some(left) = fetch_advertised(left)? else { return Ok(false) };
-    Ok(fetch_advertised(right)?.is_some_and(|right| is_same_cluster(&left, &right)))
-}
-
 fn get_store_slot(cluster: &ClusterHandle, deadline: Deadline) -> VfsResult<Arc<StoreSlot>> {
     let mut compared_slots = Vec::new();
     loop {
         let mut slots = STORES.lock();
         slots.retain(|slot| Arc::strong_count(slot) > 1 || slot.store.lock().strong_count() > 0);
-        if let Some(slot) = slots.iter().find(|slot| {
-            is_same_cluster(&slot.cluster.lock().get_current_cluster(), cluster.cluster())
-        }) {
+        if let Some(slot) =
+            slots.iter().find(|slot| slot.cluster.lock().shares_log_addresses(cluster))
+        {
             return Ok(slot.clone());
         }
         let candidate = slots.iter().find(|slot| {
@@ -222,7 +199,7 @@ fn get_store_slot(cluster: &ClusterHandle, deadline: Deadline) -> VfsResult<Arc<
         };
         drop(slots);
         let open_cluster = slot.cluster.lock().clone();
-        if is_alias(cluster, &open_cluster, deadline)? {
+        if run_outside_runtime(|| cluster.reaches_same_log_blocking(&open_cluster, deadline))? {
             return Ok(slot);
         }
         compared_slots.push(slot);

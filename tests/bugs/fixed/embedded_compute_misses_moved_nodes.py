@@ -4,35 +4,14 @@ Each node is replaced as docs/operations.md says, one at a time, at a new addres
 log nodes are replaced instead. With --control, each keeps its address.
 """
 
-import shutil
-import signal
 import sqlite3
 import sys
 import time
 
-from cluster import find_base_port
-from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
+from sqlite_support import IS_CONTROL, connect_database, replace_node, run_main, start_services
 from support import execute_in_process, start_sqlite_process
 
 QUERY = "SELECT count(*), sum(length(data)) FROM accounts"
-
-
-def replace_node(nodes, name):
-    nodes.kill_node(name, signal.SIGTERM)
-    shutil.rmtree(f"{nodes.directory}/{name}")
-    if not IS_CONTROL:
-        with open(nodes.file) as file:
-            text = file.read()
-        for port, key in enumerate(("address", "admin_address"), find_base_port()):
-            text = text.replace(f'"{nodes.nodes[name][key]}"', f'"127.0.0.1:{port}"')
-            nodes.nodes[name][key] = f"127.0.0.1:{port}"
-        with open(nodes.file, "w") as file:
-            file.write(text)
-    for other_name in nodes.processes:
-        nodes.signal_node(other_name, signal.SIGHUP)
-    nodes.start_node(name)
-    assert nodes.wait_ready(30) is not None, nodes.list_unready()
-    time.sleep(2)
 
 
 def run_query(connect):

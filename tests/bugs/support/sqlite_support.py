@@ -7,6 +7,7 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import time
 import traceback
 
 import cluster
@@ -23,6 +24,24 @@ def start_services(*options):
             nodes.start_node(name, "--create")
         assert nodes.wait_ready(60) is not None, f"nodes not ready: {nodes.list_unready()}"
         yield nodes
+
+
+def replace_node(nodes, name):
+    nodes.kill_node(name, signal.SIGTERM)
+    shutil.rmtree(f"{nodes.directory}/{name}")
+    if not IS_CONTROL:
+        with open(nodes.file) as file:
+            text = file.read()
+        for port, key in enumerate(("address", "admin_address"), cluster.find_base_port()):
+            text = text.replace(f'"{nodes.nodes[name][key]}"', f'"127.0.0.1:{port}"')
+            nodes.nodes[name][key] = f"127.0.0.1:{port}"
+        with open(nodes.file, "w") as file:
+            file.write(text)
+    for other_name in nodes.processes:
+        nodes.signal_node(other_name, signal.SIGHUP)
+    nodes.start_node(name)
+    assert nodes.wait_ready(30) is not None, nodes.list_unready()
+    time.sleep(2)
 
 
 def connect_database(cluster_file, parameters="role=primary", **options):

@@ -131,6 +131,7 @@ fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
         for (tag, mut result, mut frame, placement) in images.drain(..) {
             if let Ok(image) = &mut result
                 && image.bytes.len() == shared.frames.page_size()
+                && state.loads.contains_load(tag)
             {
                 install_image(cache, state, image, &mut frame, placement);
             }
@@ -139,12 +140,7 @@ fn handle_batch(cache: &Cache, replies: &mut Batch<(Tag, Reply)>) {
         }
     }
     for (waiters, result) in &results {
-        let joined = waiters.joined.iter().map(|(_, waiter)| waiter);
-        waiters
-            .first
-            .iter()
-            .chain(joined)
-            .for_each(|waiter| waiter.deliver_result(result, waiters.is_plan_outdated));
+        waiters.deliver_result(result);
     }
     send_requests(cache, &mut requests);
 }

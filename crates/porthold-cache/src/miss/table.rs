@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Lsn, PageId, Result};
+use porthold_core::{Lsn, PageId, PageImage, Result};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -39,11 +39,21 @@ pub(super) struct WaiterKey {
 }
 
 #[derive(Default)]
-pub(super) struct Waiters {
+pub(crate) struct Waiters {
     pub(super) first: Option<Waiter>,
     pub(super) joined: Slab<Waiter>,
     /// Whether they plan again instead of taking the load's error.
     pub(super) is_plan_outdated: bool,
+}
+
+impl Waiters {
+    /// The caller must not hold the cache's lock.
+    pub(crate) fn deliver_result(&self, result: &Result<PageImage>) {
+        let joined = self.joined.iter().map(|(_, waiter)| waiter);
+        for waiter in self.first.iter().chain(joined) {
+            waiter.deliver_result(result, self.is_plan_outdated);
+        }
+    }
 }
 
 pub(super) struct Entry {
@@ -229,12 +239,24 @@ impl LoadTable {
         result.unwrap_or(Ok(None))
     }
 
+    pub(super) fn contains_load(&self, tag: Tag) -> bool {
+        let (slab_index, key) = locate_entry(tag);
+        self.slabs[slab_index].get(key).is_some_and(|entry| entry.tag == tag)
+    }
+
+    /// Ends every load, so that its replies are ignored, and returns their waiters.
+    pub(crate) fn remove_all_loads(&mut self) -> Vec<Waiters> {
+        let entries = self.slabs.iter().flat_map(|slab| slab.iter());
+        let tags: Vec<_> = entries.map(|(_, entry)| entry.tag).collect();
+        tags.into_iter().map(|tag| self.remove_load(tag)).collect()
+    }
+
     /// Ends a load if it is in progress, and returns its waiters.
     pub(super) fn remove_load(&mut self, tag: Tag) -> Waiters {
-        let (slab_index, key) = locate_entry(tag);
-        if self.slabs[slab_index].get(key).is_none_or(|entry| entry.tag != tag) {
+        if !self.contains_load(tag) {
             return Waiters::default();
         }
+        let (slab_index, key) = locate_entry(tag);
         let entry = self.slabs[slab_index].remove(key);
         self.usage.add_entry(&entry, -1);
         let bucket = &mut self.buckets[select_bucket(entry.load.plan.page)];

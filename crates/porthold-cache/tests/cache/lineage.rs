@@ -117,6 +117,41 @@ async fn running_cache_keeps_no_page_once_the_lineage_omits_its_position() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn skip_below_the_visible_lsn_keeps_no_page_of_a_lost_history() {
+    for distance in [0, 1] {
+        for (epoch_id, expected_count) in [(1, 0), (2, PAGE_COUNT)] {
+            let fixture = Fixture::new(CacheConfig { readahead: false, ..create_config(64) });
+            fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 1)]));
+            let lsn = fixture.write_value(3, 1);
+            count_fetches_to_read_all(&fixture).await;
+            fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), epoch_id)]));
+            fixture.writer.lock().skip_to(Lsn(lsn.0 - distance));
+            assert_eq!(count_fetches_to_read_all(&fixture).await, expected_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_that_began_in_a_lost_history_is_not_cached() {
+    for (epoch_id, is_kept) in [(1, true), (2, false)] {
+        let fixture = Fixture::new(CacheConfig { readahead: false, ..create_config(64) });
+        fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 1)]));
+        let lsn = fixture.write_value(3, 1);
+        let replies = &fixture.pages.gates().replies;
+        replies.hold_all();
+        let (result, ()) = tokio::join!(fixture.read_value(3, lsn), async {
+            let reply = replies.wait_for_held().await;
+            fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), epoch_id)]));
+            fixture.writer.lock().skip_to(lsn);
+            replies.open();
+            reply.release();
+        });
+        assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT - u64::from(is_kept));
+        assert_eq!(result.is_ok(), is_kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_cache_does_not_save_its_pages_under_another_history() {
     let mut services = Services::create_warm().await;
     let fixture = services.start(1);
