@@ -16,6 +16,8 @@ use crate::{Compute, PendingCommit};
 pub const MAX_PIN_COUNT: usize = 1024;
 /// The most running time that pins lose when a primary fails.
 const MAX_UNSAVED_TIME: Duration = Duration::from_secs(10);
+/// The `remaining_ms` of a pin whose running time has passed. A pin of format 1 or 2 has 0.
+const MIN_REMAINING_MS: u64 = 1;
 
 impl Compute {
     /// Keeps `lsn` readable on every compute for at least `ttl`, and returns the pin's id.
@@ -160,11 +162,12 @@ pub(crate) fn advance_horizon(sequencer: &mut Sequencer, expired_lsn: Lsn, now_u
     if sequencer.queue.is_full() {
         return;
     }
-    let is_counting = sequencer.retention.pins.iter().any(|pin| pin.remaining_ms > 0);
-    let has_removed_pin = expire_pins(sequencer, now_unix_ms);
+    let is_counting =
+        sequencer.retention.pins.iter().any(|pin| pin.remaining_ms > MIN_REMAINING_MS);
+    let has_changed_pin = expire_pins(sequencer, now_unix_ms);
     let Retention { horizon, pins } = &mut sequencer.retention;
     let limit = pins.iter().map(|pin| pin.lsn).fold(expired_lsn, Lsn::min);
-    if limit > *horizon || has_removed_pin || (is_counting && sequencer.pin_timer.is_save_due()) {
+    if limit > *horizon || has_changed_pin || (is_counting && sequencer.pin_timer.is_save_due()) {
         *horizon = limit.max(*horizon);
         save_retention(sequencer);
     }
@@ -175,22 +178,29 @@ fn save_retention(sequencer: &mut Sequencer) -> Decision {
     sequencer.append_retention()
 }
 
-/// Updates the pins' remaining time, and returns whether it removed a pin.
+/// Updates the pins' remaining time. Returns whether it removed a pin, or gave one its first.
 fn expire_pins(sequencer: &mut Sequencer, now_unix_ms: u64) -> bool {
     let elapsed_ms = sequencer.pin_timer.take_elapsed_ms();
-    // A pin of format 1 or 2 has no running time, so only a second clock protects it. The log's is
-    // rounded up, so that it delays no expiry while the clocks agree.
-    let log_unix_ms = sequencer.writer.get_unix_seconds().map(|seconds| (seconds + 1) * 1000);
-    let agreed_unix_ms = now_unix_ms.min(log_unix_ms.unwrap_or(u64::MAX));
+    // A pin of format 1 or 2 has no running time, and gets what the slower clock leaves it. For its
+    // expiry the log's clock is rounded up, so that it delays none while the clocks agree.
+    let log_unix_ms =
+        sequencer.writer.get_unix_seconds().map_or(u64::MAX, |seconds| seconds * 1000);
+    let slower_unix_ms = now_unix_ms.min(log_unix_ms);
+    let agreed_unix_ms = now_unix_ms.min(log_unix_ms.saturating_add(1000));
     let untimed_pin_ids = &sequencer.pin_timer.untimed_pin_ids;
     let pins = &mut sequencer.retention.pins;
+    let has_untimed_pin = pins.iter().any(|pin| pin.remaining_ms == 0);
     let previous_count = pins.len();
     pins.retain_mut(|pin| {
-        pin.remaining_ms = pin.remaining_ms.saturating_sub(elapsed_ms);
+        let remaining_ms = match pin.remaining_ms {
+            0 => pin.expires_unix_ms.saturating_sub(slower_unix_ms),
+            remaining_ms => remaining_ms.saturating_sub(elapsed_ms),
+        };
+        pin.remaining_ms = remaining_ms.max(MIN_REMAINING_MS);
         let unix_ms = if untimed_pin_ids.contains(&pin.id) { agreed_unix_ms } else { now_unix_ms };
-        pin.remaining_ms > 0 || pin.expires_unix_ms >= unix_ms
+        remaining_ms > 0 || pin.expires_unix_ms >= unix_ms
     });
-    pins.len() < previous_count
+    has_untimed_pin || pins.len() < previous_count
 }
 
 fn find_pin(pins: &[Pin], id: u64) -> Result<usize> {

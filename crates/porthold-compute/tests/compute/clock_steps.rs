@@ -69,6 +69,39 @@ async fn pin_without_running_time_expires_only_once_the_log_clock_agrees() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pin_without_running_time_gets_its_remaining_time_from_the_first_primary() {
+    let (cluster, expires_unix_ms) = (Cluster::new(), START_UNIX_MS + TTL.as_millis() as u64);
+    let pins = vec![Pin { id: 1, lsn: Lsn(0), expires_unix_ms, remaining_ms: 0 }];
+    cluster.log.commit_retention(&Retention { horizon: Lsn(0), pins });
+    cluster.log.set_unix_seconds(START_UNIX_MS / 1000);
+    let _first = start_primary(&cluster, &create_clock(0).0).await;
+    sleep(2 * SECOND).await;
+    cluster.log.set_unix_seconds(START_UNIX_MS / 1000 + 8 * 3600);
+    let primary = start_primary(&cluster, &create_clock(8 * HOUR_MS).0).await;
+    sleep(TTL - 3 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 1);
+    sleep(6 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_whose_running_time_has_passed_gets_no_more_from_a_slow_clock() {
+    let (cluster, (clock, offset_ms)) = (Cluster::new(), create_clock(0));
+    let first = start_primary(&cluster, &clock).await;
+    first.pin(Lsn(0), TTL, create_deadline()).await.unwrap();
+    offset_ms.store(-8 * HOUR_MS, Ordering::Relaxed);
+    sleep(2 * TTL).await;
+    let other = first.pin(Lsn(0), TTL, create_deadline()).await.unwrap();
+    first.unpin(other, create_deadline()).await.unwrap();
+    let primary = start_primary(&cluster, &clock).await;
+    sleep(2 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 1);
+    offset_ms.store(0, Ordering::Relaxed);
+    sleep(2 * SECOND).await;
+    assert_eq!(count_pins(&primary).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pin_that_was_renewed_on_a_slow_clock_survives_the_correction() {
     let (clock, offset_ms) = create_clock(-8 * HOUR_MS);
     let primary = start_primary(&Cluster::new(), &clock).await;
