@@ -1,5 +1,7 @@
 //! The seconds in which forgotten ids are dated (invariant 16).
 
+use bytes::{Buf, BufMut};
+
 use crate::IdAge;
 
 const MAX_RANGE_COUNT: usize = 64;
@@ -23,6 +25,23 @@ impl IdAgeSet {
     /// Returns the first and last second of each range.
     pub fn list_bounds(&self) -> Vec<u32> {
         self.ranges.as_flattened().to_vec()
+    }
+
+    /// Appends the `u8` number of ranges, and their `u32` bounds.
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.put_u8(self.ranges.len() as u8);
+        self.ranges.as_flattened().iter().for_each(|bound| output.put_u32_le(*bound));
+    }
+
+    /// Returns `None` unless `bytes` start with 1 to 64 ascending ranges that are not adjacent.
+    pub(crate) fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let count = usize::from(bytes.try_get_u8().ok()?);
+        let read_range = |_| Some([bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?]);
+        let ranges: Vec<_> = (0..count).map(read_range).collect::<Option<_>>()?;
+        let is_valid = (1..=MAX_RANGE_COUNT).contains(&count)
+            && ranges.as_flattened().is_sorted()
+            && ranges.windows(2).all(|pair| pair[1][0] - pair[0][1] > 1);
+        is_valid.then_some(Self { ranges })
     }
 
     /// Returns the greatest time, or [`IdAge::UNDATED`] if the set is empty.
@@ -60,6 +79,14 @@ impl IdAgeSet {
             let index = index.expect("the set has two ranges");
             self.ranges[index - 1][1] = self.ranges.remove(index)[1];
         }
+    }
+
+    /// Removes every time after `greatest`.
+    pub fn remove_after(&mut self, IdAge(greatest): IdAge) {
+        self.ranges.retain_mut(|[first, last]| {
+            *last = greatest.min(*last);
+            *first <= *last && IdAge(*last).has_time()
+        });
     }
 
     /// If `greatest` is a time above the set's, the set has missed some, so this adds every time

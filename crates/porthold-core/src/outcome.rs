@@ -122,7 +122,7 @@ pub struct CommitIdBatch {
     pub entries: Vec<CommitIdEntry>,
     /// In a first batch that starts later than requested: the greatest age of all earlier outcomes.
     pub forgotten_age: IdAge,
-    /// The times of those outcomes. If it is empty, as in a backup, every time through
+    /// The times of those outcomes. If it is empty, as in a backup of version 2, every time through
     /// `forgotten_age` counts.
     pub forgotten_times: IdAgeSet,
 }
@@ -131,22 +131,31 @@ impl CommitIdBatch {
     /// The most entries in a batch of a backup: 1.25 MiB.
     pub const MAX_EXPORTED_ENTRIES: usize = 32 << 10;
 
+    pub(crate) fn has_forgotten_times(&self) -> bool {
+        self.forgotten_times != IdAgeSet::default()
+    }
+
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         output.put_u64_le(self.after_lsn.0);
         output.put_u64_le(self.through_lsn.0);
         output.put_u32_le(self.forgotten_age.0);
+        if self.has_forgotten_times() {
+            self.forgotten_times.encode(output);
+        }
         self.entries.iter().for_each(|entry| output.put_slice(&entry.encode()));
     }
 
     /// Returns `None` unless the entries are whole, ascend by LSN and end by `through_lsn`.
-    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(mut bytes: &[u8], has_forgotten_times: bool) -> Option<Self> {
         let after_lsn = Lsn(bytes.try_get_u64_le().ok()?);
         let through_lsn = Lsn(bytes.try_get_u64_le().ok()?);
         let forgotten_age = IdAge(bytes.try_get_u32_le().ok()?);
+        let forgotten_times =
+            if has_forgotten_times { IdAgeSet::decode(&mut bytes)? } else { IdAgeSet::default() };
         let (entries, []) = bytes.as_chunks() else { return None };
         let entries = Vec::from_iter(entries.iter().map(CommitIdEntry::decode));
         let is_ordered = entries.iter().map(|entry| entry.lsn).chain([through_lsn]).is_sorted();
-        let batch = Self { after_lsn, through_lsn, entries, forgotten_age, ..Self::default() };
+        let batch = Self { after_lsn, through_lsn, entries, forgotten_age, forgotten_times };
         (is_ordered && after_lsn <= through_lsn).then_some(batch)
     }
 }

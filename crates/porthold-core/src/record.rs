@@ -6,6 +6,7 @@
 //! | Commit (1) | 16-byte id, `u64` digest, `u32` discard count, discards (`u64` first, `u64` count), then pages (`u64` page, `u16` length, patch) to the end |
 //! | Commit (4) | As kind 1, with a `u32` [`IdAge`](crate::IdAge) and a `u32` conflicting operation plus 1 (or 0) after the digest. Not both are 0 |
 //! | Imported ids (6) | `u64` digest, then a [`CommitIdBatch`]: `u64` start, `u64` end, `u32` forgotten age, and entries to the end. It decodes as a commit with no changes |
+//! | Imported ids (8) | As kind 6, with the forgotten times before the entries: a `u8` count from 1 to 64, and the first and last `u32` second of each range |
 //! | Epoch (2) | `u64` epoch |
 //! | Epoch (5) | As kind 2, then the `u64` length of the [gap](crate::LsnGap) before the record, which is not 0. The record is alone in its batch |
 //! | Retention (3) | `u64` horizon, then pins (`u64` id, `u64` LSN, `u64` expiry) to the end |
@@ -30,6 +31,7 @@ const EXTENDED_COMMIT: u8 = 4;
 const EPOCH_AFTER_GAP: u8 = 5;
 const IMPORTED_IDS: u8 = 6;
 const EXTENDED_RETENTION: u8 = 7;
+const EXTENDED_IMPORTED_IDS: u8 = 8;
 
 /// A snapshot pin, which keeps the retention horizon at or below `lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,13 +75,14 @@ pub struct CommitView<'a> {
     discards: &'a [u8],
     pages: &'a [u8],
     imported_ids: &'a [u8],
+    has_forgotten_times: bool,
 }
 
 impl<'a> CommitView<'a> {
     /// Returns the outcomes that the record restores from a backup, with their original LSNs. If it
     /// has such a batch, [`Self::outcome`] belongs to no client.
     pub fn decode_imported_ids(self) -> Option<CommitIdBatch> {
-        CommitIdBatch::decode(self.imported_ids)
+        CommitIdBatch::decode(self.imported_ids, self.has_forgotten_times)
     }
 
     /// Returns the discarded ranges.
@@ -115,13 +118,15 @@ impl<'a> CommitView<'a> {
         while !rest.is_empty() {
             PatchView::parse(split_page(&mut rest)?.1).ok()?;
         }
-        let commit = Self { outcome, discards, pages, imported_ids: &[] };
+        let commit =
+            Self { outcome, discards, pages, imported_ids: &[], has_forgotten_times: false };
         (outcome.conflict.is_none() || body.is_empty()).then_some(commit)
     }
 
-    fn parse_imported_ids(mut body: &'a [u8]) -> Option<Self> {
+    fn parse_imported_ids(mut body: &'a [u8], has_forgotten_times: bool) -> Option<Self> {
         let outcome = Outcome::new(CommitId::default(), body.try_get_u64_le().ok()?);
-        let commit = Self { outcome, discards: &[], pages: &[], imported_ids: body };
+        let commit =
+            Self { outcome, discards: &[], pages: &[], imported_ids: body, has_forgotten_times };
         commit.decode_imported_ids().map(|_| commit)
     }
 }
@@ -155,7 +160,10 @@ impl<'a> Record<'a> {
             COMMIT | EXTENDED_COMMIT => {
                 CommitView::parse(body, kind == EXTENDED_COMMIT).map(Self::Commit)
             }
-            IMPORTED_IDS => CommitView::parse_imported_ids(body).map(Self::Commit),
+            IMPORTED_IDS | EXTENDED_IMPORTED_IDS => {
+                CommitView::parse_imported_ids(body, kind == EXTENDED_IMPORTED_IDS)
+                    .map(Self::Commit)
+            }
             EPOCH if body.len() == 8 => Some(Self::Epoch(Epoch(body.get_u64_le()))),
             EPOCH_AFTER_GAP if body.len() == 16 && count_skipped_lsns(bytes) > 0 => {
                 Some(Self::Epoch(Epoch(body.get_u64_le())))
@@ -256,7 +264,8 @@ pub fn encode_outcome<'a>(
 
 /// Appends a record that restores the outcomes of `batch` to `output`, and returns its length.
 pub fn encode_imported_ids(output: &mut Vec<u8>, digest: u64, batch: &CommitIdBatch) -> usize {
-    encode_record(output, IMPORTED_IDS, |output| {
+    let kind = if batch.has_forgotten_times() { EXTENDED_IMPORTED_IDS } else { IMPORTED_IDS };
+    encode_record(output, kind, |output| {
         output.put_u64_le(digest);
         batch.encode(output);
     })

@@ -10,7 +10,7 @@
 //! | End | An empty commit record |
 //!
 //! Every record has a checksum, and its digest is its index. Versions 1 and 2 omit a changed page that
-//! equals an unwritten one.
+//! equals an unwritten one. Version 2 has only the greatest time of the forgotten ids.
 
 use std::io::{self, Read, Write};
 
@@ -198,7 +198,7 @@ impl<R: Read> BackupReader<R> {
 
 #[cfg(test)]
 mod tests {
-    use porthold_core::{CommitIdEntry, Outcome};
+    use porthold_core::{CommitIdEntry, IdAgeSet, Outcome};
 
     use super::*;
     use crate::backup::difference::compute_difference;
@@ -219,7 +219,13 @@ mod tests {
         let gaps = [LsnGap { after_lsn: Lsn(1), restored_lsn: Lsn(2), through_lsn: Lsn(3) }];
         let mut writer = BackupWriter::new(&mut bytes, &manifest, &gaps).unwrap();
         let entries = vec![CommitIdEntry { outcome: Outcome::default(), lsn: Lsn(8) }];
-        let ids = CommitIdBatch { through_lsn: Lsn(9), entries, ..CommitIdBatch::default() };
+        let forgotten_times = IdAgeSet::from_bounds(&[10, 20, 30, 30]);
+        let ids = CommitIdBatch {
+            through_lsn: Lsn(9),
+            entries,
+            forgotten_times,
+            ..CommitIdBatch::default()
+        };
         writer.write_commit_ids(&ids).unwrap();
         writer.write_record(&[PageRange { first: PageId(1), count: 2 }], &[]).unwrap();
         writer.write_record(&[], &[(PageId(3), compute_difference(&[0; 32], &[1; 32]))]).unwrap();

@@ -43,7 +43,7 @@ impl Recorder {
             let saved = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
             let mut snapshot = saved.clone();
             if self.collect_entries(shared, storage, &snapshot, committed_lsn)? {
-                self.write_file(storage, &mut snapshot.commit_id_files)?;
+                self.write_file(storage, &mut snapshot)?;
             }
             archive_recent_files(shared, storage, &mut snapshot)?;
             remove_expired_files(shared, &mut snapshot.archive_files);
@@ -122,29 +122,32 @@ impl Recorder {
         Ok(is_due || self.through_lsn >= full_lsn)
     }
 
-    fn write_file(&mut self, storage: &Storage, files: &mut Vec<LogCommitIdFile>) -> Result<()> {
+    fn write_file(&mut self, storage: &Storage, snapshot: &mut LogSnapshot) -> Result<()> {
         if let Some((import_lsn, batch)) = self.import.take() {
-            return add_imported_file(storage, files, import_lsn, batch);
+            return add_imported_file(storage, snapshot, import_lsn, batch);
         }
         let (after_lsn, through_lsn) = (self.after_lsn, self.through_lsn);
         let next = Self { after_lsn: through_lsn, through_lsn, ..Self::default() };
         let Self { entries, greatest_age, .. } = std::mem::replace(self, next);
         let IdAge(greatest_age) = greatest_age;
         let file = LogCommitIdFile { after_lsn, through_lsn, greatest_age, ..Default::default() };
-        add_recent_file(storage, files, file, entries)
+        add_recent_file(storage, &mut snapshot.commit_id_files, file, entries)
     }
 }
 
 /// Adds `batch` with the interval that it had in the backup's source.
 fn add_imported_file(
     storage: &Storage,
-    files: &mut Vec<LogCommitIdFile>,
+    snapshot: &mut LogSnapshot,
     Lsn(import_lsn): Lsn,
-    CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age, .. }: CommitIdBatch,
+    batch: CommitIdBatch,
 ) -> Result<()> {
-    if files.last().is_some_and(|last| last.through_lsn != after_lsn.0) {
+    let CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age, forgotten_times } = batch;
+    let files = &mut snapshot.commit_id_files;
+    if files.last().is_none_or(|last| last.through_lsn != after_lsn.0) {
         // The source had forgotten the outcomes in between. The archive keeps some of them.
         files.clear();
+        snapshot.forgotten_times = forgotten_times.list_bounds();
     }
     let ages = entries.iter().map(|entry| entry.outcome.age);
     let file = LogCommitIdFile {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{CommitIdBatch, Lsn, Result};
+use porthold_core::{CommitIdBatch, IdAge, IdAgeSet, Lsn, Result};
 use porthold_protocol::wire::LogInterval;
 
 use super::commit_ids::{accept_request, get_lsn, plan_reply, read_recent_file, send_batches};
 use super::replies::Replies;
+use crate::commit_ids::collect_forgotten_times;
 use crate::shared::Shared;
 use crate::storage::read_commit_id_entries;
 
@@ -27,12 +28,29 @@ pub(super) async fn serve_export(
     let ((files, mut last_interval, last_entries), snapshot) = plan.await?;
     // Every recent file may start above `through_lsn`.
     last_interval.after_lsn = last_interval.after_lsn.min(through_lsn.0);
+    let stored_age = files.first().map_or(last_interval.earlier_age, |file| file.earlier_age);
     for age in snapshot.pin_ages.iter().filter(|age| age.lsn >= through_lsn.0) {
         last_interval.earlier_age = last_interval.earlier_age.min(age.greatest_age);
     }
     let (forgotten_lsn, earlier_age) = match files.first() {
         Some(file) => (file.after_lsn, file.earlier_age),
         None => (last_interval.after_lsn, last_interval.earlier_age),
+    };
+    let mut times = IdAgeSet::default();
+    if forgotten_lsn > after_lsn.0 {
+        let snapshot = snapshot.clone();
+        let bounds = shared.run_blocking(move |_, storage| {
+            collect_forgotten_times(storage, &snapshot, forgotten_lsn)
+        });
+        times = IdAgeSet::from_bounds(&bounds.await?);
+        times.extend_to_greatest(IdAge(stored_age));
+        times.remove_after(IdAge(earlier_age));
+    }
+    let add_times = |interval: LogInterval| {
+        if interval.after_lsn > forgotten_lsn {
+            return interval;
+        }
+        LogInterval { forgotten_times: times.list_bounds(), ..interval }
     };
     for &file in &snapshot.archive_files {
         let lsns = file.after_lsn.max(after_lsn.0) + 1..=file.through_lsn.min(forgotten_lsn);
@@ -50,12 +68,12 @@ pub(super) async fn serve_export(
             let lsn = get_lsn(&chunk[chunk.len() - 1]);
             let interval =
                 LogInterval { after_lsn: lsn, through_lsn: lsn, earlier_age, ..Default::default() };
-            replies.send(interval, Bytes::copy_from_slice(chunk.as_flattened())).await?;
+            replies.send(add_times(interval), Bytes::copy_from_slice(chunk.as_flattened())).await?;
         }
     }
     for file in files {
         let (interval, entries) = read_recent_file(&shared, file, after_lsn).await?;
-        send_batches(&replies, interval, entries).await?;
+        send_batches(&replies, add_times(interval), entries).await?;
     }
-    send_batches(&replies, last_interval, last_entries).await
+    send_batches(&replies, add_times(last_interval), last_entries).await
 }

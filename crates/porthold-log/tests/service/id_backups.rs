@@ -15,6 +15,11 @@ use crate::cluster::{NODE_COUNT, TIMEOUT, create_deadline};
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
 use crate::history::create_identity;
 
+/// A time after those of `write_outcomes`.
+const UNUSED_AGE: IdAge = IdAge(1_000_000);
+/// The time of an id from when every clock was ahead.
+const FUTURE_AGE: IdAge = IdAge(2_000_000);
+
 async fn export_batches(log: &LogClient, lsn: Lsn) -> Vec<CommitIdBatch> {
     log.export_commit_ids(lsn, TIMEOUT).try_collect().await.unwrap()
 }
@@ -28,6 +33,9 @@ fn assert_export(batches: &[CommitIdBatch], outcomes: &[CommitIdEntry]) {
         .partition(|entry| entry.lsn > after_lsn || entry.outcome.age == IdAge::UNDATED);
     assert!(batches.iter().flat_map(|batch| &batch.entries).eq(expected));
     assert!(forgotten.iter().map(|entry| entry.outcome.age).max().unwrap() <= forgotten_age);
+    let times = &batches[index.map_or(0, |index| index + 1)].forgotten_times;
+    assert!(forgotten.iter().all(|entry| times.contains(entry.outcome.age)));
+    assert!(!times.contains(UNUSED_AGE), "{times:?}");
     assert!(batches.iter().all(|batch| batch.entries.len() <= CommitIdBatch::MAX_EXPORTED_ENTRIES));
 }
 
@@ -76,6 +84,7 @@ async fn an_export_at_an_old_pin_expires_no_later_id() {
         let batches = export_batches(&log, lsn).await;
         if batches.iter().all(|batch| batch.entries.is_empty()) {
             assert_eq!(batches.last().unwrap().forgotten_age, IdAge(500));
+            assert_eq!(batches.last().unwrap().forgotten_times.list_bounds(), [500, 500]);
             break;
         }
     }
@@ -84,6 +93,7 @@ async fn an_export_at_an_old_pin_expires_no_later_id() {
 #[tokio::test]
 async fn imported_outcomes_are_served_whole_by_every_node_or_not_at_all() {
     let (_source_cluster, source, mut history) = start_cluster(|_| {}).await;
+    history.add_outcome(FUTURE_AGE, None);
     write_outcomes(&mut history, 150_000).await;
     let (backup_lsn, outcomes) = (history.get_end_lsn(), history.commits);
     let mut batches = Vec::<CommitIdBatch>::new();
@@ -125,6 +135,9 @@ async fn imported_outcomes_are_served_whole_by_every_node_or_not_at_all() {
         assert!(recent.iter().flat_map(|batch| &batch.entries).eq(remembered));
         let forgotten_age = forgotten.iter().map(|entry| entry.outcome.age).max();
         assert_eq!(Some(recent[0].forgotten_age), forgotten_age);
+        let (times, ages) = (&recent[0].forgotten_times, forgotten.iter().map(|it| it.outcome.age));
+        assert!(ages.filter(|age| age.has_time()).all(|age| times.contains(age)));
+        assert!(!times.contains(UNUSED_AGE), "{times:?}");
         check_searches(&log, &outcomes).await;
         assert_export(&export_batches(&log, end_lsn).await, &outcomes);
     }
