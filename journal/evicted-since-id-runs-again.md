@@ -5,6 +5,12 @@
 
 **Cause.** Neither the primary nor the log has the id, so the resend is the same request as a new id.
 
-**Fix.** None, short of refusing commits when the budget is full. A resend with its first `SINCE` does not run again.
+**Why no fix is possible.** Such an id says nothing of its age, so only a record of it tells it from a new one, and no bounded record holds any number of ids.
+A resend with its first `SINCE` does not run again.
+
+| Option | Result at 30,000 commits a second, which is 2.6 billion ids a day |
+|---|---|
+| Refuse commits once the budget is full | The default 4 GiB lasts an hour, and commits then stop for 23 |
+| Keep a filter of the evicted ids | The whole budget is 13 bits an id, so at best 1 new id in 10,000 gets `EXPIRED`: 3 a second. With the script's budget it is 1 in 5 |
 
 **Test.** `tests/bugs/open/evicted_since_id_runs_again.py`.

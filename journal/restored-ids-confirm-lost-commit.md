@@ -6,5 +6,7 @@
   up to that LSN. A copy taken while the segment writes lag has ids past its log's end. `mark-restored` accepts it, and those ids end up inside the gap.
 - **With no disk fault:** `fetch_snapshot` installs id files that are ahead of the receiver's log until it has caught up, and an older copy of a
   disk is beyond a change to the recorder. So the restore itself has to drop the ids inside its gap.
-- **Test:** `tests/bugs/open/restored_ids_confirm_lost_commit.py`.
+- **Fix:** `mark-restored` cuts the id files back to the disk's last record, and the recorder stops at the last entry that its own disk has synced.
+- **Test:** `restore_drops_the_ids_that_a_disk_has_past_its_log` for the first, and `tests/bugs/manual/restored_ids_confirm_lost_commit.py`.
   `tests/bugs/manual/restored_snapshot_confirms_lost_commit.py` shows the case of a snapshot.
+- **Not covered:** a disk that 0.3.0 has already marked keeps such ids until they expire.

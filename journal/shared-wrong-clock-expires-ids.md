@@ -14,6 +14,4 @@ An id that is over an hour old and has no `SINCE` is still compared with the max
 
 **Cost.** The log reads each id file once more.
 
-**What remains.** A new id in a second of forgotten ones gets `EXPIRED` (`since_uuid_shares_forgotten_second`). It is the same request as a resend
-whose client has added or changed `SINCE`, so trusting `SINCE` would turn a refusal into a double payment. Archiving every UUIDv7 would tell them
-apart, at an undated id's cost for every commit. That was not tried. A backup still has only the maximum.
+**What remains.** [A new id in a second of forgotten ones](since-uuid-shares-forgotten-second.md) gets `EXPIRED`.

@@ -12,8 +12,8 @@ use porthold_server::TEMPORARY_FILE_NAME;
 
 use crate::error::PathContext;
 use crate::files::{
-    create_directory, list_entries, remove_directory, remove_file, sync_parent, sync_tree,
-    try_lock_directory, write_file,
+    create_directory, is_device_error, list_entries, remove_directory, remove_file, sync_parent,
+    sync_tree, try_lock_directory, write_file,
 };
 use crate::layout::locate_shared_memory;
 use crate::parameters::{
@@ -263,7 +263,9 @@ fn lock_directory(path: &Path) -> Result<File> {
 fn read_owner(path: &Path) -> Result<Option<(DatabaseId, String)>> {
     let identity_path = path.join(IDENTITY_FILE);
     match fs::read(&identity_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_device_error(&error) => {
+            Ok(None)
+        }
         bytes => decode_identity(&bytes.describe("read", &identity_path)?).map_err(|error| {
             describe_refusal(path, &format!("is unreadable: {}", Error::from(error)))
         }),

@@ -55,7 +55,16 @@ pub(crate) fn sync_tree(path: &Path) -> Result<()> {
     } else if !path.is_file() {
         return Ok(());
     }
-    File::open(path).and_then(|file| file.sync_all()).describe("sync", path)
+    match File::open(path) {
+        // The role treats such a file as damaged.
+        Err(error) if is_device_error(&error) && !path.is_dir() => Ok(()),
+        file => file.and_then(|file| file.sync_all()).describe("sync", path),
+    }
+}
+
+/// Returns whether `error` is `EIO`, as from a bad sector.
+pub(crate) fn is_device_error(error: &std::io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 /// Writes a private file atomically and durably.

@@ -16,6 +16,7 @@ use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogManifest, LogRestoreMark, LogSummary, LogWriterClaim,
 };
 
+use crate::commit_ids::remove_outcomes_after;
 use crate::consensus::View;
 use crate::storage::{Directory, ManifestFile, RestartRecord, load_storage, read_manifest};
 
@@ -50,6 +51,11 @@ impl RestoredDisk {
         let last_index = table.get_last_index();
         table.commit_through(last_index);
         let end_lsn = Lsn(table.get_end_lsn(last_index));
+        let mut id_files = manifest.snapshot.iter().flat_map(|snapshot| &snapshot.commit_id_files);
+        let unfinished = "holds an unfinished import: use a later copy, or import again";
+        if id_files.any(|file| file.import_lsn > end_lsn.0) {
+            return Err(refuse(unfinished));
+        }
         // A gap would move the log's end past the horizon that marks an unfinished import.
         if let Some(state) = &table.get_committed().state
             && let Ok((Record::Retention(retention), _)) = Record::decode(&state.retention_record)
@@ -57,7 +63,7 @@ impl RestoredDisk {
                 .check_import_finished()
                 .is_err()
         {
-            return Err(refuse("holds an unfinished import: use a later copy, or import again"));
+            return Err(refuse(unfinished));
         }
         Ok(Self { directory, manifest, end_lsn })
     }
@@ -87,7 +93,10 @@ impl RestoredDisk {
         self.store_mark(min_above_lsn, true)
     }
 
-    fn store_mark(self, above_lsn: u64, is_randomized: bool) -> Result<()> {
+    fn store_mark(mut self, above_lsn: u64, is_randomized: bool) -> Result<()> {
+        if let Some(snapshot) = &mut self.manifest.snapshot {
+            remove_outcomes_after(&self.directory, snapshot, self.end_lsn)?;
+        }
         ManifestFile::new(self.directory, self.manifest).update(|manifest| {
             manifest.restore_mark =
                 Some(LogRestoreMark { id: rand::random(), above_lsn, is_randomized });
@@ -108,16 +117,22 @@ pub(crate) fn find_pending_gap(
     best: &LogSummary,
 ) -> Result<Option<LogGap>> {
     let (mut gap, mut unmarked_names) = (LogGap::default(), Vec::new());
-    let extra_length =
-        choose_above_lsn(Lsn(0), None, rand::random())?.0 - choose_above_lsn(Lsn(0), None, 0)?.0;
+    let Lsn(default_length) = choose_above_lsn(Lsn(0), None, rand::random())?;
+    let extra_length = default_length - choose_above_lsn(Lsn(0), None, 0)?.0;
     for &(name, summary) in nodes {
         let Some(mark) = summary.restore_mark.filter(|mark| !has_used_mark(best, mark.id)) else {
             unmarked_names.push(name);
             continue;
         };
-        let above_lsn = mark.above_lsn + if mark.is_randomized { extra_length } else { 0 };
-        let lsns = summary.client_lsns.values().copied().chain([summary.observed_lsn, above_lsn]);
-        gap.through_lsn = lsns.fold(gap.through_lsn, u64::max).min(MAX_ABOVE_LSN.0);
+        let observed_lsn =
+            summary.client_lsns.values().copied().fold(summary.observed_lsn, u64::max);
+        let above_lsn = if mark.is_randomized {
+            // The lost history may have continued after any observation.
+            (mark.above_lsn + extra_length).max(observed_lsn.saturating_add(default_length))
+        } else {
+            mark.above_lsn.max(observed_lsn)
+        };
+        gap.through_lsn = gap.through_lsn.max(above_lsn).min(MAX_ABOVE_LSN.0);
         gap.mark_ids.push(mark.id);
     }
     if gap.mark_ids.is_empty() {
@@ -160,4 +175,23 @@ pub(crate) fn create_restore_claim(gap: &LogGap, view: &View) -> Option<LogWrite
         // The last writer keeps its name here, so that it becomes the primary again when it starts.
         ..view.get_writer().and_then(|writer| writer.claim.clone()).unwrap_or_default()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_gap_has_its_full_length_above_an_observation() {
+        let restore_mark = Some(LogRestoreMark { id: 1, above_lsn: 1 << 45, is_randomized: true });
+        let marked = LogSummary { restore_mark, ..LogSummary::default() };
+        for summary in [
+            LogSummary { observed_lsn: 1 << 47, ..marked.clone() },
+            LogSummary { client_lsns: [(7, 1 << 47)].into(), ..marked.clone() },
+        ] {
+            let gap = find_pending_gap(&[("log-0", &summary), ("log-1", &marked)], &marked);
+            let length = gap.unwrap().unwrap().through_lsn - (1 << 47);
+            assert!((1 << 45..1 << 46).contains(&length), "length={length}");
+        }
+    }
 }

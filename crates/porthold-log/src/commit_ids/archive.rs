@@ -75,7 +75,7 @@ fn count_budget_entries(shared: &Shared) -> u64 {
     shared.cluster.settings.commit_id_budget.as_u64() / CommitIdEntry::BYTES as u64
 }
 
-fn has_since(entry: &EncodedEntry) -> bool {
+pub(super) fn has_since(entry: &EncodedEntry) -> bool {
     CommitIdEntry::decode(entry).outcome.age == IdAge::SINCE
 }
 

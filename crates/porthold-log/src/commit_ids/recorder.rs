@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Record, Result};
+use porthold_core::{
+    CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Pin, Record, Result, Retention,
+};
 use porthold_protocol::log_codec::decode_commit_id_entries;
 use porthold_protocol::wire::log_snapshot::PinAge;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
@@ -20,6 +22,8 @@ use crate::storage::{
 
 /// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
 const MIN_FILE_ENTRIES: u64 = 32 << 10;
+/// Over an hour of seconds, in up to 70 KB of the manifest.
+const MAX_UNPINNED_AGES: usize = 4096;
 
 /// The outcomes in `(after_lsn, through_lsn]`, which follow the last file's.
 #[derive(Default)]
@@ -38,7 +42,8 @@ pub(crate) struct Recorder {
 impl Recorder {
     /// Brings the files, their index and the budget's flag up to date with the committed log.
     pub fn record_outcomes(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
-        let committed_lsn = storage.table.read().get_committed().end_lsn;
+        // A copy of this disk must have no outcome without its record.
+        let committed_lsn = storage.table.read().find_synced_commit_lsn();
         loop {
             let saved = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
             let mut snapshot = saved.clone();
@@ -202,36 +207,54 @@ fn drop_oldest_files(
     Ok(())
 }
 
-/// Returns the greatest age at each pin before the end of the first `dropped_count` files. A backup
-/// at that pin needs it, since a greater one would expire the ids that follow the backup.
+/// Returns the greatest age just before each increase, from the horizon to the end of the first
+/// `dropped_count` files. A backup there needs it, since a greater one would expire the ids that
+/// follow the backup.
 fn collect_pin_ages(
     storage: &Storage,
     snapshot: &LogSnapshot,
     dropped_count: usize,
 ) -> Result<Vec<PinAge>> {
     let state = storage.table.read().get_committed().state.clone().unwrap_or_default();
-    let Ok((Record::Retention(retention), _)) = Record::decode(&state.retention_record) else {
-        return Ok(Vec::new());
+    let Retention { horizon, pins } = match Record::decode(&state.retention_record) {
+        Ok((Record::Retention(retention), _)) => retention,
+        _ => Retention::default(),
     };
-    let lsns = BTreeSet::from_iter(retention.pins.iter().map(|pin| pin.lsn.0));
     let mut ages = snapshot.pin_ages.clone();
-    ages.retain(|age| lsns.contains(&age.lsn));
     for file in &snapshot.commit_id_files[..dropped_count] {
-        let mut file_lsns = lsns.range(file.after_lsn..file.through_lsn).peekable();
-        if file_lsns.peek().is_none() {
+        if file.through_lsn <= horizon.0 || file.greatest_age == file.earlier_age {
             continue;
         }
-        let bytes = read_commit_id_entries(&storage.directory, file)?;
-        let mut entries = bytes.as_chunks().0.iter().map(CommitIdEntry::decode).peekable();
         let mut greatest_age = file.earlier_age;
-        for &lsn in file_lsns {
-            while let Some(entry) = entries.next_if(|entry| entry.lsn.0 <= lsn) {
-                greatest_age = greatest_age.max(entry.outcome.age.0);
+        for entry in decode_commit_id_entries(&read_commit_id_entries(&storage.directory, file)?) {
+            if entry.outcome.age.0 > greatest_age {
+                ages.push(PinAge { lsn: entry.lsn.0.saturating_sub(1), greatest_age });
+                greatest_age = entry.outcome.age.0;
             }
-            ages.push(PinAge { lsn, greatest_age });
         }
     }
+    ages.retain(|age| age.lsn >= horizon.0);
+    limit_pin_ages(&mut ages, &pins);
     Ok(ages)
+}
+
+/// Keeps the last of each 2, 4 or more seconds of `ages`, until they fit. Those of `pins` stay exact.
+fn limit_pin_ages(ages: &mut Vec<PinAge>, pins: &[Pin]) {
+    let find_lsn = |pin: &Pin| Some(ages.iter().find(|age| age.lsn >= pin.lsn.0)?.lsn);
+    let exact_lsns = BTreeSet::from_iter(pins.iter().filter_map(find_lsn));
+    for shift in 1..u32::BITS {
+        if ages.len() <= MAX_UNPINNED_AGES + exact_lsns.len() {
+            break;
+        }
+        ages.dedup_by(|next, previous| {
+            let is_merged = next.greatest_age >> shift == previous.greatest_age >> shift
+                && !exact_lsns.contains(&previous.lsn);
+            if is_merged {
+                *previous = *next;
+            }
+            is_merged
+        });
+    }
 }
 
 /// Returns the bounds of the times of the ids at or below the file boundary `through_lsn`.
@@ -249,4 +272,21 @@ pub(crate) fn collect_forgotten_times(
         times.extend_to_greatest(IdAge(file.greatest_age));
     }
     Ok(times.list_bounds())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limited_ages_are_upper_bounds_and_exact_at_a_pin() {
+        let create_age = |second: u32| PinAge { lsn: u64::from(second) * 10, greatest_age: second };
+        let mut ages = Vec::from_iter((0..20_000).map(create_age));
+        let pin = Pin { id: 1, lsn: Lsn(805), expires_unix_ms: 0, remaining_ms: 1 };
+        limit_pin_ages(&mut ages, &[pin]);
+        assert!(ages.len() <= MAX_UNPINNED_AGES);
+        let find_age = |lsn| ages[ages.partition_point(|age| age.lsn < lsn)].greatest_age;
+        assert_eq!(find_age(805), 81);
+        assert!((82..20_000).all(|second| find_age(create_age(second).lsn) == second | 7));
+    }
 }

@@ -31,6 +31,7 @@ use porthold_protocol::wire::{
     LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogStartAnnouncement,
     LogSummary, decode_status,
 };
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status};
 
@@ -89,10 +90,10 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
 /// Retries until this node may vote and acknowledge, and returns its disk's writer and the gap of
 /// the last marked restore, which may not be committed.
 pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(DiskWriter, Option<LogGap>)> {
-    let (mut disk, mut space) = (None, SpaceMonitor::default());
+    let (mut disk, mut space, mut stalled_id) = (None, SpaceMonitor::default(), None);
     let mut warn_at = Instant::now() + WARNING_INTERVAL;
     loop {
-        let error = match try_recover(shared, &mut disk, &mut space).await {
+        let error = match try_recover(shared, &mut disk, &mut space, &mut stalled_id).await {
             Ok(gap) => return Ok((disk.expect("recovery has written the manifest"), gap)),
             Err(error) => error,
         };
@@ -130,8 +131,15 @@ struct PeerAnswer<'a> {
 }
 
 /// Asks every other node for its summary. Returns the answers, and the error of a node that gave none.
-async fn fetch_summaries(shared: &Shared) -> (Vec<PeerAnswer<'_>>, Option<Error>) {
+/// The node `stalled_id` is not asked.
+async fn fetch_summaries(
+    shared: &Shared,
+    stalled_id: Option<u64>,
+) -> (Vec<PeerAnswer<'_>>, Option<Error>) {
     let outcomes = join_all(shared.peers.iter().map(|(&id, peer)| async move {
+        if stalled_id == Some(id) {
+            return Err(Error::Unavailable(format!("waiting for {} to send its log", peer.name)));
+        }
         let channel = shared.transport.connect_as(TrafficClass::Background, &peer.address)?;
         let mut stub = LogPeerClient::new(channel).max_decoding_message_size(MAX_SUMMARY_BYTES);
         let summary = call(stub.get_summary(create_request(shared))).await;
@@ -144,15 +152,18 @@ async fn fetch_summaries(shared: &Shared) -> (Vec<PeerAnswer<'_>>, Option<Error>
     (outcomes.into_iter().flatten().collect(), error)
 }
 
+/// Sets `stalled_id` to the source of a copy that timed out, as one with a stalled disk does. The next
+/// attempt treats that node as down.
 async fn try_recover(
     shared: &Arc<Shared>,
     disk: &mut Option<DiskWriter>,
     space: &mut SpaceMonitor,
+    stalled_id: &mut Option<u64>,
 ) -> Result<Option<LogGap>> {
     // In this order, so that `own` includes the observation of every node that has reported.
     let reports = shared.list_reports();
     let own = summarize_log(shared)?;
-    let (answers, peer_error) = fetch_summaries(shared).await;
+    let (mut answers, peer_error) = fetch_summaries(shared, stalled_id.take()).await;
     let peers = answers.iter().map(|answer| (answer.name, &answer.summary));
     let nodes = Vec::from_iter(peers.chain([(&*shared.name, &own)]));
     let summaries = Vec::from_iter(nodes.iter().map(|(_, summary)| *summary));
@@ -173,13 +184,19 @@ async fn try_recover(
     // A vote for itself, in a term in which it is not a candidate, withholds the vote.
     disk.submit(WriteRequest { vote: Some((term, shared.id)), ..WriteRequest::default() });
 
+    // Of two equal logs, a later attempt may need the other.
+    answers.shuffle(&mut rand::rng());
     let best = answers.into_iter().max_by_key(|answer| get_last_entry(&answer.summary));
     // The missing node may be a leader that counts entries as stored here, which a copy could replace.
-    if let Some(PeerAnswer { stub, summary: source, .. }) = best
+    if let Some(PeerAnswer { id, stub, summary: source, .. }) = best
         && peer_error.is_none()
         && get_last_entry(&source) >= get_last_entry(&own)
     {
-        copy_log(shared, disk, space, stub, &source).await?;
+        let started_at = Instant::now();
+        copy_log(shared, disk, space, stub, &source).await.inspect_err(|_| {
+            let is_full = shared.is_disk_full.load(Ordering::Relaxed);
+            *stalled_id = (!is_full && started_at.elapsed() >= FRAGMENT_TIMEOUT).then_some(id);
+        })?;
     }
     let recovered_start_id = Some(start_id);
     let number = disk.submit(WriteRequest { recovered_start_id, ..WriteRequest::default() });

@@ -116,6 +116,12 @@ impl EntryTable {
         self.synced
     }
 
+    /// Returns the end of the entries that are both committed and durable on this disk.
+    pub fn find_synced_commit_lsn(&self) -> u64 {
+        let synced_count = self.rows.partition_point(|row| row.frame_end <= self.synced);
+        self.get_end_lsn(self.committed.index.min(self.checkpoint.index + synced_count as u64))
+    }
+
     pub fn count_segments(&self) -> usize {
         self.segments.len()
     }

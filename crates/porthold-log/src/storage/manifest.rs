@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use porthold_core::{DatabaseId, Error, FileFormat, Result};
 use porthold_protocol::wire::{LogManifest, LogSnapshot};
 use prost::Message;
+use rustix::io::Errno;
 
 use super::directory::describe_io;
 use super::{Directory, list_files};
@@ -25,11 +26,16 @@ pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogMa
 /// Fails if the directory belongs to another database or format version.
 pub(crate) fn read_manifest(directory: &Directory) -> Result<Option<LogManifest>> {
     let path = directory.locate_manifest();
-    let bytes = match std::fs::read(&path) {
+    let parsed = match std::fs::read(&path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        outcome => outcome.map_err(describe_io("read", &path))?,
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+            Err(describe_io("read", &path)(error))
+        }
+        outcome => {
+            parse_manifest(&outcome.map_err(describe_io("read", &path))?, directory.database)
+        }
     };
-    match parse_manifest(&bytes, directory.database) {
+    match parsed {
         Ok(manifest) => Ok(Some(manifest)),
         Err(Error::Invalid(reason)) => Err(Error::Invalid(format!("{}: {reason}", path.display()))),
         Err(error) => {

@@ -91,6 +91,27 @@ async fn an_export_at_an_old_pin_expires_no_later_id() {
 }
 
 #[tokio::test]
+async fn an_export_at_an_old_retained_lsn_expires_no_later_id() {
+    let (_cluster, log, mut history) = start_cluster(|_| {}).await;
+    for index in 0..200_000 {
+        history.add_outcome(IdAge(1000 + index / 100), None);
+        if index % 1000 == 999 {
+            history.commit_batch().await;
+        }
+    }
+    for entry in [50_000, 0, 99, 100].map(|index| history.commits[index]) {
+        let batch = loop {
+            let batches = export_batches(&log, entry.lsn).await;
+            if batches.iter().all(|batch| batch.entries.is_empty()) {
+                break batches.last().unwrap().clone();
+            }
+        };
+        assert_eq!(batch.forgotten_age, entry.outcome.age);
+        assert_eq!(batch.forgotten_times.list_bounds(), [1000, entry.outcome.age.0]);
+    }
+}
+
+#[tokio::test]
 async fn imported_outcomes_are_served_whole_by_every_node_or_not_at_all() {
     let (_source_cluster, source, mut history) = start_cluster(|_| {}).await;
     history.add_outcome(FUTURE_AGE, None);

@@ -1,21 +1,25 @@
 //! Marked restores, and the gaps that they leave (invariant 15).
 
+use std::path::Path;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, Epoch, Error, LogBatch, LogIndex, LogService, LogWriter, Lsn, MAX_ABOVE_LSN, PageId,
-    Record, Shard, encode_commit,
+    CommitId, Epoch, Error, FileFormat, LogBatch, LogIndex, LogService, LogWriter, Lsn,
+    MAX_ABOVE_LSN, PageId, Record, Shard, encode_commit,
 };
 use porthold_log::RestoredDisk;
 use porthold_protocol::NodeState;
+use porthold_protocol::wire::LogManifest;
+use prost::Message;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{
     NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
 };
+use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
 use crate::history::{create_identity, create_patch, read_commit_ids};
 use crate::page_index::create_request;
 
@@ -227,4 +231,45 @@ async fn writer_opens_above_a_gap_only_below_the_limit() {
     let gaps = log.get_lineage().gaps().clone();
     assert!(gaps.check_readable(Lsn(500)).is_err());
     assert_eq!([500, 501].map(|lsn| gaps.check_restored(Lsn(lsn)).is_ok()), [true, false]);
+}
+
+#[tokio::test]
+async fn restore_drops_the_ids_that_a_disk_has_past_its_log() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    let [leader, _, lagging] = cluster.list_roles().await;
+    write_outcomes(&mut history, 2000).await;
+    let (end_lsn, kept) = (history.get_end_lsn(), history.commits.clone());
+    wait_until("the node has the log", || cluster.get_status(lagging).lsn == end_lsn).await;
+    cluster.stop_node(lagging).await;
+    write_outcomes(&mut history, 20_000).await;
+    let database = cluster.config.database;
+    let [source, target] = [leader, lagging].map(|index| cluster.locate_directory(index));
+    let format = FileFormat { magic: *b"PHLOGMAN", version: 4 };
+    let read_manifest = |directory: &Path| {
+        let bytes = std::fs::read(directory.join("manifest")).unwrap();
+        LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap()
+    };
+    wait_until("the ids are in files", || read_manifest(&source).snapshot.is_some()).await;
+    let lost = history.commits[2001];
+    drop((log, history));
+    cluster.stop_all().await;
+
+    // As after the installation of the leader's snapshot, and before the entries that follow it.
+    let manifest =
+        LogManifest { snapshot: read_manifest(&source).snapshot, ..read_manifest(&target) };
+    let bytes = format.encode_file(database, &manifest.encode_to_vec());
+    std::fs::write(target.join("manifest"), bytes).unwrap();
+    for path in cluster.list_files(leader, "ids") {
+        std::fs::copy(&path, target.join(path.file_name().unwrap())).unwrap();
+    }
+    let copy = cluster.save_disk(lagging);
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &copy));
+    restart_with_marks(&mut cluster, 1 << 45).await;
+
+    let log = cluster.connect("reader");
+    let end_lsn = log.read_status(create_deadline()).await.unwrap().end_lsn;
+    let search = log.find_commit_id(lost.outcome.id, end_lsn, create_deadline()).await;
+    assert_eq!(search.unwrap().entry, None);
+    assert!(read_commit_ids(&log, Lsn(0), end_lsn).await == kept);
+    check_searches(&log, &kept).await;
 }

@@ -1,0 +1,45 @@
+//! Removes the outcomes whose records a restored disk lacks.
+//!
+//! A snapshot's files are ahead of its receiver's log until that has caught up. Up to 0.3.0, a node's
+//! own files could be too.
+
+use porthold_core::{CommitIdEntry, Lsn, Result};
+use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+
+use super::archive::has_since;
+use crate::storage::{Directory, read_commit_id_entries, write_commit_id_file};
+
+/// Makes `snapshot` end at `end_lsn`. It writes new files, and changes none that a manifest names.
+pub(crate) fn remove_outcomes_after(
+    directory: &Directory,
+    snapshot: &mut LogSnapshot,
+    Lsn(end_lsn): Lsn,
+) -> Result<()> {
+    snapshot.archived_lsn = snapshot.archived_lsn.min(end_lsn);
+    snapshot.pin_ages.iter_mut().for_each(|age| age.lsn = age.lsn.min(end_lsn));
+    truncate_files(directory, &mut snapshot.commit_id_files, end_lsn)?;
+    truncate_files(directory, &mut snapshot.archive_files, end_lsn)?;
+    snapshot.archive_files.retain(|file| file.entry_count > 0);
+    Ok(())
+}
+
+fn truncate_files(
+    directory: &Directory,
+    files: &mut Vec<LogCommitIdFile>,
+    end_lsn: u64,
+) -> Result<()> {
+    let kept_count = files.partition_point(|file| file.through_lsn <= end_lsn);
+    let Some(mut file) = files.drain(kept_count..).next() else { return Ok(()) };
+    let mut entries = read_commit_id_entries(directory, &file)?.as_chunks().0.to_vec();
+    entries.retain(|entry| CommitIdEntry::decode(entry).lsn.0 <= end_lsn);
+    (file.after_lsn, file.through_lsn) = (file.after_lsn.min(end_lsn), end_lsn);
+    if file.kind() == LogCommitIdFileKind::Archive {
+        file.since_count = entries.iter().filter(|entry| has_since(entry)).count() as u64;
+    } else {
+        let ages = entries.iter().map(|entry| CommitIdEntry::decode(entry).outcome.age.0);
+        file.greatest_age = ages.fold(file.earlier_age, u32::max);
+        file.set_kind(LogCommitIdFileKind::Recent);
+    }
+    files.push(write_commit_id_file(directory, file, &entries)?);
+    Ok(())
+}
