@@ -8,7 +8,7 @@ import sqlite3
 import sys
 import time
 
-from sqlite_support import IS_CONTROL, connect_database, replace_node, run_main, start_services
+from sqlite_support import connect_database, replace_node, run_main, start_services
 from support import execute_in_process, start_sqlite_process
 
 QUERY = "SELECT count(*), sum(length(data)) FROM accounts"
