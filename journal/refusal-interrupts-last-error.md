@@ -1,0 +1,7 @@
+# A refusal interrupts `porthold_last_error()`
+
+- **Found by:** the tester of the SQLite statement checks, from the code.
+- **Promise:** After a statement fails a check, `porthold_last_error()` has the reason.
+- **Symptom:** After a write behind an unfinished pragma is refused, `SELECT porthold_last_error()` and `SELECT 1` fail with `SQLITE_INTERRUPT` until the pragma's cursor ends. So does the fetch of its rows, which the reason recommends. After a failed `sqlite3_serialize` beside an open cursor, `ROLLBACK` fails in the same way.
+- **Cause:** Since `52dd766` a check fails its statement with `sqlite3_interrupt`. SQLite clears that flag only when no statement is running, and this refusal always leaves one. The Rust tests read the reason without SQL.
+- **Test:** `refusal_interrupts_last_error`.
