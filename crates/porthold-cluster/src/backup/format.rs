@@ -139,6 +139,14 @@ fn read_gaps(input: &mut impl Read) -> Result<Vec<LsnGap>> {
     Ok(gaps)
 }
 
+/// Returns whether `input` has a backup's magic number, or a backup's checksums after a damaged one.
+pub(super) fn is_backup(mut input: impl Read) -> bool {
+    let mut magic = [0; 8];
+    input.read_exact(&mut magic).is_ok()
+        && (magic == BACKUP_FORMAT.magic
+            || BackupReader::new(Read::chain(&BACKUP_FORMAT.magic[..], input)).is_ok())
+}
+
 impl<R: Read> BackupReader<R> {
     pub(super) fn new(mut input: R) -> Result<Self> {
         let mut prefix = [0; FileFormat::HEADER_BYTES + MANIFEST_BYTES + 4];

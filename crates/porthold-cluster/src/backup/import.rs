@@ -8,17 +8,19 @@ use std::time::Duration;
 
 use porthold_client::LogClient;
 use porthold_config::Role;
-use porthold_core::{IdAge, LogService, Lsn, PAGE_SIZE, PageId, PageRange, choose_above_lsn};
+use porthold_core::{
+    Epoch, IdAge, LogService, Lsn, PAGE_SIZE, PageId, PageRange, choose_above_lsn,
+};
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::TransferProgress;
-use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest};
+use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest, is_backup};
 use super::id_expiry::expire_dated_ids;
 use super::listing::ShardListing;
-use super::restore::{RestorePlan, has_outcomes, restore_backup};
+use super::restore::{RestorePlan, create_deadline, fence_writer, has_outcomes, restore_backup};
 use crate::commit_writer::{CommitPool, Operations};
 use crate::error::PathContext;
 use crate::retry::{STALL_TIMEOUT, retry_until};
@@ -112,7 +114,7 @@ impl ImportFile {
     pub fn open_raw_pages(path: &Path) -> Result<Self> {
         let input = Self::open_file(path)?;
         let size_bytes = input.size_bytes;
-        if BackupReader::new(&input.file).is_ok() {
+        if is_backup(&input.file) {
             return Err(refuse_file(path, "it is a backup; import it without --raw"));
         } else if size_bytes == 0 || size_bytes % PAGE_BYTES != 0 {
             return Err(refuse_file(
@@ -244,7 +246,7 @@ impl Cluster {
         match input.manifest {
             Some(manifest) => {
                 let above_lsn = choose_above_lsn(manifest.lsn, input.above_lsn, rand::random())?;
-                let log = self.prepare_restore(&manifest).await?;
+                let (mut log, mut epoch) = self.prepare_restore(&manifest).await?;
                 let forgotten_age = match input.commit_id_count {
                     Some(_) => IdAge::UNDATED,
                     None => expire_dated_ids(self).await?,
@@ -253,7 +255,14 @@ impl Cluster {
                 let plan = RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age };
                 let report_progress =
                     |done| on_progress(TransferProgress { done, total: record_bytes });
-                restore_backup(&log, input.read_backup()?, plan, report_progress).await?;
+                let reader = input.read_backup()?;
+                let writer = loop {
+                    match fence_writer(&log, epoch).await? {
+                        Some(writer) => break writer,
+                        None => (log, epoch) = self.prepare_restore(&manifest).await?,
+                    }
+                };
+                restore_backup(&log, writer, reader, plan, report_progress).await?;
                 let Some(primary) = primary else { return Ok(()) };
                 self.restore_primary(&primary.name).await
             }
@@ -279,8 +288,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Checks that this database is new, and returns a client of its log.
-    async fn prepare_restore(&self, manifest: &Manifest) -> Result<LogClient> {
+    /// Checks that this database is new, and returns a client of its log and the epoch before the check.
+    async fn prepare_restore(&self, manifest: &Manifest) -> Result<(LogClient, Epoch)> {
         let refuse = |text: String| {
             Err(Error::Invalid(format!(
                 "cannot restore into database {}: {text}",
@@ -298,7 +307,10 @@ impl Cluster {
             ));
         }
         let transport = Transport::new(self.credentials.clone());
-        let (log, lsn) = self.resolve_lsn(&transport, None).await?;
+        let (log, _) = self.resolve_lsn(&transport, None).await?;
+        let status = log.read_status(create_deadline()).await?;
+        status.check_import_finished()?;
+        let lsn = status.end_lsn;
         for shard in 0..self.config.shard_count {
             let mut listing = ShardListing::new(self, &transport, &log, shard, lsn)?;
             let written_page = listing.list_pages(0).await?.0.first().copied();
@@ -318,7 +330,7 @@ impl Cluster {
                 "its log was already used, through lsn={lsn}; restore into a new database"
             ));
         }
-        Ok(log)
+        Ok((log, status.epoch))
     }
 }
 

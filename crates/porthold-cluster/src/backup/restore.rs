@@ -96,7 +96,7 @@ fn create_identity() -> WriterIdentity {
     WriterIdentity { name: "import".into(), address: None }
 }
 
-fn create_deadline() -> Instant {
+pub(super) fn create_deadline() -> Instant {
     Instant::now() + STALL_TIMEOUT
 }
 
@@ -126,18 +126,29 @@ pub(super) async fn has_outcomes(log: &LogClient, lsn: Lsn) -> Result<bool> {
     Ok(false)
 }
 
-/// Fences the log's writer and appends the records of `reader`. Returns once a primary can start.
+/// Opens an import's first epoch, or returns `None` if another writer has followed `checked_epoch`.
+pub(super) async fn fence_writer(
+    log: &LogClient,
+    checked_epoch: Epoch,
+) -> Result<Option<Box<dyn LogWriter>>> {
+    let identity = WriterIdentity { name: WriterIdentity::IMPORT_START_NAME.into(), address: None };
+    match log.open_writer(checked_epoch, identity, create_deadline()).await {
+        Err(porthold_core::Error::Fenced { .. }) => Ok(None),
+        writer => Ok(Some(writer?)),
+    }
+}
+
+/// Appends the records of `reader` to the `writer` of [`fence_writer`]. Returns once a primary can start.
 /// `on_progress` gets the length of the records that were sent.
 pub(super) async fn restore_backup(
     log: &LogClient,
+    writer: Box<dyn LogWriter>,
     mut reader: BackupReader<impl Read>,
     plan: RestorePlan,
     mut on_progress: impl FnMut(u64),
 ) -> Result<()> {
     let RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age } = plan;
-    let epoch = log.read_status(create_deadline()).await?.epoch;
-    let identity = WriterIdentity { name: WriterIdentity::IMPORT_START_NAME.into(), address: None };
-    let mut writer = ImportWriter::new(log.open_writer(epoch, identity, create_deadline()).await?);
+    let mut writer = ImportWriter::new(writer);
     let build_horizon = |horizon| {
         build_record(|output| encode_retention(output, &Retention { horizon, pins: Vec::new() }))
     };

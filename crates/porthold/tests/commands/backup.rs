@@ -304,3 +304,18 @@ fn imports_raw_pages_with_zero_pages_and_holes() {
         assert_eq!(read_page(&workspace, "", "LATEST", 10 + index), expected, "page {index}");
     }
 }
+
+#[test]
+fn a_raw_import_refuses_a_backup_with_any_damaged_header_byte() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1");
+    workspace.run("export backup");
+    let mut bytes = fs::read(workspace.locate("backup")).unwrap();
+    bytes.resize(PAGE_SIZE, 0);
+    for index in 0..100 {
+        bytes[index] ^= 1;
+        fs::write(workspace.locate("damaged"), &bytes).unwrap();
+        let error = ImportFile::open_raw_pages(&workspace.locate("damaged")).unwrap_err();
+        assert!(error.to_string().contains("it is a backup"), "index={index}: {error}");
+        bytes[index] ^= 1;
+    }
+}
