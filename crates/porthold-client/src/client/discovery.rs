@@ -147,9 +147,13 @@ fn apply_members(shared: &Arc<Shared>, epoch: u64, members: Vec<Member>) {
                 let node = &mut state.nodes[index];
                 node.is_member = true;
                 // The listing node may have an older cluster file than the client.
-                if discovers_nodes && !node.is_reachable && !is_unix_socket(&node.identity.address)
+                if discovers_nodes
+                    && !node.is_reachable
+                    && !is_unix_socket(&node.identity.address)
+                    && node.identity != identity
+                    && !node.listed_addresses.contains(&identity.address)
                 {
-                    node.identity = identity;
+                    node.listed_addresses.push(identity.address);
                 }
                 index
             }

@@ -9,15 +9,16 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, poll_fn};
+use futures::future::{BoxFuture, poll_fn, select_ok};
 use porthold_core::{Error, Result};
 use porthold_net::{LazyTimer, Stream};
-use porthold_protocol::resp::{RespBuffer, SliceSpan};
+use porthold_protocol::resp::SliceSpan;
 use porthold_routing::Liveness;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use super::call::{describe_no_reply, put_tag};
+use super::NodeAddress;
+use super::call::describe_no_reply;
 use super::handshake::Handshake;
 use super::rotation::{MAX_CONNECTIONS, Rotation};
 use super::socket::{RETAINED_BYTES, Socket};
@@ -35,6 +36,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the node's own `TIMEOUT` arrive, which names the cause and proves that a commit did not run.
 pub(super) const REPLY_GRACE: Duration = Duration::from_millis(50);
 /// A node answers by the deadline, so a reply that is this late is lost, and its connection is broken.
+/// The time for which it may be queued behind a transfer does not count.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
 /// A heartbeat cannot pass a commit on its connection. Silence may last this much longer for each
 /// 16 KiB of waiting commits.
@@ -57,7 +59,7 @@ pub(super) async fn run_links(shared: Arc<Shared>, index: usize) {
             sleep(IDLE_PING_INTERVAL).await;
             continue;
         }
-        let error = match connect_node(&shared, index).await {
+        let error = match connect_any_address(&shared, index).await {
             Ok(handshake) => Link::new(&shared, index, handshake).run_until_failure().await,
             Err(error) => error,
         };
@@ -73,8 +75,24 @@ pub(super) async fn run_links(shared: Arc<Shared>, index: usize) {
     }
 }
 
-async fn connect_node(shared: &Shared, index: usize) -> Result<Handshake> {
-    let node = shared.state.lock().nodes[index].identity.clone();
+/// Tries every address of node `index` at once, since any may be stale, and keeps the one that answers.
+async fn connect_any_address(shared: &Shared, index: usize) -> Result<Handshake> {
+    let (NodeAddress { name, address }, listed_addresses) = {
+        let node = &shared.state.lock().nodes[index];
+        (node.identity.clone(), node.listed_addresses.clone())
+    };
+    let attempts = [address].into_iter().chain(listed_addresses).map(|address| {
+        let identity = NodeAddress { name: name.clone(), address };
+        async move { connect_node(shared, &identity).await.map(|it| (identity, it)) }.boxed()
+    });
+    let attempts = select_ok(attempts);
+    let ((identity, handshake), _) = attempts.await?;
+    let node = &mut shared.state.lock().nodes[index];
+    (node.identity, node.listed_addresses) = (identity, Vec::new());
+    Ok(handshake)
+}
+
+async fn connect_node(shared: &Shared, node: &NodeAddress) -> Result<Handshake> {
     let handshake = Handshake::perform(&node.address, &shared.options.credentials).await?;
     let database = *shared.state.lock().database.get_or_insert(handshake.database);
     if handshake.database != database {
@@ -94,7 +112,8 @@ async fn connect_node(shared: &Shared, index: usize) -> Result<Handshake> {
 
 /// Opens up to `count` more connections to node `index`.
 async fn open_streams(shared: &Shared, index: usize, count: usize) -> Vec<Stream> {
-    let results = futures::future::join_all((0..count).map(|_| connect_node(shared, index))).await;
+    let node = shared.state.lock().nodes[index].identity.clone();
+    let results = futures::future::join_all((0..count).map(|_| connect_node(shared, &node))).await;
     results.into_iter().flatten().map(|handshake| handshake.connection.into_stream()).collect()
 }
 
@@ -125,6 +144,10 @@ struct Link<'a> {
     is_ping_unanswered: bool,
     /// Since when the node has been [`Liveness::Lost`].
     lost_at: Option<Instant>,
+    /// When every connection last got a probe, which follows all requests that were late by then.
+    probed_at: Instant,
+    /// The last time at which a late request or its reply may have been queued behind a transfer.
+    queued_at: Instant,
     /// The time of the last check for unanswered commits, and the highest tag at that time.
     commit_check: (Instant, u64),
     /// What the requests in flight fail with.
@@ -167,6 +190,8 @@ impl<'a> Link<'a> {
             ping_latency: Duration::ZERO,
             is_ping_unanswered: false,
             lost_at: None,
+            probed_at: now,
+            queued_at: now,
             commit_check: (now, 0),
             failure: Error::Unavailable("the client's runtime has shut down".into()),
             spans: Vec::new(),
@@ -209,9 +234,13 @@ impl<'a> Link<'a> {
         }
         let (mut result, mut has_input) = (Ok(()), false);
         for (index, socket) in self.sockets.iter_mut().enumerate() {
+            let is_probed = socket.has_unanswered_probe();
             let poll = socket.poll_input(context, &mut self.spans, &mut self.responses);
             if let Poll::Ready(socket_result) = poll {
                 self.rotation.record_input(index, now);
+                if is_probed {
+                    self.queued_at = now;
+                }
                 (result, has_input) = (result.and(socket_result), true);
             }
         }
@@ -348,7 +377,15 @@ impl<'a> Link<'a> {
         }
         node.commit_window.update_slots();
         self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
-        let is_broken = now >= first_deadline + MAX_REPLY_DELAY + upload_time
+        if now >= first_deadline + REPLY_GRACE && self.probed_at < first_deadline {
+            if node.batch_request_count == 0 || self.batch_sent_at > first_deadline {
+                self.sockets.iter_mut().for_each(Socket::send_probe);
+                self.probed_at = now;
+            } else {
+                self.queued_at = now;
+            }
+        }
+        let is_broken = now >= first_deadline.max(self.queued_at) + MAX_REPLY_DELAY + upload_time
             || self.lost_at.is_some_and(|lost_at| now >= lost_at + upload_time);
         if needs_search {
             self.shared.primary_requests.notify_one();
@@ -389,10 +426,7 @@ impl<'a> Link<'a> {
     }
 
     fn send_ping(&mut self, now: Instant) {
-        let mut ping = Vec::new();
-        put_tag(&mut ping, PING_TAG, 1);
-        ping.put_bulk(b"PING");
-        self.sockets[self.rotation.index].append_output(&ping);
+        self.sockets[self.rotation.index].send_ping(PING_TAG);
         (self.ping_sent_at, self.is_ping_unanswered) = (now, true);
     }
 }

@@ -6,12 +6,13 @@ use std::task::{Context, Poll, ready};
 
 use porthold_net::Stream;
 use porthold_protocol::resp::{
-    Reply, SliceSpan, TaggedBody, TaggedReply, parse_error, parse_tagged_reply,
+    Reply, RespBuffer, SliceSpan, TaggedBody, TaggedReply, parse_error, parse_tagged_reply,
 };
 use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
 
 use super::Pages;
+use super::call::put_tag;
 use super::state::Response;
 
 const READ_BYTES: usize = 32 << 10;
@@ -19,6 +20,8 @@ const READ_BYTES: usize = 32 << 10;
 pub(super) const RETAINED_BYTES: usize = 2 * READ_BYTES;
 /// Twice the longest reply that a port sends.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// No request has this tag.
+const PROBE_TAG: u64 = 1 << 59;
 
 pub(super) struct Socket {
     stream: Stream,
@@ -27,11 +30,18 @@ pub(super) struct Socket {
     output: Vec<u8>,
     /// The length of the start of `output` that the stream has accepted.
     written_bytes: usize,
+    unanswered_probe_count: usize,
 }
 
 impl Socket {
     pub fn new(stream: Stream) -> Self {
-        Self { stream, input: Vec::new(), output: Vec::new(), written_bytes: 0 }
+        Self {
+            stream,
+            input: Vec::new(),
+            output: Vec::new(),
+            written_bytes: 0,
+            unanswered_probe_count: 0,
+        }
     }
 
     /// See [`porthold_net::Socket::set_polled`].
@@ -44,8 +54,19 @@ impl Socket {
         self.output.is_empty().then_some(&mut self.output)
     }
 
-    pub fn append_output(&mut self, bytes: &[u8]) {
-        self.output.extend_from_slice(bytes);
+    pub fn send_ping(&mut self, tag: u64) {
+        put_tag(&mut self.output, tag, 1);
+        self.output.put_bulk(b"PING");
+    }
+
+    /// Sends a `PING` whose reply marks the end of the bytes that are now queued, in both directions.
+    pub fn send_probe(&mut self) {
+        self.send_ping(PROBE_TAG);
+        self.unanswered_probe_count += 1;
+    }
+
+    pub fn has_unanswered_probe(&self) -> bool {
+        self.unanswered_probe_count > 0
     }
 
     pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -79,6 +100,10 @@ impl Socket {
             let bytes;
             (bytes, rest) = rest.split_at(length);
             let (tag, body) = match reply {
+                TaggedReply::Tagged(PROBE_TAG, _) => {
+                    self.unanswered_probe_count = self.unanswered_probe_count.saturating_sub(1);
+                    continue;
+                }
                 TaggedReply::Tagged(tag, body) => (tag, body),
                 TaggedReply::Closing(text) => return Poll::Ready(Err(io::Error::other(text))),
             };

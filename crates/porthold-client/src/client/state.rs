@@ -46,6 +46,8 @@ pub(super) struct State {
 
 pub(super) struct Node {
     pub identity: NodeAddress,
+    /// The other addresses at which it was listed since its last connection.
+    pub listed_addresses: Vec<String>,
     /// Whether the client was created with it.
     pub is_initial: bool,
     /// False for a discovered node that is unreachable and no longer listed. It is not connected again.
@@ -132,6 +134,7 @@ impl Shared {
         let index = state.endpoints.add_endpoint(&identity.name);
         state.nodes.push(Node {
             identity,
+            listed_addresses: Vec::new(),
             is_initial,
             is_member: true,
             is_reachable: false,

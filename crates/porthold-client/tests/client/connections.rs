@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use porthold_client::{Client, ClientOptions, Deadline, Error, Session};
+use porthold_client::{Client, ClientOptions, Deadline, Error, NodeAddress, Session, Slice};
 use tokio::join;
 use tokio::task::JoinSet;
 
@@ -20,6 +20,32 @@ async fn discovers_the_cluster_past_a_paused_seed_and_then_a_new_member() {
     assert_eq!(client.list_nodes().len(), 2);
     cluster.lock_state().nodes[2].is_unlisted = false;
     wait_until(|| client.list_nodes().get(2).is_some_and(|node| node.is_ready)).await;
+}
+
+#[tokio::test]
+async fn reconnects_to_a_restarted_node_that_is_listed_at_an_old_address() {
+    let cluster = MockCluster::start(2).await;
+    let client = cluster.connect_client().await;
+    let old_address = cluster.lock_state().nodes[0].address.clone();
+    cluster.lock_state().nodes[1].address = old_address;
+    cluster.lock_state().nodes[1].is_stopped = true;
+    wait_until(|| !client.list_nodes()[1].is_ready).await;
+    cluster.lock_state().nodes[0].listing_count = 0;
+    // The second request proves that the client has applied the first reply.
+    wait_until(|| cluster.lock_state().nodes[0].listing_count >= 2).await;
+    cluster.lock_state().nodes[1].is_stopped = false;
+    wait_until(|| client.list_nodes()[1].is_ready).await;
+}
+
+#[tokio::test]
+async fn adopts_the_listed_address_of_a_node_that_has_moved() {
+    let cluster = MockCluster::start(2).await;
+    let address = cluster.lock_state().nodes[0].address.clone();
+    let nodes = ["node-0", "node-1"]
+        .map(|name| NodeAddress { name: name.into(), address: address.clone() });
+    let client = Client::with_nodes(nodes, ClientOptions::default());
+    wait_until(|| client.list_nodes()[1].is_ready).await;
+    assert_eq!(client.list_nodes()[1].node.address, cluster.lock_state().nodes[1].address);
 }
 
 #[tokio::test]
@@ -79,4 +105,20 @@ async fn cancelled_calls_fill_the_window_only_until_their_replies_are_overdue() 
     let result = start_query(2000).read(SLICES).await;
     assert!(matches!(result, Err(Error::Overloaded { .. })), "{result:?}");
     wait_until(|| cancel_reads(1) == 1).await;
+}
+
+#[tokio::test]
+async fn a_reply_that_is_queued_behind_a_slow_one_does_not_break_the_connection() {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let (mut query, mut late_query) = (client.start_query(&session), client.start_query(&session));
+    let slices = [Slice { length: 700, ..SLICES[0] }];
+    let (result, ()) = join!(query.read(&slices), async {
+        let request = cluster.receive_request().await;
+        cluster.lock_state().nodes[0].is_paused = true;
+        late_query.set_deadline(Deadline::now() + Duration::from_secs(1));
+        let transfer = request.send_slice_slowly(700, Duration::from_millis(10));
+        join!(late_query.read(SLICES), transfer).0.unwrap_err();
+    });
+    assert_eq!(result.unwrap().get_slice(0).bytes, [b'a'; 700]);
 }

@@ -22,6 +22,8 @@ pub struct MockNode {
     /// A paused node discards requests, and keeps its connections open.
     pub is_paused: bool,
     pub is_unlisted: bool,
+    /// A stopped node closes each connection at its next request.
+    pub is_stopped: bool,
     /// The time that each request takes on a slow link. The node then has one worker, and so one connection.
     pub transfer_time: Option<Duration>,
     pub connection_count: usize,
@@ -66,6 +68,16 @@ impl MockRequest {
     /// Answers a read of one slice.
     pub fn send_slice(&self, lsn: u64, text: &str) {
         self.send_reply(&format!("*2\r\n:{lsn}\r\n*2\r\n:1\r\n${}\r\n{text}", text.len()));
+    }
+
+    /// Answers a read of one slice of `length` bytes, with one byte in each `interval`.
+    pub async fn send_slice_slowly(&self, length: usize, interval: Duration) {
+        self.send_reply(&format!("*2\r\n:1\r\n*2\r\n:1\r\n${length}"));
+        for _ in 0..length {
+            sleep(interval).await;
+            self.send_raw("a");
+        }
+        self.send_raw("\r\n");
     }
 
     pub fn close_connection(&self) {
@@ -150,7 +162,7 @@ async fn serve_connection(
                 None => false,
             },
         };
-        if !is_open {
+        if !is_open || state.lock().nodes[node_index].is_stopped {
             break;
         }
         // The link keeps its rate although timers are late on a busy machine.
