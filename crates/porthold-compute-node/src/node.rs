@@ -154,6 +154,9 @@ impl Node for ComputeNode {
 
     fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
         self.pages.add_copies(nodes);
+        if let Some((prewarmer, _)) = &self.prewarm {
+            prewarmer.set_nodes(nodes);
+        }
         self.port
             .set_computes(nodes.iter().filter(|node| node.role.is_compute()).cloned().collect());
     }

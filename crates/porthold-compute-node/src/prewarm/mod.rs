@@ -14,8 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use porthold_compute::{CacheStatus, Compute, HotSet};
-use porthold_config::{ClusterConfig, Role};
+use porthold_compute::{CacheStatus, Compute, ComputeConfig, HotSet};
+use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{Error, PageId, Result};
 use porthold_net::{Transport, run_blocking};
 use porthold_protocol::HotListRequest;
@@ -57,7 +57,8 @@ pub(crate) struct Prewarmer {
     compute: Compute,
     cluster: Arc<ClusterConfig>,
     name: String,
-    is_candidate: bool,
+    /// The nodes of the cluster file at its last reload.
+    nodes: parking_lot::Mutex<Vec<NodeConfig>>,
     transport: Transport,
     path: PathBuf,
     start: Instant,
@@ -76,7 +77,7 @@ impl Prewarmer {
             compute,
             cluster: context.cluster.clone(),
             name: context.node.name.clone(),
-            is_candidate: context.node.candidate,
+            nodes: context.cluster.nodes.clone().into(),
             transport: context.transport.clone(),
             path: context.data_directory.join(HOT_LIST_FILE_NAME),
             start: Instant::now(),
@@ -85,6 +86,17 @@ impl Prewarmer {
             file_lock: Arc::default(),
             counters: Counters::default(),
         }
+    }
+
+    pub(crate) fn set_nodes(&self, nodes: &[NodeConfig]) {
+        *self.nodes.lock() = nodes.to_vec();
+    }
+
+    fn is_candidate(&self) -> bool {
+        let nodes = self.nodes.lock();
+        nodes
+            .iter()
+            .any(|node| node.name == self.name && ComputeConfig::is_node_candidate(node, &nodes))
     }
 
     /// Runs until it is cancelled. Cancel safe.
@@ -119,15 +131,13 @@ impl Prewarmer {
 
     /// Keeps the pages that the primary reuses in up to half of a candidate's cache.
     async fn follow_primary(&self) {
-        if !self.is_candidate {
-            return;
-        }
         loop {
             sleep(add_jitter(CANDIDATE_INTERVAL)).await;
             let limit = self.compute.cache().get_status().capacity_pages / 2;
             let request = HotListRequest { limit, is_reused_only: true };
-            if let Some(primary) = self.find_primary()
-                && let Some(pages) = self.fetch_list(primary, request).await
+            if self.is_candidate()
+                && let Some(primary) = self.find_primary()
+                && let Some(pages) = self.fetch_list(&primary, request).await
             {
                 self.load_pages(&pages, true).await;
             }

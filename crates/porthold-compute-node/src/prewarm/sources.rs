@@ -30,9 +30,10 @@ impl Prewarmer {
         }
         let primary = self.find_primary();
         let is_replica = |node: &&NodeConfig| {
-            node.role.is_compute() && node.name != self.name && Some(*node) != primary
+            node.role.is_compute() && node.name != self.name && Some(*node) != primary.as_ref()
         };
-        let replicas = self.cluster.nodes.iter().filter(is_replica);
+        let nodes = self.nodes.lock().clone();
+        let replicas = nodes.iter().filter(is_replica);
         let replicas = replicas.choose_multiple(&mut rand::rng(), MAX_ASKED_REPLICAS);
         let limit = self.compute.cache().get_status().capacity_pages;
         // The other role has other traffic, so the pages that it read once predict nothing.
@@ -44,13 +45,17 @@ impl Prewarmer {
             }
         }
         let limit = if replicas.is_empty() { limit } else { limit / COLD_FLEET_DIVISOR };
-        self.fetch_list(primary?, HotListRequest { limit, is_reused_only: true }).await
+        self.fetch_list(&primary?, HotListRequest { limit, is_reused_only: true }).await
     }
 
     /// Returns the log's writer, if it is another node of the cluster file.
-    pub(super) fn find_primary(&self) -> Option<&NodeConfig> {
+    pub(super) fn find_primary(&self) -> Option<NodeConfig> {
         let writer = self.compute.get_status().log.writer?;
-        self.cluster.find_node(&writer.name).filter(|node| node.name != self.name)
+        self.nodes
+            .lock()
+            .iter()
+            .find(|node| node.name == writer.name && node.name != self.name)
+            .cloned()
     }
 
     async fn read_own_list(&self) -> Option<Vec<PageId>> {

@@ -94,6 +94,15 @@ fn candidate_with_a_full_cache_loads_the_pages_that_the_primary_reuses() {
 }
 
 #[test]
+fn replaced_primary_loads_the_pages_of_a_successor_that_was_added_later() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1");
+    workspace.run("add-replica --candidate");
+    workspace.run("promote replica-0");
+    read_pages(&workspace, "replica-0", HOT_PAGES);
+    wait_until(|| get_metric(&workspace, "primary", "cache_prewarm_loads_total") > Some(0));
+}
+
+#[test]
 fn saves_no_list_when_prewarm_is_off() {
     let workspace = Workspace::start_cluster("--replicas 1 --set prewarm=false");
     read_pages(&workspace, "replica-0", HOT_PAGES);
