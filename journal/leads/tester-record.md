@@ -24,6 +24,4 @@ Four earlier Rust runs are not counted. Their checker took a future that was dro
   under faults. The final `integrity_check` passed. A monitor could take it for corruption.
 - Directory syncs were only read, in the log's writer and the page store. None was missing, but no test drops unsynced names.
 - The runs did not count log snapshots, so they may not have reached a follower's installation of one.
-- From reading: a run with `needs_rewrite` is always chosen first (`store/compaction.rs`), so a disk with no room for its copy may stop every merge.
-- From reading: a rebuild on a tight disk removes intact runs before `.damaged` ones, and before the source's run is verified (`store/import.rs`).
 - Not run: service nodes under a memory limit during a large commit, and a pin that fills both page disks.

@@ -1,6 +1,7 @@
 //! Copies the runs of a shard from one node to another.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -14,10 +15,11 @@ use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
 use crate::state::{CurrentStore, Shared, run_blocking};
-use crate::store::{HistoryState, Run, RunImport, Store};
+use crate::store::{HistoryState, Run, RunExport, RunImport, Store};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 16;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Serves this node's runs. A transfer fails if the store needs the space of one that it has merged.
 pub(crate) struct RunSender(pub Arc<CurrentStore>);
@@ -33,10 +35,23 @@ impl RunTransfer for RunSender {
         let store = self.0.get();
         let runs = select_runs(&store, request.get_ref()).map_err(encode_status)?;
         let sizes = Vec::from_iter(runs.iter().map(|run| run.size_bytes));
+        let (run_count, is_verified) = (runs.len(), request.get_ref().needs_verification);
         let ranges = sizes.into_iter().enumerate().flat_map(|(index, size_bytes)| {
             (0..size_bytes).step_by(CHUNK_BYTES as usize).map(move |offset| (index, offset))
         });
         let export = store.start_export(runs);
+        let verification = is_verified.then(|| {
+            let (store, export) = (store.clone(), Arc::downgrade(&export));
+            Box::pin(run_blocking(move || verify_export(&store, &export, run_count)))
+        });
+        // An error ends the call, so no chunk follows a failed verification.
+        let heartbeats = stream::try_unfold(verification, async |verification| {
+            let Some(mut verification) = verification else { return Ok(None) };
+            match tokio::time::timeout(HEARTBEAT_INTERVAL, &mut verification).await {
+                Ok(outcome) => outcome.map(|()| None).map_err(encode_status),
+                Err(_) => Ok(Some((RunChunk::default(), Some(verification)))),
+            }
+        });
         let chunks = stream::iter(ranges).then(move |(index, offset)| {
             let (store, export) = (store.clone(), export.clone());
             run_blocking(move || {
@@ -46,11 +61,27 @@ impl RunTransfer for RunSender {
                     let run = run.clone();
                     tokio::task::spawn_blocking(move || store.verify_index(&run));
                 }
-                read_chunk(&run, offset).map_err(encode_status)
+                read_chunk(&run, offset, is_verified).map_err(encode_status)
             })
         });
-        Ok(Response::new(chunks.boxed()))
+        Ok(Response::new(heartbeats.chain(chunks).boxed()))
     }
+}
+
+/// Verifies the runs of `export` on the device, until the transfer is cancelled.
+fn verify_export(store: &Store, export: &Weak<RunExport>, run_count: usize) -> Result<()> {
+    let get_run = |index| {
+        let describe_cancelled = || Error::Unavailable("the transfer was cancelled".into());
+        export.upgrade().ok_or_else(describe_cancelled)?.get_run(index)
+    };
+    for index in 0..run_count {
+        store.verify_index(&*get_run(index)?)?;
+        let (mut block, block_count) = (0, get_run(index)?.count_blocks());
+        while block < block_count {
+            block = get_run(index)?.verify_blocks(block)?;
+        }
+    }
+    Ok(())
 }
 
 fn select_runs(store: &Store, request: &CopyRunsRequest) -> Result<Vec<Arc<Run>>> {
@@ -73,7 +104,7 @@ fn select_runs(store: &Store, request: &CopyRunsRequest) -> Result<Vec<Arc<Run>>
     }
 }
 
-fn read_chunk(run: &Run, offset: u64) -> Result<RunChunk> {
+fn read_chunk(run: &Run, offset: u64, is_verified: bool) -> Result<RunChunk> {
     let length = CHUNK_BYTES.min(run.size_bytes - offset);
     let mut bytes = vec![0; length as usize];
     run.read_bytes(offset, &mut bytes)?;
@@ -82,6 +113,7 @@ fn read_chunk(run: &Run, offset: u64) -> Result<RunChunk> {
         is_end_of_file: offset + length == run.size_bytes,
         start_lsn: run.get_start_lsn().0,
         file_bytes: run.size_bytes,
+        is_verified,
     })
 }
 
@@ -92,6 +124,8 @@ pub(crate) enum CopyError {
     Source(Error),
     /// This node could not store them.
     Disk(Error),
+    /// They fit only in place of intact runs, so the other node must verify them first.
+    Unverified,
 }
 
 /// Continues or replaces the runs of the node's store, which must be idle, with those of the node
@@ -105,11 +139,13 @@ pub(crate) async fn copy_runs(
     index: usize,
     address: &str,
     min_durable_lsn: Lsn,
+    needs_verification: bool,
 ) -> Result<(), CopyError> {
     let (store, log) = (shared.store.get(), shared.log.clone());
     let run_ends = store.list_run_ends().into_iter();
     let request = CopyRunsRequest {
         min_durable_lsn: min_durable_lsn.0,
+        needs_verification,
         shard: Some(store.get_shard_name()),
         run_ends: run_ends.map(|end| RunEnd { lsn: end.lsn.0, epoch_id: end.epoch_id.0 }).collect(),
     };
@@ -122,7 +158,7 @@ pub(crate) async fn copy_runs(
         while let Some(chunk) =
             peers.receive_chunk(index, chunks.message().map_err(decode_status)).await?
         {
-            if sender.send(chunk).await.is_err() {
+            if !chunk.bytes.is_empty() && sender.send(chunk).await.is_err() {
                 break;
             }
         }
@@ -131,21 +167,25 @@ pub(crate) async fn copy_runs(
     let (received, written) =
         tokio::join!(receive, run_blocking(move || write_runs(&store, &*log, receiver)));
     received.map_err(CopyError::Source)?;
-    written.map_err(|error| match error {
+    let is_written = written.map_err(|error| match error {
         Error::Unavailable(_) => CopyError::Disk(error),
         _ => CopyError::Source(error),
-    })
+    })?;
+    is_written.then_some(()).ok_or(CopyError::Unverified)
 }
 
+/// Returns false if it has stopped because the source has not verified its runs.
 fn write_runs(
     store: &Store,
     log: &dyn LogService,
     mut chunks: mpsc::Receiver<RunChunk>,
-) -> Result<()> {
+) -> Result<bool> {
     let mut import = None;
     while let Some(mut chunk) = chunks.blocking_recv() {
         let import = import.get_or_insert_with(|| RunImport::new(store, Lsn(chunk.start_lsn)));
-        let mut file = import.create_file(chunk.file_bytes)?;
+        let Some(mut file) = import.create_file(chunk.file_bytes, chunk.is_verified)? else {
+            return Ok(false);
+        };
         file.append(&chunk.bytes)?;
         while !chunk.is_end_of_file {
             let describe_truncated = || Error::Unavailable("the copy ended inside a file".into());
@@ -154,5 +194,5 @@ fn write_runs(
         }
         import.add_run(file, &log.get_lineage())?;
     }
-    Ok(())
+    Ok(true)
 }

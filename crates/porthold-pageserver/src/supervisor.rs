@@ -218,7 +218,7 @@ async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
     let nodes = Vec::from_iter(shared.list_peers());
     let seed = compute_checksum(shared.name.as_bytes()).into();
     let peers = Failover::new(EndpointSet::new(nodes.iter().map(|it| &it.name), seed), nodes.len());
-    let mut last_errors = None;
+    let (mut last_errors, mut needs_verification) = (None, false);
     let mut corrupt_paths = BTreeSet::new();
     loop {
         let store = shared.store.get();
@@ -231,7 +231,9 @@ async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
         let mut errors = Vec::new();
         let indexes = peers.lock_endpoints().rank_endpoints(Instant::now());
         for index in indexes {
-            match copy_runs(shared, &peers, index, &nodes[index].address, log_start_lsn).await {
+            let address = &nodes[index].address;
+            match copy_runs(shared, &peers, index, address, log_start_lsn, needs_verification).await
+            {
                 Ok(()) => {
                     shared.rebuild_count.fetch_add(1, Relaxed);
                     return reopen_store(shared).await;
@@ -244,6 +246,7 @@ async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
                 shared.set_state(state);
             }
         }
+        needs_verification |= errors.contains(&CopyError::Unverified);
         // If no copy has the data, the node refuses service: it never starts a new history.
         let is_lost = errors.iter().all(|error| {
             matches!(error, CopyError::Source(Error::TooOld { .. } | Error::Diverged(_)))

@@ -129,21 +129,23 @@ impl Store {
         let disk_free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
         let free_bytes = disk_free_bytes.min(unreserved_bytes);
         let mut reserve = self.reserve.lock();
-        let rewritten_index = runs.iter().position(|run| {
-            run.needs_rewrite.load(Relaxed)
-                && !run.is_merging.load(Relaxed)
-                && run.size_bytes <= max_input_bytes
-        });
-        let indexes = (rewritten_index.map(|index| index..index + 1)).or_else(|| {
-            let summaries = Vec::from_iter(summaries);
-            choose_merge(
-                &summaries,
-                horizon,
-                max_input_bytes,
-                free_bytes,
-                reserve.get_awaited_data_bytes(),
-            )
-        })?;
+        let find_rewrite = |estimate_output: fn(&Run) -> u64| {
+            let index = runs.iter().position(|run| {
+                run.needs_rewrite.load(Relaxed)
+                    && !run.is_merging.load(Relaxed)
+                    && run.size_bytes <= max_input_bytes
+                    && estimate_output(run) < free_bytes
+            });
+            index.map(|index| index..index + 1)
+        };
+        let (summaries, awaited_bytes) =
+            (Vec::from_iter(summaries), reserve.get_awaited_data_bytes());
+        // A rewrite that fits only if it folds comes last: its failure delays every larger merge.
+        let indexes = find_rewrite(|run| run.size_bytes)
+            .or_else(|| {
+                choose_merge(&summaries, horizon, max_input_bytes, free_bytes, awaited_bytes)
+            })
+            .or_else(|| find_rewrite(|run| run.index.folded_bytes))?;
         let inputs = runs[indexes].to_vec();
         let data_bytes = inputs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0);
         if inputs[0].index.start_lsn == Lsn(0) && free_bytes >= data_bytes {

@@ -45,6 +45,12 @@ pub(super) struct ListedFile {
     pub end_lsn: Lsn,
 }
 
+impl ListedFile {
+    pub fn is_set_aside(&self) -> bool {
+        self.path.extension().is_some_and(|extension| extension == DAMAGED_EXTENSION)
+    }
+}
+
 impl Directory {
     pub fn new(path: &Path, identity: ShardIdentity) -> Self {
         Self {
@@ -149,9 +155,9 @@ impl Directory {
             .map_err(|error| self.describe_io_error(error))
     }
 
-    /// Returns the runs, and then the runs that were set aside.
+    /// Returns the runs that were set aside, and then the others.
     pub fn list_all_files(&self) -> impl Iterator<Item = ListedFile> {
-        let listings = [RUN_EXTENSION, DAMAGED_EXTENSION].map(|kind| self.list_files(kind));
+        let listings = [DAMAGED_EXTENSION, RUN_EXTENSION].map(|kind| self.list_files(kind));
         listings.into_iter().flatten().flatten()
     }
 

@@ -13,13 +13,15 @@ pub(crate) struct RunExport(Mutex<Vec<Option<Arc<Run>>>>);
 impl RunExport {
     /// Returns the run at `index`, and releases those before it.
     pub fn advance_to(&self, index: usize) -> Result<Arc<Run>> {
-        let mut runs = self.0.lock();
-        let (sent_runs, run) = (
-            Vec::from_iter(runs[..index].iter_mut().filter_map(Option::take)),
-            runs[index].clone(),
-        );
-        drop((runs, sent_runs));
-        run.ok_or_else(|| {
+        let sent_runs = Vec::from_iter(self.0.lock()[..index].iter_mut().filter_map(Option::take));
+        // Closing a removed file is slow, so it follows the release of the lock.
+        drop(sent_runs);
+        self.get_run(index)
+    }
+
+    /// Returns the run at `index`, unless it was released.
+    pub fn get_run(&self, index: usize) -> Result<Arc<Run>> {
+        self.0.lock()[index].clone().ok_or_else(|| {
             Error::Unavailable("a copy has no space to keep a run that it has merged".into())
         })
     }

@@ -39,7 +39,14 @@ impl<'a> RunImport<'a> {
 
     /// Starts the file of the next run. If `size_bytes` fit only without some of the files that the
     /// import is to replace, it removes those first.
-    pub fn create_file(&self, size_bytes: u64) -> Result<PendingFile<'a>> {
+    ///
+    /// An intact run may be the last copy of its changes. If one has to be removed, this returns `None`
+    /// and removes nothing, unless the source has verified every run that it will send.
+    pub fn create_file(
+        &self,
+        size_bytes: u64,
+        is_source_verified: bool,
+    ) -> Result<Option<PendingFile<'a>>> {
         let directory = &self.store.directory;
         let measure_file = |file: &ListedFile| file.path.metadata().map_or(0, |it| it.len());
         let free_bytes = directory.measure_free_bytes()?;
@@ -49,13 +56,18 @@ impl<'a> RunImport<'a> {
                 "no space for a run of size_bytes={size_bytes}: free_bytes={free_bytes}"
             )));
         }
+        let mut removed_files = Vec::new();
         for file in self.list_replaced_files() {
             if missing_bytes > 0 {
                 missing_bytes = missing_bytes.saturating_sub(measure_file(&file));
-                self.remove_file(&file)?;
+                removed_files.push(file);
             }
         }
-        directory.create_file()
+        if !is_source_verified && !removed_files.iter().all(ListedFile::is_set_aside) {
+            return Ok(None);
+        }
+        removed_files.iter().try_for_each(|file| self.remove_file(file))?;
+        directory.create_file().map(Some)
     }
 
     /// Verifies a copied run against its checksums and the log's `lineage`, names it, and removes

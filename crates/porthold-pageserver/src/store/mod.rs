@@ -41,7 +41,7 @@ use smallvec::SmallVec;
 
 use self::directory::Directory;
 pub(crate) use self::directory::PendingFile;
-use self::export::RunExport;
+pub(crate) use self::export::RunExport;
 pub(crate) use self::import::RunImport;
 use self::layer::PageBuilder;
 use self::memtable::Memtable;

@@ -446,7 +446,7 @@ fn import_run(store: &Store, run: &Run) {
     let mut import = RunImport::new(store, run.get_start_lsn());
     let mut bytes = vec![0; run.size_bytes as usize];
     run.read_bytes(0, &mut bytes).unwrap();
-    let mut file = import.create_file(run.size_bytes).unwrap();
+    let mut file = import.create_file(run.size_bytes, false).unwrap().unwrap();
     file.append(&bytes).unwrap();
     import.add_run(file, &run.index.lineage).unwrap();
 }
@@ -585,4 +585,37 @@ fn a_memtable_whose_history_would_fill_the_disk_waits_for_the_horizon() {
     fixture.store.flush().unwrap();
     assert_eq!(fixture.store.merge(), Ok(true));
     fixture.check_versions();
+}
+
+#[test]
+fn a_rewrite_without_space_does_not_block_a_collection() {
+    let mut fixture = Fixture::new();
+    (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
+    fixture.store.flush().unwrap();
+    let lsn = fixture.commit(&[PageRange { first: PageId(8), count: 120 }], &[]);
+    fixture.store.flush().unwrap();
+    fixture.store.raise_horizon(lsn);
+    *fixture.store.directory.capacity_bytes.lock() = Some(1500 << 10);
+    fixture.store.list_runs()[0].needs_rewrite.store(true, Relaxed);
+    assert_eq!(fixture.store.merge(), Ok(true));
+    assert!(measure_directory(fixture.directory.path()) < 100 << 10);
+    fixture.check_versions();
+}
+
+#[test]
+fn an_import_removes_intact_runs_last_and_only_for_a_verified_source() {
+    let mut fixture = Fixture::new();
+    fixture.write_three_runs();
+    let paths = fixture.list_files();
+    let size_bytes = fixture.store.list_runs()[1].size_bytes;
+    fixture.store.list_runs()[1].mark_damaged("test");
+    fixture.reopen();
+    *fixture.store.directory.capacity_bytes.lock() =
+        Some(measure_directory(fixture.directory.path()));
+    let import = RunImport::new(&fixture.store, Lsn(0));
+    assert!(import.create_file(size_bytes, false).unwrap().is_some());
+    assert!(import.create_file(size_bytes + 1, false).unwrap().is_none());
+    assert_eq!(fixture.list_files(), [paths[0].clone(), paths[2].clone()]);
+    assert!(import.create_file(size_bytes + 1, true).unwrap().is_some());
+    assert_eq!(fixture.list_files(), paths[2..]);
 }
