@@ -186,6 +186,11 @@ impl ShardBatch {
         })
     }
 
+    /// Returns `patch`, which must be from [`Self::entries`], without copying it.
+    pub fn share_patch(&self, patch: &[u8]) -> Bytes {
+        self.bytes.slice_ref(patch)
+    }
+
     /// Removes the part of the interval that is at or below `lsn`.
     pub fn skip_through(&mut self, lsn: Lsn) {
         self.after_lsn = lsn.clamp(self.after_lsn, self.through_lsn);

@@ -89,7 +89,7 @@ impl Follower {
             tokio::select! {
                 biased;
                 _ = horizon_interval.tick() => self.raise_horizon(),
-                batch = batches.next() => {
+                batch = batches.next(), if !self.store.exceeds_memory_limit() => {
                     let ended = || Error::Unavailable("the subscription ended".into());
                     self.apply_batch(batch.ok_or_else(ended)??).await?;
                 }

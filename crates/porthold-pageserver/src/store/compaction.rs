@@ -13,7 +13,7 @@ use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_ent
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_MEMTABLES, MAX_RUNS, Store, join_lineages};
+use super::{MAX_RUNS, Store, join_lineages};
 
 /// For this long after a merge fails, only smaller ones start.
 const MERGE_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -48,7 +48,8 @@ impl Store {
 
     /// Makes everything that is applied durable.
     pub fn flush_all(&self) -> Result<()> {
-        (0..MAX_MEMTABLES).try_for_each(|_| self.flush())
+        let memtable_count = self.layers.read().memtables.len();
+        (0..memtable_count).try_for_each(|_| self.flush())
     }
 
     /// Performs the next merge that is due, and returns false if there is none. Calls may overlap.

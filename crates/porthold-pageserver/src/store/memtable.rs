@@ -6,8 +6,9 @@ use std::collections::hash_map;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use bytes::Bytes;
 use parking_lot::RwLock;
-use porthold_core::{Lsn, PageId, PageRange, Patch, Result};
+use porthold_core::{Lsn, PageId, PageRange, Patch, PatchView, Result, ShardBatch};
 use porthold_server::yield_cpu_if_due;
 use rustc_hash::FxHashMap;
 
@@ -38,6 +39,8 @@ pub(super) struct Memtable {
 struct Partition {
     slots: FxHashMap<PageId, Slot>,
     first_entries: Vec<u8>,
+    /// The LSN and the patch of entries that stay in the buffer of their batch.
+    shared_entries: Vec<(Lsn, Bytes)>,
     histories: Vec<History>,
 }
 
@@ -45,16 +48,31 @@ struct Partition {
 enum Slot {
     /// The page's only entry, in `first_entries`.
     Single { offset: u32, length: u16 },
+    /// The page's only entry, as an index in `shared_entries`.
+    Shared(u32),
     /// An index in `histories`.
     Several(u32),
 }
 
 impl Partition {
     /// Adds `entry`, and returns whether its page is new. `discard_lsn` is the page's last discard.
-    fn push(&mut self, entry: Entry<'_>, discard_lsn: Option<Lsn>) -> Result<bool> {
+    fn push(
+        &mut self,
+        entry: Entry<'_>,
+        discard_lsn: Option<Lsn>,
+        shared_batch: Option<&ShardBatch>,
+    ) -> Result<bool> {
         let slot = self.slots.entry(entry.page);
         let is_new = matches!(slot, hash_map::Entry::Vacant(_));
         let next_history = Slot::Several(self.histories.len() as u32);
+        if is_new
+            && discard_lsn.is_none()
+            && let Some(batch) = shared_batch
+        {
+            slot.insert_entry(Slot::Shared(self.shared_entries.len() as u32));
+            self.shared_entries.push((entry.lsn, batch.share_patch(entry.patch)));
+            return Ok(true);
+        }
         if is_new
             && discard_lsn.is_none()
             && let Ok(offset) = self.first_entries.len().try_into()
@@ -69,9 +87,7 @@ impl Partition {
             Slot::Several(_) => self.histories.push_mut(History::default()),
             single => {
                 let mut history = History::default();
-                if let Some(first) = Entry::split_first(&mut self.get_entries(single))? {
-                    history.push(first)?;
-                }
+                self.visit_entries(entry.page, single, |first| history.push(first))?;
                 self.slots.insert(entry.page, next_history);
                 self.histories.push_mut(history)
             }
@@ -84,25 +100,45 @@ impl Partition {
         Ok(is_new)
     }
 
-    fn get_entries(&self, slot: Slot) -> &[u8] {
-        match slot {
+    /// Calls `visit` with each entry of `page`, whose slot is `slot`, oldest first.
+    fn visit_entries(
+        &self,
+        page: PageId,
+        slot: Slot,
+        mut visit: impl FnMut(Entry<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut entries = match slot {
             Slot::Single { offset, length } => {
                 &self.first_entries[offset as usize..][..length.into()]
             }
+            Slot::Shared(index) => {
+                let (lsn, patch) = &self.shared_entries[index as usize];
+                return visit(Entry { page, lsn: *lsn, patch });
+            }
             Slot::Several(index) => &self.histories[index as usize].entries,
+        };
+        while let Some(entry) = Entry::split_first(&mut entries)? {
+            visit(entry)?;
         }
+        Ok(())
     }
 
     /// Applies the entries of `page` through `lsn`, and returns the LSN of the last.
     fn apply(&self, page: PageId, lsn: Lsn, image: &mut [u8]) -> Result<Option<Lsn>> {
-        let entries = match self.slots.get(&page) {
-            None => return Ok(None),
-            Some(Slot::Several(index)) => {
-                self.histories[*index as usize].apply_checkpoint(lsn, image)
+        let Some(&slot) = self.slots.get(&page) else { return Ok(None) };
+        if let Slot::Several(index) = slot {
+            let entries = self.histories[index as usize].apply_checkpoint(lsn, image);
+            return visit_patches(entries, page, lsn, |patch| patch.apply_to_slice(0, image));
+        }
+        let mut entry_lsn = None;
+        self.visit_entries(page, slot, |entry| {
+            if entry.lsn <= lsn {
+                PatchView::parse(entry.patch)?.apply_to_slice(0, image);
+                entry_lsn = Some(entry.lsn);
             }
-            Some(single) => self.get_entries(*single),
-        };
-        visit_patches(entries, page, lsn, |patch| patch.apply_to_slice(0, image))
+            Ok(())
+        })?;
+        Ok(entry_lsn)
     }
 }
 
@@ -197,10 +233,17 @@ impl Memtable {
         self.size_bytes.fetch_add(DISCARD_BYTES * key_count, Relaxed);
     }
 
-    pub fn insert_patch(&self, lsn: Lsn, page: PageId, patch: &[u8]) -> Result<()> {
+    /// Given the `shared_batch` that holds `patch`, it keeps that buffer instead of a copy.
+    pub fn insert_patch(
+        &self,
+        lsn: Lsn,
+        page: PageId,
+        patch: &[u8],
+        shared_batch: Option<&ShardBatch>,
+    ) -> Result<()> {
         let (entry, discard_lsn) =
             (Entry { page, lsn, patch }, self.discards.read().find_last(page, lsn));
-        let is_new = self.find_partition(page).write().push(entry, discard_lsn)?;
+        let is_new = self.find_partition(page).write().push(entry, discard_lsn, shared_batch)?;
         let added_bytes = entry.count_bytes() + usize::from(is_new) * KEY_OVERHEAD_BYTES;
         self.size_bytes.fetch_add(added_bytes, Relaxed);
         Ok(())
@@ -218,18 +261,14 @@ impl Memtable {
         let partitions: Vec<_> = self.partitions.iter().map(RwLock::read).collect();
         let mut pages = Vec::new();
         for partition in &partitions {
-            pages.extend(
-                partition.slots.iter().map(|(page, slot)| (*page, partition.get_entries(*slot))),
-            );
+            pages.extend(partition.slots.iter().map(|(page, slot)| (*page, *slot, partition)));
         }
-        pages.sort_unstable_by_key(|(page, _)| {
+        pages.sort_unstable_by_key(|(page, ..)| {
             yield_cpu_if_due();
             *page
         });
-        for (_, mut entries) in pages {
-            while let Some(entry) = Entry::split_first(&mut entries)? {
-                writer.push(entry)?;
-            }
+        for (page, slot, partition) in pages {
+            partition.visit_entries(page, slot, |entry| writer.push(entry))?;
         }
         Ok(())
     }

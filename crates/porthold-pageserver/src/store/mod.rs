@@ -81,8 +81,11 @@ impl Layers {
 
     /// Returns about how much disk the layers take once the memtables are flushed.
     fn count_bytes(&self) -> u64 {
-        self.count_run_bytes()
-            + self.memtables.iter().map(|it| it.get_size_bytes() as u64).sum::<u64>()
+        self.count_run_bytes() + self.count_memtable_bytes() as u64
+    }
+
+    fn count_memtable_bytes(&self) -> usize {
+        self.memtables.iter().map(|memtable| memtable.get_size_bytes()).sum()
     }
 
     fn get_active(&self) -> &Memtable {
@@ -294,11 +297,18 @@ impl Store {
                 || layers.get_active().get_size_bytes() < MEMTABLE_BYTES)
     }
 
+    /// Returns whether large records have left no memory for the next batch, whose size is unknown.
+    pub fn exceeds_memory_limit(&self) -> bool {
+        self.layers.read().count_memtable_bytes() > (MAX_MEMTABLES + 1) * MEMTABLE_BYTES
+    }
+
     /// Applies the records of `batch`, which starts at the applied LSN, that end at or below
     /// `limit_lsn`.
     pub fn apply_batch(&self, batch: &ShardBatch, limit_lsn: Lsn) -> Result<Applied> {
         let _ingest = self.ingest_lock.lock();
-        if self.layers.read().get_active().get_size_bytes() >= MEMTABLE_BYTES {
+        // A batch that fills a memtable is not copied. It gets its own, in which its pages are new.
+        let is_large = batch.count_bytes() >= MEMTABLE_BYTES && batch.through_lsn() <= limit_lsn;
+        if is_large || self.layers.read().get_active().get_size_bytes() >= MEMTABLE_BYTES {
             self.freeze_active();
         }
         let layers = self.layers.read().clone();
@@ -313,7 +323,9 @@ impl Store {
                 memtable.publish(applied.lsn);
             }
             match entry {
-                ShardEntry::Page(page, patch) => memtable.insert_patch(lsn, page, patch)?,
+                ShardEntry::Page(page, patch) => {
+                    memtable.insert_patch(lsn, page, patch, is_large.then_some(batch))?
+                }
                 ShardEntry::Discard(range) => memtable.insert_discard(lsn, range),
                 ShardEntry::Horizon(horizon) => applied.horizon = Some(horizon.min(lsn)),
             }
@@ -323,6 +335,9 @@ impl Store {
             applied.lsn = batch.through_lsn();
         }
         memtable.publish(applied.lsn);
+        if is_large {
+            self.freeze_active();
+        }
         Ok(applied)
     }
 
@@ -389,8 +404,6 @@ impl Store {
 
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
         let layers = self.layers.read().clone();
-        let memtable_bytes =
-            layers.memtables.iter().map(|memtable| memtable.get_size_bytes() as u64);
         for (name, value) in [
             ("horizon_lsn", self.horizon.load(Relaxed)),
             ("runs", layers.runs.len() as u64),
@@ -398,7 +411,7 @@ impl Store {
             // A lower bound, since other runs may have pages that this one lacks.
             ("data_bytes", layers.runs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0)),
             ("index_bytes", layers.runs.iter().map(|run| run.index.count_memory_bytes()).sum()),
-            ("memtable_bytes", memtable_bytes.sum()),
+            ("memtable_bytes", layers.count_memtable_bytes() as u64),
             ("disk_written_bytes_total", self.directory.written_bytes.load(Relaxed)),
         ] {
             metrics.insert(name.into(), value as f64);

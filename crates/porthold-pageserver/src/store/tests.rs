@@ -619,3 +619,26 @@ fn an_import_removes_intact_runs_last_and_only_for_a_verified_source() {
     assert!(import.create_file(size_bytes + 1, true).unwrap().is_some());
     assert_eq!(fixture.list_files(), paths[2..]);
 }
+
+#[test]
+fn a_large_record_stays_in_its_batch_until_it_is_flushed() {
+    let mut fixture = Fixture::new();
+    let first_lsn = fixture.commit(&[], &[(1, 0, b"before")]);
+    let writes = Vec::from_iter((0..6400).map(|page| (page, 3, &[7; 8000][..])));
+    let lsn = fixture.commit(&[PageRange { first: PageId(4), count: 2 }], &writes);
+    fixture.reopen();
+    for (after_lsn, through_lsn) in [(Lsn(0), first_lsn), (first_lsn, lsn)] {
+        let records = fixture.log.read_records(after_lsn, through_lsn);
+        let batch = ShardBatch::split_log(&records, 1).unwrap().remove(0);
+        fixture.store.apply_batch(&batch, Lsn(u64::MAX)).unwrap();
+        let (.., buffer) = batch.into_encoded();
+        assert_eq!(buffer.is_unique(), through_lsn == first_lsn);
+        if through_lsn == lsn {
+            fixture.commit(&[], &[(1, 0, b"after")]);
+            fixture.check_versions();
+            fixture.store.flush_all().unwrap();
+            assert!(buffer.is_unique());
+            fixture.check_versions();
+        }
+    }
+}
