@@ -6,9 +6,10 @@ removed its intact run to make room, and then refused the source's. Those change
 **Cause.** The receiver can verify a run only once it has stored it. It also removed intact runs before `.damaged` ones.
 
 **Fix.** It removes `.damaged` files first. Before it removes an intact run, it repeats the request, and the source verifies every run that it will send.
+An interrupted rebuild also ends once the node's runs reach the log, since the copied runs may join its own.
 
 **Test.** `tests/bugs/fixed/rebuild_removes_only_intact_run.py`, and `an_import_removes_intact_runs_last_and_only_for_a_verified_source`.
 
 **Cost.** On such a disk, the source reads its runs twice. Two fields in protocol 5.
 
-**Not covered.** With damage in both copies, the shard is still out of service: the nodes do not join the intact runs of both.
+**Not covered.** With damage in both copies, the shard stays out of service unless their runs share a boundary.

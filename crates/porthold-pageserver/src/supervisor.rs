@@ -243,6 +243,11 @@ async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
             if shared.store.get().has_import() {
                 let state = *shared.state.lock();
                 reopen_store(shared).await;
+                // The copied runs may join the node's own, which the source may have lost.
+                if shared.store.get().get_progress().durable_lsn >= log_start_lsn {
+                    shared.rebuild_count.fetch_add(1, Relaxed);
+                    return;
+                }
                 shared.set_state(state);
             }
         }

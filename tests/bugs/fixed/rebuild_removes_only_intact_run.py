@@ -1,6 +1,6 @@
 """A rebuild on a tight disk removes an intact run for one that is damaged in the source.
 
-With --control the source is intact, and the rebuild must finish.
+With --control the source is intact.
 """
 
 import os
@@ -46,23 +46,23 @@ with cluster.Cluster("--replicas", 0, *SETTINGS) as nodes, limit_disks(nodes, ["
             break
     nodes.kill_node("page-0")
     directory = get_directory(nodes, "page-0")
-    with open(os.path.join(directory, "other-file"), "wb") as file:
-        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - MIB)
     # The copies get the same runs, whatever the times of their flushes.
     data_directory = os.path.join(directory, "data")
     for path in list_runs(nodes, "page-0"):
         os.unlink(path)
     for path in list_runs(nodes, "page-1"):
         shutil.copy(path, data_directory)
+    with open(os.path.join(directory, "other-file"), "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - MIB)
     intact_path = find_later_run(nodes, "page-0")
     flip_bit(list_runs(nodes, "page-0")[0], 1000)
     if not IS_CONTROL:
         flip_bit(find_later_run(nodes, "page-1"), 1000)
     nodes.start_node("page-0")
-    if IS_CONTROL:
-        seconds = cluster.wait_until(lambda: get_metric(nodes, "page-0", "rebuilds_total") > 0, 30)
-    else:
-        seconds = cluster.wait_until(lambda: nodes.search_logs("checksum mismatch"), 30)
-    require_setup(seconds is not None, "the rebuild neither ended nor met the damage")
+    seconds = cluster.wait_until(lambda: get_metric(nodes, "page-0", "rebuilds_total") > 0, 30)
     has_run = os.path.exists(intact_path)
-    report_result(has_run, "page-0 keeps the only intact copy of a run", f"{has_run=}")
+    report_result(
+        has_run and seconds is not None,
+        "page-0 keeps the only intact copy of a run, and rebuilds",
+        f"{has_run=} rebuild_seconds={seconds}",
+    )

@@ -4,11 +4,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use futures::StreamExt;
 use porthold_core::{Deadline, Error, Lsn, PageId, PageRequest, PageService, Retention};
+use porthold_net::Transport;
 use porthold_protocol::AdminCommand::{HoldLag, StopIngest};
 use porthold_protocol::NodeState;
+use porthold_protocol::wire::CopyRunsRequest;
+use porthold_protocol::wire::run_transfer_client::RunTransferClient;
 
 use crate::fixture::{Service, create_request, wait_until};
+use crate::listing::create_shard_name;
 
 const PAGE_COUNT: u64 = 300;
 
@@ -232,4 +237,25 @@ async fn never_copies_the_runs_of_another_history() {
         service.wait_for_state(index, NodeState::Failed).await;
     }
     assert_eq!(list_runs(&service.locate_directory(1)), Vec::<PathBuf>::new());
+}
+
+#[tokio::test]
+async fn a_verified_transfer_sends_nothing_if_a_later_run_is_damaged() {
+    let service = Service::start(|spec| spec.copy_count = 1).await;
+    for _ in 0..2 {
+        let lsn = service.write_pages(1);
+        wait_until(|| service.get_metric(0, "durable_lsn") == lsn.0).await;
+    }
+    let node = service.cluster.nodes.iter().find(|node| node.shard == Some(0)).unwrap();
+    let mut client = RunTransferClient::new(Transport::default().connect(&node.address).unwrap());
+    let mut count_runs_and_errors = async || {
+        let shard = Some(create_shard_name(1, 0, 1));
+        let request = CopyRunsRequest { shard, needs_verification: true, ..Default::default() };
+        let chunks: Vec<_> = client.copy_runs(request).await.unwrap().into_inner().collect().await;
+        let ends = chunks.iter().flatten().filter(|it| it.is_verified && it.is_end_of_file);
+        (ends.count(), chunks.iter().filter(|chunk| chunk.is_err()).count())
+    };
+    assert_eq!(count_runs_and_errors().await, (2, 0));
+    change_file(&list_runs(&service.locate_directory(0))[1], |bytes| bytes[55] ^= 1);
+    assert_eq!(count_runs_and_errors().await, (0, 1));
 }

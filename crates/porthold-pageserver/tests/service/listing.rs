@@ -10,7 +10,7 @@ use porthold_protocol::wire::{ListPagesRequest, ShardName, decode_status};
 
 use crate::fixture::{Service, wait_until};
 
-fn create_shard_name(database: u128, shard: u32, shard_count: u32) -> ShardName {
+pub fn create_shard_name(database: u128, shard: u32, shard_count: u32) -> ShardName {
     ShardName { database: database.to_le_bytes().to_vec().into(), shard, shard_count }
 }
 
