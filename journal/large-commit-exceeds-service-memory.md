@@ -4,6 +4,11 @@
 
 **Cause.** A record is received and applied whole. A page node holds the batch and a memtable of the same size. By reading, each subscriber of a log node has its own copy.
 
-**Fix.** None was tried. The stream, the memtables and the runs would all need to hold a part of a record.
+**Fix, in part.** A page node's memtable keeps the buffer of a batch of 48 MiB or more instead of a copy, and the node receives no batch while its memtables
+exceed 192 MiB. In one run each, page nodes peaked at 551 and 566 MiB instead of 1,058 and 1,084. `a_large_record_stays_in_its_batch_until_it_is_flushed`
+covers the buffer. A page node still holds its part of one record whole, which can exceed the documented 400 MB. For that, the stream, the memtables and
+the runs would all need to hold a part of a record, which was not tried.
+
+**Cost.** After a commit of over 192 MiB in one shard, ingest waits for its flush.
 
 **Test.** `tests/bugs/open/large_commit_exceeds_service_memory.py`.
