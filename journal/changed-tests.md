@@ -223,3 +223,13 @@ The reviewer wrote none of them. The Rust tests ran twice on the unchanged code,
 | `replies_lost_at_shutdown` signals at the first byte of the read's reply | As strict. The rate, the link and both assertions are unchanged, and commits still arrive during the reply. It was not run again on an old build |
 | `untagged_backlog_commits_late` uses one thread | As strict. The commits, the link and the 3 s are unchanged, and a lost connection is still an exception. It shows 5,308 late commits, and its control none |
 | The mock's link keeps a schedule of 2 ms for each request | **As strict for the window, but it hid a bug.** With `63edfdc`, the test fails if the window never shrinks, if overtaken commits keep their slots, and if they do not reopen it. But its failures under load, a reset of a connection that was over 6 s behind, also happen on real processes, and the edit keeps the backlog below that. The case is now [an expected failure](discovery-resets-slow-read.md) |
+
+## Review of the test edits in `52dd766`
+
+The reviewer wrote none of them. `1a63777` changed only a signature in an older test.
+
+| Edit | Verdict |
+|---|---|
+| The two tests of a rollback under an R-tree expect the new total at once, not `SQLITE_BUSY_SNAPSHOT` first | Stricter in what they assert |
+| The two tests of inherited exclusive locking expect `SQLITE_PERM`, not an I/O error | As strict in what they assert: the same statement fails, with an exact code and reason |
+| All four together | **Weaker in coverage, and restored but for one check.** They no longer reach the checks in the file's methods, which still serve while the application has replaced the trace callback. With the four checks of `check_held_lock` disabled, and an abort for a write without a lock, all 94 tests of `tests/vfs` and the 6 related scripts of `tests/bugs/fixed` passed. `file_methods_refuse_a_lock_that_was_kept_with_no_event` has the old expectations, and fails without each of three checks. That of `has_foreign_rtree` has no test, since another precedes it there |

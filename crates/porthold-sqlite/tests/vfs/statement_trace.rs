@@ -247,3 +247,42 @@ fn refuses_a_write_whose_commit_waits_for_an_unfinished_pragma() {
         assert_eq!(get_total(&reader), total + 1);
     }
 }
+
+/// A new trace callback hides the end of each transaction, so only the file's methods can refuse.
+#[test]
+fn file_methods_refuse_a_lock_that_was_kept_with_no_event() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let writer = primary.create_accounts(10);
+    let exclusive = "PRAGMA locking_mode=EXCLUSIVE; COMMIT";
+    for (statement, end, has_later_commit, code, reason) in [
+        (DEPOSIT, exclusive, false, SQLITE_IOERR_WRITE, Some("locking_mode must be NORMAL")),
+        (SUM, exclusive, false, SQLITE_IOERR_READ, Some("locking_mode=EXCLUSIVE")),
+        (SUM, exclusive, true, SQLITE_BUSY_SNAPSHOT, None),
+    ] {
+        let connection = Connection::open_in_memory().unwrap();
+        attach_database(&connection, &primary, "bank");
+        connection.execute_batch(&format!("BEGIN; {statement}")).unwrap();
+        set_trace(&connection, false);
+        connection.execute_batch(end).unwrap();
+        if has_later_commit {
+            writer.execute_batch(DEPOSIT).unwrap();
+        }
+        assert_fails(&connection, statement, code);
+        reason.into_iter().for_each(assert_last_error);
+    }
+    for schema in ["temp", "main"] {
+        let mut connection = primary.connect();
+        connection.execute_batch(&CREATE_RTREE.replace("temp", schema)).unwrap();
+        // SAFETY: the connection owns the hook, and so is open while it runs.
+        let handle = std::sync::atomic::AtomicPtr::new(unsafe { connection.handle() });
+        // SAFETY: as above.
+        let remove_trace = move || unsafe {
+            sqlite3_trace_v2(*handle.as_ptr(), 0, None, std::ptr::null_mut());
+        };
+        connection.rollback_hook(Some(remove_trace)).unwrap();
+        connection.execute_batch(CONFLICT).unwrap_err();
+        writer.execute_batch(DEPOSIT).unwrap();
+        assert_fails(&connection, SUM, SQLITE_BUSY_SNAPSHOT);
+    }
+}
