@@ -29,8 +29,10 @@ enum Format {
 pub(crate) struct ReadRequest {
     pub(crate) position: Position,
     pub(crate) timeout: Duration,
-    /// The `SESSION` token, or 0. Check it once the read's LSN is chosen.
-    pub(crate) token: Lsn,
+    /// The visible LSN at which a `LATEST` or `MIN` read is repeated, if it is still retained.
+    pub(crate) repeat_lsn: Option<Lsn>,
+    /// The `SESSION` token, or 0.
+    token: Lsn,
     format: Format,
     slices: Vec<Slice>,
     total_length: usize,
@@ -57,6 +59,7 @@ impl Default for ReadRequest {
         Self {
             position: Position::Latest,
             timeout: DEFAULT_TIMEOUT,
+            repeat_lsn: None,
             token: Lsn(0),
             format: Format::Raw,
             slices: Vec::new(),
@@ -137,11 +140,17 @@ impl ReadRequest {
         let Some(snapshot) = compute.try_snapshot(self.position)? else {
             return Ok(ReadProgress::NotStarted);
         };
+        if self.token > snapshot.lsn() && self.token > compute.cache().visible_lsn() {
+            return Ok(ReadProgress::NotStarted);
+        }
+        compute.check_token(self.token)?;
         data.lsn = snapshot.lsn();
         let (bytes, page_lsns) = self.prepare_buffers(data);
         Ok(match started_at.map(|started_at| ReadOptions::new(started_at + self.timeout)) {
-            Some(options) => (snapshot.start_read(&self.slices, bytes, page_lsns, options)?)
-                .map_or(ReadProgress::Finished, ReadProgress::Loading),
+            Some(options) => match snapshot.start_read(&self.slices, bytes, page_lsns, options) {
+                Err(error) if self.can_restart_after(&error, compute) => ReadProgress::NotStarted,
+                result => result?.map_or(ReadProgress::Finished, ReadProgress::Loading),
+            },
             None if snapshot.try_read_batch(&self.slices, bytes, page_lsns) => {
                 ReadProgress::Finished
             }
@@ -162,11 +171,35 @@ impl ReadRequest {
         started_at: Deadline,
     ) -> Result<ReadData> {
         let deadline = started_at + self.timeout;
-        let snapshot = compute.snapshot(self.position, deadline).await?;
-        let mut data = ReadData { lsn: snapshot.lsn(), ..ReadData::default() };
-        let (bytes, page_lsns) = self.prepare_buffers(&mut data);
-        snapshot.read_batch(&self.slices, bytes, page_lsns, ReadOptions::new(deadline)).await?;
-        Ok(data)
+        // A known loss is reported without a wait for `position`.
+        compute.check_token(self.token)?;
+        let cache = compute.cache();
+        let mut snapshot = match self.repeat_lsn {
+            Some(lsn) => {
+                compute.check_ready()?;
+                cache.snapshot_at(lsn).unwrap_or_else(|_| cache.snapshot())
+            }
+            None => compute.snapshot(self.position, deadline).await?,
+        };
+        compute.confirm_token(self.token, deadline).await?;
+        let (mut data, options) = (ReadData::default(), ReadOptions::new(deadline));
+        loop {
+            data.lsn = snapshot.lsn();
+            let (bytes, page_lsns) = self.prepare_buffers(&mut data);
+            match snapshot.read_batch(&self.slices, bytes, page_lsns, options).await {
+                Err(error) if self.can_restart_after(&error, compute) => {}
+                result => return result.map(|()| data),
+            }
+            snapshot = compute.snapshot(Position::Min(Lsn(0)), deadline).await?;
+        }
+    }
+
+    /// Returns whether a read of pages failed with `error` because the horizon passed its LSN, and
+    /// this request accepts a newer one.
+    pub(crate) fn can_restart_after(&self, error: &Error, compute: &Compute) -> bool {
+        let horizon = compute.cache().horizon().min(compute.cache().visible_lsn());
+        matches!(*error, Error::TooOld { lsn, .. } if lsn < horizon)
+            && !matches!(self.position, Position::At(_))
     }
 
     fn prepare_buffers<'a>(&self, data: &'a mut ReadData) -> (&'a mut [u8], &'a mut [Lsn]) {

@@ -36,9 +36,23 @@ impl Compute {
     /// [`Error::Unknown`] leaves the outcome open, and resending the same id settles it. After any
     /// other error, this attempt did not commit. After [`Error::Conflict`], no attempt does.
     pub async fn commit(&self, transaction: Transaction, deadline: Deadline) -> Result<Lsn> {
+        self.commit_with_token(transaction, Lsn(0), deadline).await
+    }
+
+    /// As [`Self::commit`], for a session with `token`.
+    ///
+    /// # Errors
+    ///
+    /// Also [`Error::TooOld`] if the id has no outcome, and a restore has dropped `token`.
+    pub async fn commit_with_token(
+        &self,
+        transaction: Transaction,
+        token: Lsn,
+        deadline: Deadline,
+    ) -> Result<Lsn> {
         let queued = Attempt::prepare(&self.shared, transaction, Admission::Required, deadline)
             .await?
-            .queue()?;
+            .queue(token)?;
         queued.wait().await
     }
 
@@ -136,6 +150,7 @@ impl<'a> Attempt<'a> {
         let unix_seconds = age.has_time().then(|| shared.get_unix_ms() / 1000);
         let commit = PreparedCommit {
             transaction,
+            token: Lsn(0),
             deadline,
             has_capacity: chain_epoch.is_some(),
             is_id_ahead: unix_seconds.is_some_and(|now| age.is_ahead_of(now)),
@@ -206,8 +221,9 @@ impl<'a> Attempt<'a> {
     }
 
     /// Fixes the commit's position in the serial order, and leaves its evaluation to the driver.
-    pub fn queue(self) -> Result<QueuedCommit<'a>> {
+    pub fn queue(self, token: Lsn) -> Result<QueuedCommit<'a>> {
         let Self { mut readers, mut commit } = self;
+        commit.token = token;
         let (shared, now, read_error) =
             (readers.shared, Deadline::now(), commit.read_error.clone());
         let deadline = match read_error {

@@ -163,6 +163,17 @@ impl Compute {
         transaction: Transaction,
         deadline: Deadline,
     ) -> impl Future<Output = Result<Lsn>> + Send + use<> {
+        self.commit_after_with_token(order, transaction, Lsn(0), deadline)
+    }
+
+    /// As [`Self::commit_after`], with the check of [`Self::commit_with_token`].
+    pub fn commit_after_with_token(
+        &self,
+        order: &mut CommitOrder,
+        transaction: Transaction,
+        token: Lsn,
+        deadline: Deadline,
+    ) -> impl Future<Output = Result<Lsn>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         let predecessor = order.last.replace(Predecessor(receiver));
         let mut turn = Turn { predecessor, successor: Some(sender) };
@@ -177,7 +188,7 @@ impl Compute {
                 if timeout_at(deadline, turn.wait_for_predecessors()).await.is_err() {
                     return Err(shared.create_timeout_error("earlier-commit", Lsn(0)));
                 }
-                attempt.queue()?
+                attempt.queue(token)?
             };
             drop(turn);
             queued.wait().await

@@ -21,6 +21,7 @@ use crate::inbox::{PageList, Reply, Request};
 use crate::metrics::Counters;
 use crate::pins::PinTimer;
 use crate::queue_delay::LogWait;
+use crate::snapshot::check_token_issued;
 use crate::transaction::{CheckedTransaction, Operation};
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
@@ -49,6 +50,8 @@ pub(crate) enum Verdict {
 /// Consecutive reads of the same bytes share a slice.
 pub(crate) struct PreparedCommit {
     pub transaction: CheckedTransaction,
+    /// The token of the commit's session, or 0.
+    pub token: Lsn,
     pub deadline: Deadline,
     /// Whether the caller has waited for capacity in the queue, and so is not refused for it.
     pub has_capacity: bool,
@@ -185,6 +188,13 @@ impl Sequencer {
         Err(Error::Expired(format!("{reason}. An earlier attempt may have committed")))
     }
 
+    /// Fails if `commit` has an LSN that is not of this history (invariant 15).
+    fn check_lsns(&self, commit: &PreparedCommit) -> Result<()> {
+        check_token_issued(commit.token, self.queue.end_lsn)?;
+        self.gaps.check_restored(commit.token)?;
+        commit.transaction.check_lsns(self.queue.end_lsn, &self.gaps)
+    }
+
     /// Returns the age for the commit's record. Forgetting an id expires every older one, so an id
     /// from the future, by this clock or the log's, is kept as undated instead (invariant 16).
     fn choose_stored_age(&self, commit: &PreparedCommit) -> IdAge {
@@ -286,7 +296,7 @@ impl Sequencer {
         // This precedes every final error, which would imply that no attempt has committed.
         self.check_id_age(commit)?;
         // A deposed primary lacks its successor's LSNs, so the rejection has to confirm the epoch.
-        if let Err(error) = commit.transaction.check_lsns(self.queue.end_lsn, &self.gaps) {
+        if let Err(error) = self.check_lsns(commit) {
             return Ok(self.reject_request(error));
         }
         if let Some(error) = commit.read_error.take() {

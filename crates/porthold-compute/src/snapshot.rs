@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use porthold_cache::Snapshot;
-use porthold_core::{Deadline, Lsn, Result};
+use porthold_core::{Deadline, Error, Lsn, Result};
 
 use crate::Compute;
 
@@ -21,6 +21,11 @@ pub enum Position {
     At(Lsn),
 }
 
+/// Fails if `token` is past the log's `end_lsn`, and so of a history that a restore has dropped.
+pub(crate) fn check_token_issued(token: Lsn, end_lsn: Lsn) -> Result<()> {
+    if token > end_lsn { Err(Error::TooOld { lsn: token, horizon: end_lsn }) } else { Ok(()) }
+}
+
 impl Compute {
     /// Checks that no restore up to the visible LSN has dropped commits that a session with `token`
     /// has seen (invariant 15). [`Position::Min`] does this, so call it only before raising a token.
@@ -34,6 +39,21 @@ impl Compute {
             return self.shared.gaps.lock().check_restored(token);
         }
         Ok(())
+    }
+
+    /// As [`Self::check_token`], for the whole log. Only a `token` above the visible LSN takes a
+    /// round trip to the log. Cancel safe.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::snapshot`], and `TooOld` if `token` is in a gap or past the log's end.
+    pub async fn confirm_token(&self, token: Lsn, deadline: Deadline) -> Result<()> {
+        if token > self.cache().visible_lsn() {
+            // Boxing the rare path keeps a read's future small.
+            let latest = Box::pin(self.snapshot(Position::Latest, deadline)).await?;
+            check_token_issued(token, latest.lsn())?;
+        }
+        self.check_token(token)
     }
 
     /// Returns a snapshot without waiting, allocating or locking, or `None` if it would wait.

@@ -2,7 +2,7 @@
 
 use porthold_core::{Deadline, Error, Lsn, PageId, Result};
 use porthold_protocol::resp::{MAX_OPERATIONS, RespBuffer};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use uuid::Uuid;
 
 use super::call::{Route, compute_timeout_ms};
@@ -25,7 +25,8 @@ pub struct Commit {
     encoded_operations: Vec<u8>,
     operation_count: usize,
     word_count: usize,
-    may_have_committed: bool,
+    /// The distinct `SESSION` tokens of the attempts that may have committed. 0 stands for none.
+    open_tokens: SmallVec<[Lsn; 2]>,
 }
 
 impl Default for Commit {
@@ -50,14 +51,14 @@ impl Commit {
             encoded_operations: Vec::with_capacity(256),
             operation_count: 0,
             word_count: 0,
-            may_have_committed: false,
+            open_tokens: SmallVec::new(),
         }
     }
 
     /// As [`Self::with_id`], for an `id` that may have been sent, for example before a crash. `since`
     /// and the operations must be those of the first attempt.
     pub fn resume(id: impl AsRef<[u8]>, since: Option<Lsn>) -> Self {
-        Self { may_have_committed: true, ..Self::with_id(id, since) }
+        Self { open_tokens: smallvec![Lsn(0)], ..Self::with_id(id, since) }
     }
 
     /// Returns the id.
@@ -151,9 +152,12 @@ impl Commit {
         loop {
             let reservation = shared.reserve_node(Route::Primary, request_bytes, deadline).await?;
             let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
-            // Set before the wait, in which this future may be dropped.
-            let was_open = std::mem::replace(&mut self.may_have_committed, true);
             let token = session.get_token();
+            let was_open = self.open_tokens.contains(&token);
+            // Added before the wait, in which this future may be dropped.
+            if !was_open {
+                self.open_tokens.push(token);
+            }
             let word_count = word_count + count_token_words(token);
             let response = reservation.send_command(deadline, word_count, |output| {
                 self.encode_command(output, token, timeout_ms)
@@ -162,7 +166,10 @@ impl Commit {
                 Response::Integer(lsn) => return Ok(Lsn(lsn)),
                 Response::Lost(error) | Response::Refused(error @ Error::Unknown(_)) => error,
                 Response::Refused(error) => {
-                    self.may_have_committed = was_open;
+                    // `TooOld` names a lost LSN, which every attempt with `token` has.
+                    if !was_open || matches!(error, Error::TooOld { .. }) {
+                        self.open_tokens.retain(|open_token| *open_token != token);
+                    }
                     error
                 }
                 _ => Error::Unknown("the reply to a commit is not an LSN".into()),
@@ -227,22 +234,19 @@ impl Client {
         commit: &mut Commit,
         deadline: Deadline,
     ) -> Result<Lsn> {
-        let (mut session, empty_session) = (session, Session::default());
         let mut result = commit.send_attempts(&self.shared, session, deadline).await;
-        if matches!(result, Err(Error::TooOld { .. }))
-            && commit.may_have_committed
-            && session.get_token() != Lsn(0)
+        if let Ok(lsn) | Err(Error::Conflict { lsn, .. }) = result {
+            session.advance_token(lsn);
+        }
+        // An open attempt with another token must be settled. The lost token stays, so that queries fail.
+        while let (Err(Error::TooOld { .. }), Some(&token)) = (&result, commit.open_tokens.first())
         {
-            // The open attempt must be settled, and a lost token must stay, so that queries fail.
-            session = &empty_session;
-            result = Box::pin(commit.send_attempts(&self.shared, session, deadline)).await;
+            let earlier_session = Session::from_token(token);
+            result = Box::pin(commit.send_attempts(&self.shared, &earlier_session, deadline)).await;
         }
         match result {
-            Ok(lsn) | Err(Error::Conflict { lsn, .. }) => session.advance_token(lsn),
-            // The primary has looked up the id, and every attempt has the same lost LSN.
-            Err(Error::TooOld { .. }) => commit.may_have_committed = false,
-            Err(Error::Unknown(_) | Error::Expired(_)) => {}
-            Err(error) if commit.may_have_committed => {
+            Ok(_) | Err(Error::Conflict { .. } | Error::Unknown(_) | Error::Expired(_)) => {}
+            Err(error) if !commit.open_tokens.is_empty() => {
                 return Err(Error::Unknown(format!(
                     "an attempt may have committed, so resend the same id; the last error was: {error}"
                 )));

@@ -180,21 +180,50 @@ async fn sends_a_large_commit_once_although_no_heartbeat_passes_it() {
     assert_eq!((result, client.get_statistics().retry_count), (Ok(Lsn(70)), 0));
 }
 
-#[tokio::test]
-async fn settles_an_open_commit_of_a_lost_session_without_raising_its_token() {
+const LOST_TOKEN_REPLY: &str = "-TOOOLD lsn=20 horizon=60";
+
+/// Commits in a session whose token moves from `first_token` to the lost LSN 20 during the first
+/// attempt. `attempts` has the expected `SESSION` of each attempt, and its reply.
+async fn commit_in_lost_session(
+    mut commit: Commit,
+    first_token: u64,
+    attempts: &[(Option<&str>, &str)],
+) -> Result<Lsn, Error> {
     let mut cluster = MockCluster::start(1).await;
-    let (client, session) = (cluster.connect_client().await, Session::from_token(Lsn(20)));
-    let mut commit = create_commit();
+    let (client, session) = (cluster.connect_client().await, Session::from_token(Lsn(first_token)));
     let (result, ()) = join!(client.commit(&session, &mut commit), async {
-        for (token, reply) in
-            [(Some("20"), "-UNKNOWN"), (Some("20"), "-TOOOLD lsn=20 horizon=60"), (None, ":70")]
-        {
+        for &(token, reply) in attempts {
             let request = cluster.receive_request().await;
             assert_eq!((&*request.text, request.session_token.as_deref()), (COMMIT_TEXT, token));
+            session.advance_token(Lsn(20));
             request.send_reply(reply);
         }
     });
-    assert_eq!((result, session.get_token()), (Ok(Lsn(70)), Lsn(20)));
+    assert_eq!((session.get_token(), cluster.has_request()), (Lsn(20), false));
+    result
+}
+
+#[tokio::test]
+async fn settles_an_open_commit_of_a_lost_session_without_raising_its_token() {
+    let refusal = (Some("20"), LOST_TOKEN_REPLY);
+    let resumed = Commit::resume("payment-1", Some(Lsn(9))).add_i64(PageId(7), 0, -5);
+    assert_eq!(commit_in_lost_session(resumed, 20, &[refusal, (None, ":70")]).await, Ok(Lsn(70)));
+    for (first_token, text) in [(0, None), (10, Some("10"))] {
+        let attempts = [(text, "-UNKNOWN"), refusal, (text, "-UNKNOWN"), (text, ":70")];
+        let result = commit_in_lost_session(create_commit(), first_token, &attempts).await;
+        assert_eq!(result, Ok(Lsn(70)));
+    }
+}
+
+#[tokio::test]
+async fn an_open_commit_is_too_old_if_every_attempt_had_a_lost_token() {
+    let (refusal, expected) =
+        ((Some("20"), LOST_TOKEN_REPLY), Err(Error::TooOld { lsn: Lsn(20), horizon: Lsn(60) }));
+    let attempts = [(Some("20"), "-UNKNOWN"), refusal];
+    assert_eq!(commit_in_lost_session(create_commit(), 20, &attempts).await, expected);
+    let attempts = [(Some("15"), "-UNKNOWN"), refusal, (Some("15"), "-TOOOLD lsn=15 horizon=60")];
+    let result = commit_in_lost_session(create_commit(), 15, &attempts).await;
+    assert_eq!(result, Err(Error::TooOld { lsn: Lsn(15), horizon: Lsn(60) }));
 }
 
 #[tokio::test]

@@ -64,7 +64,6 @@ impl<'a> Session<'a> {
             true => request.start(&self.port.compute, read_data, may_wait.then_some(started_at))?,
             false => ReadProgress::NotStarted,
         };
-        self.port.compute.check_token(request.token)?;
         match progress {
             ReadProgress::Finished => {
                 self.counters.increment(Counter::ImmediateReads);
@@ -73,8 +72,17 @@ impl<'a> Session<'a> {
             }
             ReadProgress::Loading(read) => {
                 let (request, data) = (request.clone(), request.copy_data(read_data));
-                let finished = data.finish_read(read).map_ok(|data| Outcome::Read(request, data));
-                self.push_command(reply_bytes, finished);
+                let compute = &self.port.compute;
+                self.push_command(reply_bytes, async move {
+                    let data = match data.finish_read(read).await {
+                        Err(error) if request.can_restart_after(&error, compute) => {
+                            // Boxing the rare path keeps a read's future small.
+                            Box::pin(request.execute(compute, started_at)).await
+                        }
+                        result => result,
+                    };
+                    Ok(Outcome::Read(request, data?))
+                });
             }
             ReadProgress::NotStarted if self.check_reservation(may_wait, output)? => {
                 self.push_command(
@@ -130,10 +138,11 @@ impl<'a> Session<'a> {
         let finish_commit =
             move |result| check_commit_token(compute, token, result).map(Outcome::Commit);
         if self.tag.is_some() {
-            let commit = compute.commit(transaction, deadline);
+            let commit = compute.commit_with_token(transaction, token, deadline);
             self.push_command(commit_bytes, commit.map(finish_commit));
         } else {
-            let commit = compute.commit_after(&mut self.state.commit_order, transaction, deadline);
+            let order = &mut self.state.commit_order;
+            let commit = compute.commit_after_with_token(order, transaction, token, deadline);
             self.push_command(commit_bytes, commit.map(finish_commit));
         }
         Ok(Admission::Accepted)
@@ -259,6 +268,5 @@ pub(super) async fn execute_read(
     started_at: Deadline,
 ) -> Result<Outcome> {
     let data = request.execute(&port.compute, started_at).await?;
-    port.compute.check_token(request.token)?;
     Ok(Outcome::Read(request, data))
 }

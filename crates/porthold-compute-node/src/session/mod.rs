@@ -305,10 +305,11 @@ impl<'a> Session<'a> {
                 Ok(Outcome::Read(mut request, data))
                     if tag.is_none()
                         && data.lsn < self.state.session_lsn
+                        && request.repeat_lsn.is_none()
                         && !matches!(request.position, Position::At(_)) =>
                 {
                     // Rule 3. A newer LSN than this one would invalidate every later read too.
-                    request.position = Position::At(self.state.session_lsn);
+                    request.repeat_lsn = Some(self.state.session_lsn);
                     self.counters.increment(Counter::RepeatedReads);
                     let read = execute_read(request, self.port, Deadline::now());
                     let read = read.map(move |result| Completion { result, bytes, tag });

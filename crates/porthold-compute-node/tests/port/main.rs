@@ -9,3 +9,4 @@ mod overload;
 mod pipelining;
 mod security;
 mod tags;
+mod tokens;
