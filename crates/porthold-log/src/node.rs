@@ -23,7 +23,8 @@ use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
 use crate::storage::{
-    Directory, ManifestFile, RestartRecord, load_storage, read_manifest, start_segment_threads,
+    Directory, ManifestFile, RestartRecord, load_storage, read_manifest, start_marker_thread,
+    start_segment_threads,
 };
 use crate::{LogOptions, consensus, index, service};
 
@@ -165,6 +166,7 @@ async fn run_node(
         maintenance.run_step(shared, storage)
     });
     start_segment_threads(shared);
+    start_marker_thread(shared);
     index::start_indexing(shared);
     let progress = service::publish_page_read_progress(shared, page_reads);
     tokio::try_join!(

@@ -210,7 +210,23 @@ impl Shared {
         (started_at.elapsed() < self.options.observation_timeout).then(|| node.name.clone())
     }
 
-    /// Ends the wait for a copy of every shard, until this process exits.
+    /// Describes a page node that `reports` lacks, unless an operator has ended the wait.
+    pub fn find_missing_page_node(
+        &self,
+        reports: &BTreeMap<String, LogPosition>,
+    ) -> Option<String> {
+        let node =
+            self.cluster.list_nodes(Role::Page).find(|node| !reports.contains_key(&node.name))?;
+        self.observations.waits_for_shards.load(Ordering::Relaxed).then(|| {
+            format!(
+                "{}, since the log disks were copied and may be old. Start it, or run \
+                 `porthold skip-page-nodes` if it is lost for good",
+                node.name
+            )
+        })
+    }
+
+    /// Ends the wait for page nodes, until this process exits.
     pub fn skip_page_nodes(&self) -> Result<()> {
         tracing::warn!("an operator has ended the wait for the page nodes");
         self.observations.waits_for_shards.store(false, Ordering::Relaxed);

@@ -128,7 +128,8 @@ pub(crate) fn find_pending_gap(
             summary.client_lsns.values().copied().fold(summary.observed_lsn, u64::max);
         let above_lsn = if mark.is_randomized {
             // The lost history may have continued after any observation.
-            (mark.above_lsn + extra_length).max(observed_lsn.saturating_add(default_length))
+            let highest_lsn = observed_lsn.max(summary.highest_lsn);
+            (mark.above_lsn + extra_length).max(highest_lsn.saturating_add(default_length))
         } else {
             mark.above_lsn.max(observed_lsn)
         };

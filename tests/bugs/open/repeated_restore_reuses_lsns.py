@@ -1,9 +1,10 @@
 """A second restore of one copy can continue below the first one's LSNs, and so issue them again.
 
 A token of the lost history then times out instead of getting `TOOOLD`. Each gap is random, so 14
-restores all ascend with a probability of 1e-11.
+restores all ascend with a probability of 1e-11. With --control, the restart records are kept.
 """
 
+import os
 import shutil
 import sys
 
@@ -20,6 +21,9 @@ with cluster.Cluster("--replicas", 0) as nodes:
         for name in nodes.nodes:
             shutil.rmtree(f"{nodes.directory}/{name}")
             shutil.copytree(f"{nodes.directory}/copy/{name}", f"{nodes.directory}/{name}")
+        if "--control" not in sys.argv:
+            for path in nodes.list_shared_files():
+                os.unlink(path)
         support.mark_restored(nodes)
         support.start_nodes(nodes, nodes.nodes)
         lsn = support.call_with_retry(nodes, "primary", "TXN.COMMIT", "first", "ADD", 1, 0, 1)

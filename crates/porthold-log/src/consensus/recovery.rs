@@ -62,7 +62,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let (record, is_recovering) = (&storage.restart_record, shared.consensus.get().is_none());
     let is_current = !is_recovering || record.matches_disk();
     let peer_start_ids = if is_current { record.list_peer_start_ids() } else { Default::default() };
-    let start_id = record.get_start_id();
+    let (start_id, highest_lsn) = (record.get_start_id(), record.get_highest_lsn());
     let table = storage.table.read();
     Ok(LogSummary {
         node_id: shared.id,
@@ -78,6 +78,8 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         commit_index: table.get_committed().index,
         term_ends: table.list_term_ends(),
         is_recovering,
+        is_copy: storage.is_copy,
+        highest_lsn,
         end_lsn: table.get_end_lsn(table.get_last_index()),
         observed_lsn: shared.observations.replicated_lsn.load(Ordering::SeqCst),
         client_lsns: (shared.observations.list_client_positions().iter())
@@ -296,6 +298,13 @@ fn check_history(
         return Ok(Some(gap));
     }
     check_not_abandoned(own, best)?;
+    // With two such disks the failure budget may be exceeded, and any page node may be the only witness.
+    let is_replaced = |(_, summary): &&(&str, &LogSummary)| {
+        summary.is_recovering
+            && (summary.is_copy || summary.condition() != LogDiskCondition::Intact)
+    };
+    let needs_every_copy = nodes.iter().filter(is_replaced).count() > (nodes.len() - 1) / 2;
+    let missing_copy = shared.find_missing_page_node(&reports).filter(|_| needs_every_copy);
     // A copy from another restore may be newer than these disks, so it cannot show that they are
     // current.
     let restored_lsn = best.marked_gaps.last().map_or(best.end_lsn, |gap| gap.after_lsn);
@@ -303,7 +312,7 @@ fn check_history(
         position.lsn.0 <= restored_lsn
             || !position.epoch_id.precedes_restore(EpochId(best.restore_id))
     });
-    let missing_report = shared.find_missing_report(&reports);
+    let missing_report = shared.find_missing_report(&reports).or(missing_copy);
     check_observations(nodes, best, missing_report, &mut lost_after_lsn)?;
     Ok(best.marked_gaps.last().cloned())
 }

@@ -88,7 +88,18 @@ impl Directory {
 
     /// Replaces `path` with the concatenation of `parts`, atomically and durably.
     pub fn replace_file(&self, path: &Path, parts: &[&[u8]]) -> Result<()> {
-        self.write_and_rename(&self.path.join(porthold_server::TEMPORARY_FILE_NAME), path, parts)
+        self.write_and_rename(&self.locate_replacement(), path, parts)
+    }
+
+    /// Creates the file that the next [`Self::replace_file`] fills, and returns its metadata.
+    pub fn create_replacement(&self) -> Result<fs::Metadata> {
+        let path = self.locate_replacement();
+        let file = retry_open(|| File::create(&path));
+        file.and_then(|file| file.metadata()).map_err(describe_io("create", &path))
+    }
+
+    fn locate_replacement(&self) -> PathBuf {
+        self.path.join(porthold_server::TEMPORARY_FILE_NAME)
     }
 
     fn write_and_rename(&self, temporary_path: &Path, path: &Path, parts: &[&[u8]]) -> Result<()> {

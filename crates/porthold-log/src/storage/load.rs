@@ -13,6 +13,7 @@ use prost::Message;
 
 use super::directory::describe_io;
 use super::frame::{SEGMENT_FORMAT, parse_frame};
+use super::manifest::is_manifest_copied;
 use super::synced_marker::read_synced_marker;
 use super::{
     Directory, EntryTable, ManifestFile, Position, RestartRecord, Storage, list_files,
@@ -65,8 +66,9 @@ pub(crate) fn load_storage(
     // Recovery makes the loaded frames durable before it writes this manifest.
     manifest.synced_position = table.get_cursor().0;
     table.mark_synced(table.get_cursor(), 0);
+    let is_copy = is_manifest_copied(&directory, &manifest);
     let manifest = ManifestFile::new(directory.clone(), manifest);
-    Ok(Storage { directory, manifest, restart_record, table: RwLock::new(table) })
+    Ok(Storage { directory, is_copy, manifest, restart_record, table: RwLock::new(table) })
 }
 
 /// Fails if `error` is that of an intact file of another version or database, which recovery would

@@ -2,7 +2,9 @@
 //!
 //! Format: a file header, the `u32` checksum of the rest, and an encoded `LogManifest`.
 
+use std::fs::Metadata;
 use std::sync::{Arc, Weak};
+use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 use porthold_core::{DatabaseId, Error, FileFormat, Result};
@@ -45,6 +47,19 @@ pub(crate) fn read_manifest(directory: &Directory) -> Result<Option<LogManifest>
     }
 }
 
+/// Returns the file's creation time, or 0 if its file system has none. It is only an identity.
+fn get_created_ns(metadata: &Metadata) -> u64 {
+    let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    time.map_or(0, |time| time.as_nanos() as u64)
+}
+
+/// Returns whether the file that `manifest` was read from is a copy of the one that it was written to.
+pub(crate) fn is_manifest_copied(directory: &Directory, manifest: &LogManifest) -> bool {
+    let metadata = directory.locate_manifest().metadata();
+    manifest.file_created_ns != 0
+        && !metadata.is_ok_and(|metadata| get_created_ns(&metadata) == manifest.file_created_ns)
+}
+
 /// A snapshot whose files are not removed while it exists.
 pub(crate) type PinnedSnapshot = Arc<LogSnapshot>;
 
@@ -73,6 +88,7 @@ impl ManifestFile {
         let _update = self.update_lock.lock();
         let mut manifest = LogManifest::clone(&self.get_contents());
         change(&mut manifest)?;
+        manifest.file_created_ns = get_created_ns(&self.directory.create_replacement()?);
         let bytes = MANIFEST_FORMAT.encode_file(self.directory.database, &manifest.encode_to_vec());
         self.directory.replace_file(&self.directory.locate_manifest(), &[&bytes])?;
         *self.current.lock() = Arc::new(manifest);

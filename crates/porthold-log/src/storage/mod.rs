@@ -29,11 +29,14 @@ pub(crate) use self::manifest::{ManifestFile, PinnedSnapshot, read_manifest};
 pub(crate) use self::read::join_payloads;
 pub(crate) use self::restart_record::RestartRecord;
 pub(crate) use self::segment_files::start_segment_threads;
+pub(crate) use self::synced_marker::start_marker_thread;
 pub(crate) use self::writer::{DiskWriter, WriteRequest};
 
 /// Lock order: `manifest`, then `table`. No I/O is done under `table`.
 pub(crate) struct Storage {
     pub directory: Directory,
+    /// Whether the node started on a copy of its files, which may be old.
+    pub is_copy: bool,
     pub manifest: ManifestFile,
     pub restart_record: RestartRecord,
     pub table: RwLock<EntryTable>,

@@ -113,6 +113,11 @@ impl RestartRecord {
         self.state.lock().start_id
     }
 
+    /// Returns the highest LSN that this node has written since the boot, in whichever history.
+    pub fn get_highest_lsn(&self) -> u64 {
+        self.state.lock().contents.highest_lsn
+    }
+
     /// Returns the last start id of each other node, by Raft id.
     pub fn list_peer_start_ids(&self) -> HashMap<u64, u64> {
         self.state.lock().contents.peer_start_ids.clone()
@@ -133,7 +138,8 @@ impl RestartRecord {
                 *matches_disk &= is_confirmed;
                 if !*matches_disk {
                     let boot_id = std::mem::take(&mut contents.boot_id);
-                    *contents = LogRestartRecord { boot_id, ..Default::default() };
+                    let highest_lsn = contents.highest_lsn;
+                    *contents = LogRestartRecord { boot_id, highest_lsn, ..Default::default() };
                 }
                 contents.start_ids.push(*start_id);
                 contents.start_ids.drain(..contents.start_ids.len().saturating_sub(MAX_START_IDS));
@@ -153,9 +159,15 @@ impl RestartRecord {
         })
     }
 
-    /// Records that `manifest`, and every frame before `end`, is durable.
-    pub(super) fn advance_to(&self, manifest: &LogManifest, end: Position) -> Result<()> {
+    /// Records that `manifest`, and every frame before `end`, is durable. None is above `end_lsn`.
+    pub(super) fn advance_to(
+        &self,
+        manifest: &LogManifest,
+        end: Position,
+        end_lsn: u64,
+    ) -> Result<()> {
         self.update(|State { contents, .. }| {
+            contents.highest_lsn = contents.highest_lsn.max(end_lsn);
             (contents.disk_start_id, contents.term) = (manifest.start_id, manifest.term);
             // An installed snapshot moves the start past the last frame.
             contents.synced_position = end.0.max(manifest.start_position);
@@ -205,7 +217,7 @@ mod tests {
         let start_id = record.register_start(false, std::iter::empty()).unwrap();
         let mut manifest = LogManifest { start_id, term: 5, ..LogManifest::default() };
         manifest.set_condition(LogDiskCondition::Intact);
-        record.advance_to(&manifest, Position(100)).unwrap();
+        record.advance_to(&manifest, Position(100), 0).unwrap();
         let matches_disk = |start_id, term, end| {
             let mut record = RestartRecord::open(file.path(), DatabaseId(1));
             record.compare_disk(&LogManifest { start_id, term, ..manifest.clone() }, Position(end));

@@ -1,13 +1,15 @@
 //! The file that tells damage to synced frames from a torn tail.
 //!
 //! It holds the end of the synced frames, and is overwritten after every fdatasync of a segment and
-//! before the acknowledgement. It is not synced itself, which would double the commit latency. So it
-//! is exact after a process crash, and a lower bound after a power loss.
+//! before the acknowledgement. Waiting for its own sync would double the commit latency, so another
+//! thread does that. It is exact after a process crash, and a lower bound after a power loss.
 //!
 //! Format: a file header, the `u32` checksum of the rest, and the `u64` position.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use porthold_core::{FileFormat, Result};
 use porthold_net::retry_open;
@@ -15,8 +17,31 @@ use porthold_net::retry_open;
 use super::directory::describe_io;
 use super::load::reject_foreign_file;
 use super::{Directory, Position};
+use crate::shared::Shared;
 
 const MARKER_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGEND", version: 1 };
+const SYNC_INTERVAL: Duration = Duration::from_millis(20);
+/// After a sync, the thread pauses this many times as long, to leave a slow disk to the appends.
+const SYNC_PAUSE_FACTOR: u32 = 20;
+const MAX_SYNC_PAUSE: Duration = Duration::from_secs(2);
+
+/// Starts the thread that makes the marker durable. Call it only after recovery, which replaces the file.
+pub(crate) fn start_marker_thread(shared: &Arc<Shared>) {
+    let (mut durable_position, mut next_sync_at) = (Position::default(), Instant::now());
+    shared.spawn_periodic("log-marker", SYNC_INTERVAL, move |_, storage| {
+        let position = storage.table.read().get_synced();
+        if Instant::now() >= next_sync_at
+            && std::mem::replace(&mut durable_position, position) != position
+        {
+            let (path, started_at) = (storage.directory.locate_synced_marker(), Instant::now());
+            let file = retry_open(|| File::open(&path));
+            file.and_then(|file| file.sync_data()).map_err(describe_io("fsync", &path))?;
+            next_sync_at =
+                Instant::now() + (started_at.elapsed() * SYNC_PAUSE_FACTOR).min(MAX_SYNC_PAUSE);
+        }
+        Ok(())
+    });
+}
 
 fn encode_marker(directory: &Directory, position: Position) -> Vec<u8> {
     MARKER_FORMAT.encode_file(directory.database, &position.0.to_le_bytes())

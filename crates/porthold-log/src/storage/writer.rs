@@ -209,7 +209,12 @@ impl<'a> SegmentOutput<'a> {
     }
 
     fn update_restart_record(&self) -> Result<()> {
-        self.storage.restart_record.advance_to(&self.storage.manifest.get_contents(), self.end)
+        let Storage { manifest, restart_record, table, .. } = self.storage;
+        let end_lsn = {
+            let table = table.read();
+            table.get_end_lsn(table.get_last_index())
+        };
+        restart_record.advance_to(&manifest.get_contents(), self.end, end_lsn)
     }
 
     fn use_file(&self, action: &str, call: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {

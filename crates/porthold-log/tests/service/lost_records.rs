@@ -450,3 +450,28 @@ async fn the_lineage_outlives_truncation_restarts_and_lost_disks() {
     assert!(positions.iter().all(|position| reader.get_lineage().contains(*position)));
     assert!(positions.windows(2).all(|pair| pair[0].epoch_id != pair[1].epoch_id));
 }
+
+#[tokio::test]
+async fn recovery_of_copied_disks_waits_for_every_page_copy() {
+    let mut fixture = Fixture::start().await;
+    fixture.history.write_commits(100).await;
+    let backup_lsn = fixture.backup_lsn;
+    let (mut cluster, _) = fixture.restore_old_disks().await;
+    cluster.wipe_disk(0);
+    cluster.options.waits_for_shards = true;
+    cluster.start_all().await;
+    let page_nodes = ["page-0", "page-1"].map(|name| cluster.connect(name));
+    page_nodes[1].report_durable_lsn("page-1", backup_lsn);
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+    page_nodes[0].report_durable_lsn("page-0", backup_lsn);
+    cluster.wait_until_running().await;
+
+    // One copied disk is within the failure budget.
+    drop(page_nodes);
+    cluster.stop_all().await;
+    cluster.restore_disk(0, &cluster.save_disk(0));
+    cluster.start_all().await;
+    let page_node = cluster.connect("page-1");
+    page_node.report_durable_lsn("page-1", backup_lsn);
+    cluster.wait_until_running().await;
+}

@@ -273,3 +273,24 @@ async fn restore_drops_the_ids_that_a_disk_has_past_its_log() {
     assert!(read_commit_ids(&log, Lsn(0), end_lsn).await == kept);
     check_searches(&log, &kept).await;
 }
+
+#[tokio::test]
+async fn repeated_restore_continues_above_what_the_restart_records_have_seen() {
+    let mut cluster = TestCluster::start().await;
+    let (_, mut lost_lsn) = write_commits(&cluster, 1).await[0];
+    cluster.stop_all().await;
+    let copies = [0, 1, 2].map(|index| cluster.save_disk(index));
+    for _ in 0..3 {
+        for (index, copy) in copies.iter().enumerate() {
+            cluster.restore_disk(index, copy);
+            let disk =
+                RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
+            disk.unwrap().write_randomized_mark(Lsn(1 << 45)).unwrap();
+        }
+        cluster.start_all().await;
+        let (_, lsn) = write_commits(&cluster, 1).await[0];
+        assert!(lsn.0 > lost_lsn.0 + (1 << 45), "lsn={lsn} lost_lsn={lost_lsn}");
+        lost_lsn = lsn;
+        cluster.stop_all().await;
+    }
+}
