@@ -128,8 +128,10 @@ pub(crate) fn find_pending_gap(
             summary.client_lsns.values().copied().fold(summary.observed_lsn, u64::max);
         let above_lsn = if mark.is_randomized {
             // The lost history may have continued after any observation.
-            let highest_lsn = observed_lsn.max(summary.highest_lsn);
-            (mark.above_lsn + extra_length).max(highest_lsn.saturating_add(default_length))
+            let above_lsn = observed_lsn.max(summary.highest_lsn).saturating_add(default_length);
+            // Gaps that ended at the limit would repeat LSNs for certain, and random ones only by chance.
+            let above_lsn = if above_lsn <= MAX_ABOVE_LSN.0 { above_lsn } else { 0 };
+            (mark.above_lsn + extra_length).max(above_lsn)
         } else {
             mark.above_lsn.max(observed_lsn)
         };
@@ -181,6 +183,15 @@ pub(crate) fn create_restore_claim(gap: &LogGap, view: &View) -> Option<LogWrite
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn default_gap_starts_at_the_copy_if_it_does_not_fit_above_an_observation() {
+        let restore_mark = Some(LogRestoreMark { id: 1, above_lsn: 1 << 45, is_randomized: true });
+        let summary =
+            LogSummary { restore_mark, observed_lsn: MAX_ABOVE_LSN.0 - 1, ..LogSummary::default() };
+        let gap = find_pending_gap(&[("log-0", &summary)], &summary).unwrap().unwrap();
+        assert!((1 << 45..1 << 46).contains(&gap.through_lsn), "{gap:?}");
+    }
 
     #[test]
     fn default_gap_has_its_full_length_above_an_observation() {

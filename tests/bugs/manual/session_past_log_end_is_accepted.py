@@ -4,6 +4,7 @@
 it is the shorter one.
 """
 
+import os
 import subprocess
 import sys
 
@@ -31,6 +32,9 @@ with Cluster("--replicas", 0) as nodes:
 
     kill_nodes(nodes, nodes.nodes)
     copy_directories(nodes, nodes.nodes, "copy", ".")
+    # With its restart records, the log would continue above the first gap.
+    for path in nodes.list_shared_files():
+        os.unlink(path)
     mark_restored(nodes)
     start_nodes(nodes, nodes.logs + nodes.pages)
     nodes.start_node("primary", "--cold")

@@ -98,6 +98,11 @@ impl Directory {
         file.and_then(|file| file.metadata()).map_err(describe_io("create", &path))
     }
 
+    /// Fails unless the disk completes a durable write. It changes no live file.
+    pub fn check_writable(&self) -> Result<()> {
+        self.replace_file(&self.locate_replacement(), &[&[0]])
+    }
+
     fn locate_replacement(&self) -> PathBuf {
         self.path.join(porthold_server::TEMPORARY_FILE_NAME)
     }

@@ -28,11 +28,16 @@ pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogMa
 /// Fails if the directory belongs to another database or format version.
 pub(crate) fn read_manifest(directory: &Directory) -> Result<Option<LogManifest>> {
     let path = directory.locate_manifest();
-    let parsed = match std::fs::read(&path) {
+    let is_device_error = |error: &std::io::Error| Errno::from_io_error(error) == Some(Errno::IO);
+    let mut outcome = std::fs::read(&path);
+    if outcome.as_ref().is_err_and(is_device_error) {
+        // The file is damaged only if it stays unreadable on a disk that works.
+        directory.check_writable()?;
+        outcome = std::fs::read(&path);
+    }
+    let parsed = match outcome {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-            Err(describe_io("read", &path)(error))
-        }
+        Err(error) if is_device_error(&error) => Err(describe_io("read", &path)(error)),
         outcome => {
             parse_manifest(&outcome.map_err(describe_io("read", &path))?, directory.database)
         }
