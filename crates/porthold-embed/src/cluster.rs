@@ -186,9 +186,12 @@ impl ClusterHandle {
         self.current_cluster.borrow().clone()
     }
 
-    /// Returns whether most of the current log addresses of the two handles are equal.
+    /// Returns whether most of the current log addresses of the two handles are equal, or both were
+    /// created with the same nodes.
     pub fn shares_log_addresses(&self, other: &Self) -> bool {
-        shares_log_majority(&self.get_current_cluster(), &other.get_current_cluster())
+        (self.cluster.database == other.cluster.database
+            && self.cluster.nodes == other.cluster.nodes)
+            || shares_log_majority(&self.get_current_cluster(), &other.get_current_cluster())
     }
 
     /// Returns whether the two handles reach one log, as through an alias or a proxy. The result is
