@@ -153,6 +153,9 @@ impl Node for ComputeNode {
     }
 
     fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
+        let node = nodes.iter().find(|node| node.name == self.compute.config().identity.name);
+        let is_candidate = node.is_some_and(|node| ComputeConfig::is_node_candidate(node, nodes));
+        self.compute.set_candidate(is_candidate && !self.is_shutting_down.load(Ordering::SeqCst));
         self.pages.add_copies(nodes);
         if let Some((prewarmer, _)) = &self.prewarm {
             prewarmer.set_nodes(nodes);
@@ -219,6 +222,7 @@ impl Node for ComputeNode {
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             self.is_shutting_down.store(true, Ordering::SeqCst);
+            self.compute.set_candidate(false);
             // The port takes no new commit, so a long read must not keep a successor waiting.
             let release_role = async {
                 tokio::time::sleep(SHUTDOWN_TIMEOUT).await;

@@ -187,6 +187,8 @@ pub(crate) fn create_shared(
     let divergence = cache.get_divergence_latch().clone();
     let shared = Arc::new(Shared {
         cache,
+        is_candidate: config.is_candidate.into(),
+        elector_wakeup: Default::default(),
         config,
         log,
         feed: Box::new(feed),

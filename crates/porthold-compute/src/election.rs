@@ -106,6 +106,17 @@ impl Compute {
         self.shared.is_takeover_deferred.store(is_deferred, Ordering::Relaxed);
     }
 
+    /// Replaces the initial [`is_candidate`](crate::ComputeConfig::is_candidate). A primary keeps its role.
+    pub fn set_candidate(&self, is_candidate: bool) {
+        self.shared.is_candidate.store(is_candidate, Ordering::Relaxed);
+        self.shared.elector_wakeup.notify_one();
+    }
+
+    /// Returns whether this compute takes over by itself.
+    pub fn is_candidate(&self) -> bool {
+        self.shared.is_candidate.load(Ordering::Relaxed)
+    }
+
     async fn change_role(&self, change: RoleChange, deadline: Deadline) -> Result<()> {
         let (reply, result) = oneshot::channel();
         let request = async {
@@ -177,7 +188,9 @@ impl Elector {
                 Err(error) => error,
             };
             shared.is_promoting.store(false, Ordering::Relaxed);
-            if !shared.config.is_candidate && matches!(error, Error::ReadOnly { .. }) {
+            if !shared.is_candidate.load(Ordering::Relaxed)
+                && matches!(error, Error::ReadOnly { .. })
+            {
                 self.ids = CommitIdTable::new(shared.config.remembered_commit_ids);
             }
             if let Some(request) = request {
@@ -192,20 +205,20 @@ impl Elector {
     }
 
     async fn wait_for_trigger(&mut self) -> (Condition, Option<RoleRequest>) {
-        let (shared, is_candidate) = (&*self.shared, self.shared.config.is_candidate);
+        let shared = &*self.shared;
         loop {
+            let is_candidate = shared.is_candidate.load(Ordering::Relaxed);
             tokio::select! {
                 biased;
                 Some(request) = self.requests.recv() => match request.change {
                     RoleChange::Promote(condition) => return (condition, Some(request)),
                     RoleChange::Resign(_) => request.answer(Ok(())),
                 },
+                () = shared.elector_wakeup.notified() => {}
                 () = self.watch.wait_for_vacancy(shared), if is_candidate => {
                     return (Condition::Vacant, None);
                 }
                 never = follow_commit_ids(&mut self.ids, shared), if is_candidate => match never {},
-                // The last handle was dropped, and this task is being aborted.
-                else => std::future::pending().await,
             }
         }
     }

@@ -57,6 +57,9 @@ pub(crate) struct Shared {
     pub is_replay_paused: AtomicBool,
     /// See [`Compute::set_takeover_deferred`](crate::Compute::set_takeover_deferred).
     pub is_takeover_deferred: AtomicBool,
+    /// See [`Compute::set_candidate`](crate::Compute::set_candidate), which notifies `elector_wakeup`.
+    pub is_candidate: AtomicBool,
+    pub elector_wakeup: Notify,
     /// Present while this compute is the primary. Never held across an await or a cache call.
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
     /// Mirrors [`Sequencer::get_search_lsn`].

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use porthold_compute::{CacheStatus, Compute, ComputeConfig, HotSet};
+use porthold_compute::{CacheStatus, Compute, HotSet};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{Error, PageId, Result};
 use porthold_net::{Transport, run_blocking};
@@ -92,13 +92,6 @@ impl Prewarmer {
         *self.nodes.lock() = nodes.to_vec();
     }
 
-    fn is_candidate(&self) -> bool {
-        let nodes = self.nodes.lock();
-        nodes
-            .iter()
-            .any(|node| node.name == self.name && ComputeConfig::is_node_candidate(node, &nodes))
-    }
-
     /// Runs until it is cancelled. Cancel safe.
     pub(crate) async fn run(self: Arc<Self>) {
         while !self.compute.get_status().is_ready
@@ -135,7 +128,7 @@ impl Prewarmer {
             sleep(add_jitter(CANDIDATE_INTERVAL)).await;
             let limit = self.compute.cache().get_status().capacity_pages / 2;
             let request = HotListRequest { limit, is_reused_only: true };
-            if self.is_candidate()
+            if self.compute.is_candidate()
                 && let Some(primary) = self.find_primary()
                 && let Some(pages) = self.fetch_list(&primary, request).await
             {
