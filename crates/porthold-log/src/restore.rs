@@ -173,6 +173,7 @@ pub(crate) fn create_restore_claim(gap: &LogGap, view: &View) -> Option<LogWrite
         epoch: view.get_epoch() + 1,
         epoch_id: rand::random_range(1..=u64::MAX),
         gap: Some(gap.clone()),
+        expected_end_lsn: None,
         // The last writer may still serve the original of this copy at that address.
         address: None,
         // The last writer keeps its name here, so that it becomes the primary again when it starts.

@@ -207,7 +207,7 @@ impl LogService for LogClient {
         identity: WriterIdentity,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
-        Box::pin(self.open_epoch(previous_epoch, identity, None, deadline))
+        Box::pin(self.open_epoch(previous_epoch, identity, None, None, deadline))
     }
 
     fn read_commit_ids(

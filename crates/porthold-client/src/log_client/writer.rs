@@ -58,7 +58,22 @@ impl LogClient {
         deadline: Deadline,
     ) -> Result<Box<dyn LogWriter>> {
         let gap = LogGap { restored_lsn, through_lsn: above_lsn, ..LogGap::default() };
-        self.open_epoch(previous_epoch, identity, Some(gap), deadline).await
+        self.open_epoch(previous_epoch, identity, Some(gap), None, deadline).await
+    }
+
+    /// As [`LogService::open_writer`](porthold_core::LogService::open_writer), if the log is unchanged.
+    ///
+    /// # Errors
+    ///
+    /// Also [`Error::Fenced`] if the log does not end at `end_lsn`.
+    pub async fn open_writer_at(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        end_lsn: Lsn,
+        deadline: Deadline,
+    ) -> Result<Box<dyn LogWriter>> {
+        self.open_epoch(previous_epoch, identity, None, Some(end_lsn.0), deadline).await
     }
 
     pub(super) async fn open_epoch(
@@ -66,13 +81,15 @@ impl LogClient {
         previous_epoch: Epoch,
         WriterIdentity { name, address }: WriterIdentity,
         gap: Option<LogGap>,
+        expected_end_lsn: Option<u64>,
         deadline: Deadline,
     ) -> Result<Box<dyn LogWriter>> {
         let (nodes, epoch) = (self.nodes.clone(), previous_epoch.0.saturating_add(1));
         let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
         let epoch_id = rand::random_range(1..=u64::MAX);
         let mut claim = create_request(LogMethod::Write, Lsn(0), Lsn(0));
-        claim.0.claim = Some(LogWriterClaim { epoch, token, name, address, epoch_id, gap });
+        claim.0.claim =
+            Some(LogWriterClaim { epoch, token, name, address, epoch_id, gap, expected_end_lsn });
         let (appends, receiver) = mpsc::unbounded_channel();
         let delayed_appends = Delay::new(nodes.cluster.injection.log_append_delay)
             .delay_stream(UnboundedReceiverStream::new(receiver), usize::MAX)?;

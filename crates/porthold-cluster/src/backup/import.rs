@@ -9,7 +9,7 @@ use std::time::Duration;
 use porthold_client::LogClient;
 use porthold_config::Role;
 use porthold_core::{
-    Epoch, IdAge, LogService, Lsn, PAGE_SIZE, PageId, PageRange, choose_above_lsn,
+    IdAge, LogService, LogStatus, Lsn, PAGE_SIZE, PageId, PageRange, choose_above_lsn,
 };
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
@@ -246,7 +246,7 @@ impl Cluster {
         match input.manifest {
             Some(manifest) => {
                 let above_lsn = choose_above_lsn(manifest.lsn, input.above_lsn, rand::random())?;
-                let (mut log, mut epoch) = self.prepare_restore(&manifest).await?;
+                let (mut log, mut status) = self.prepare_restore(&manifest).await?;
                 let forgotten_age = match input.commit_id_count {
                     Some(_) => IdAge::UNDATED,
                     None => expire_dated_ids(self).await?,
@@ -257,9 +257,9 @@ impl Cluster {
                     |done| on_progress(TransferProgress { done, total: record_bytes });
                 let reader = input.read_backup()?;
                 let writer = loop {
-                    match fence_writer(&log, epoch).await? {
+                    match fence_writer(&log, &status).await? {
                         Some(writer) => break writer,
-                        None => (log, epoch) = self.prepare_restore(&manifest).await?,
+                        None => (log, status) = self.prepare_restore(&manifest).await?,
                     }
                 };
                 restore_backup(&log, writer, reader, plan, report_progress).await?;
@@ -288,8 +288,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Checks that this database is new, and returns a client of its log and the epoch before the check.
-    async fn prepare_restore(&self, manifest: &Manifest) -> Result<(LogClient, Epoch)> {
+    /// Checks that this database is new, and returns a client of its log and the status that was checked.
+    async fn prepare_restore(&self, manifest: &Manifest) -> Result<(LogClient, LogStatus)> {
         let refuse = |text: String| {
             Err(Error::Invalid(format!(
                 "cannot restore into database {}: {text}",
@@ -330,7 +330,7 @@ impl Cluster {
                 "its log was already used, through lsn={lsn}; restore into a new database"
             ));
         }
-        Ok((log, status.epoch))
+        Ok((log, status))
     }
 }
 

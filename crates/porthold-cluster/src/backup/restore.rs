@@ -11,9 +11,9 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, TryStreamExt};
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogWriter, Lsn, PageId, PageRange,
-    Retention, WriterIdentity, encode_commit, encode_epoch_after_gap, encode_imported_ids,
-    encode_retention,
+    CommitId, CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogStatus, LogWriter, Lsn, PageId,
+    PageRange, Retention, WriterIdentity, encode_commit, encode_epoch_after_gap,
+    encode_imported_ids, encode_retention,
 };
 use tokio::time::{Instant, timeout};
 
@@ -126,13 +126,13 @@ pub(super) async fn has_outcomes(log: &LogClient, lsn: Lsn) -> Result<bool> {
     Ok(false)
 }
 
-/// Opens an import's first epoch, or returns `None` if another writer has followed `checked_epoch`.
+/// Opens an import's first epoch, or returns `None` if the log has changed since `status`.
 pub(super) async fn fence_writer(
     log: &LogClient,
-    checked_epoch: Epoch,
+    status: &LogStatus,
 ) -> Result<Option<Box<dyn LogWriter>>> {
     let identity = WriterIdentity { name: WriterIdentity::IMPORT_START_NAME.into(), address: None };
-    match log.open_writer(checked_epoch, identity, create_deadline()).await {
+    match log.open_writer_at(status.epoch, identity, status.end_lsn, create_deadline()).await {
         Err(porthold_core::Error::Fenced { .. }) => Ok(None),
         writer => Ok(Some(writer?)),
     }
@@ -152,16 +152,6 @@ pub(super) async fn restore_backup(
     let build_horizon = |horizon| {
         build_record(|output| encode_retention(output, &Retention { horizon, pins: Vec::new() }))
     };
-    if has_outcomes(log, writer.end_lsn).await? {
-        // This record takes the log's end past the epoch's horizon.
-        writer.append_record(build_horizon(Lsn(writer.end_lsn.0 + 1))).await?;
-        writer.wait_for_appends(0).await?;
-        return Err(Error::Failed(
-            "a client has committed, so nothing was imported; `porthold promote` restores the primary"
-                .into(),
-        ));
-    }
-
     let backup_lsn = reader.manifest.lsn;
     // It also keeps the records of pages from counting as outcomes.
     let build_last_ids = |through_lsn| {

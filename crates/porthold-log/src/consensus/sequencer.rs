@@ -35,7 +35,9 @@ impl Sequencer {
 
     /// Returns the entry that opens the epoch of `claim`, unless that is not the next one.
     pub fn open_epoch(&mut self, claim: LogWriterClaim) -> Option<Entry> {
-        if claim.epoch != self.epoch + 1 {
+        if claim.epoch != self.epoch + 1
+            || claim.expected_end_lsn.is_some_and(|lsn| lsn != self.end_lsn)
+        {
             return None;
         }
         (self.epoch, self.is_writer_open) = (claim.epoch, true);
@@ -111,6 +113,17 @@ mod tests {
     ) -> Option<Bytes> {
         let batch = LogBatch { start_lsn: Lsn(start), bytes: text.into() };
         sequencer.append(epoch, batch, Bytes::new()).map(|entry| entry.data)
+    }
+
+    #[test]
+    fn refuses_a_claim_whose_expected_end_has_moved() {
+        let mut sequencer = Sequencer::new(&View::default());
+        let create_claim = |lsn| LogWriterClaim { expected_end_lsn: Some(lsn), ..claim(2) };
+        sequencer.open_epoch(claim(1)).unwrap();
+        append(&mut sequencer, 1, 17, "abc").unwrap();
+        assert!(sequencer.open_epoch(create_claim(17)).is_none());
+        append(&mut sequencer, 1, 20, "d").unwrap();
+        assert!(sequencer.open_epoch(create_claim(21)).is_some());
     }
 
     #[test]

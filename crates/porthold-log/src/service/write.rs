@@ -76,7 +76,11 @@ async fn open_session(
         |view: &View| view.leadership.is_some_and(|leadership| leadership.term == term);
     if view.get_epoch() + 1 == claim.epoch {
         shared.get_consensus()?.send_event(Event::OpenEpoch(claim.clone())).await?;
-        let changed = views.wait_for(|view| view.get_epoch() >= claim.epoch || !is_in_term(view));
+        let changed = views.wait_for(|view| {
+            view.get_epoch() >= claim.epoch
+                || !is_in_term(view)
+                || claim.expected_end_lsn.is_some_and(|lsn| lsn != view.committed.end_lsn)
+        });
         view = changed.await.map_err(|_| describe_not_leader())?.clone();
     }
     match view.get_writer() {
