@@ -342,6 +342,8 @@ impl<'a> Link<'a> {
         let is_deposed = guard.find_reachable_primary().is_some_and(|index| index != self.index);
         let State { nodes, endpoints, statistics, .. } = &mut *guard;
         let has_better_node = !nodes[self.index].is_ready && nodes.iter().any(Node::is_usable);
+        let has_other_node =
+            nodes.iter().enumerate().any(|(index, node)| index != self.index && node.is_reachable);
         let (node, attempt_count) = (&mut nodes[self.index], endpoints.count_attempts(self.index));
         let liveness = endpoints.check_silence(self.index, self.is_ping_unanswered, now);
         let is_silent = liveness != Liveness::Live;
@@ -362,13 +364,13 @@ impl<'a> Link<'a> {
             if !matches!(request.caller, Caller::Waiting(_)) {
                 continue;
             }
-            // Until there is a successor, a resend could only queue behind the same commit.
+            // Without another node, a resend could only queue behind the same request.
             let should_move = if request.is_commit {
                 needs_search |= is_silent || tag <= checked_tag;
                 upload_time += UPLOAD_TIME_PER_PERMIT * (request.permit_count - 1);
                 is_deposed
             } else {
-                is_silent || has_better_node
+                (is_silent && has_other_node) || has_better_node
             };
             if should_move || now >= request.deadline + REPLY_GRACE {
                 let response = Response::Lost(describe_no_reply(&node.identity.name));

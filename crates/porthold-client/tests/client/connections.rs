@@ -122,3 +122,18 @@ async fn a_reply_that_is_queued_behind_a_slow_one_does_not_break_the_connection(
     });
     assert_eq!(result.unwrap().get_slice(0).bytes, [b'a'; 700]);
 }
+
+#[tokio::test]
+async fn a_read_is_not_resent_behind_itself_after_a_stall_of_the_only_node() {
+    let mut cluster = MockCluster::start(1).await;
+    let (client, session) = (cluster.connect_client().await, Session::default());
+    let mut query = client.start_query(&session);
+    let (result, ()) = join!(query.read(SLICES), async {
+        let request = cluster.receive_request().await;
+        cluster.lock_state().nodes[0].is_paused = true;
+        wait_until(|| !client.list_nodes()[0].is_ready).await;
+        cluster.lock_state().nodes[0].is_paused = false;
+        request.send_slice(1, "a");
+    });
+    assert_eq!(result.unwrap().get_slice(0).bytes, b"a");
+}
