@@ -24,10 +24,11 @@ with cluster.Cluster("--replicas", 0) as source:
         def is_fenced():
             return any(get_metric(target, name, "lsn") > lsn for name in target.logs)
 
-        assert cluster.wait_until(is_fenced, 30, 0.001) is not None
-        if not IS_CONTROL:
+        elapsed = cluster.wait_until(lambda: is_fenced() or tracer.poll() is not None, 30, 0.001)
+        assert elapsed is not None
+        if not IS_CONTROL and tracer.poll() is None:
             os.kill(pid, signal.SIGKILL)
-        tracer.communicate()
+        print(tracer.communicate()[0].strip())
         print(target.run_command("promote", "primary")[1])
         balance = support.read_number(target, "primary", 7)
 print(f"expected: balance=5; actual: {balance=}")
