@@ -15,7 +15,8 @@ use crate::{Cluster, Error, Result};
 
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the age of the ids that are dated now, once a new id would have a greater one.
+/// Returns the greatest age that is not [ahead of](IdAge::is_ahead_of) the present, once a new id
+/// would have a greater one.
 pub(super) async fn expire_dated_ids(cluster: &Cluster) -> Result<IdAge> {
     let transport = &Transport::new(cluster.credentials.clone());
     let read_age = || async {
@@ -25,8 +26,10 @@ pub(super) async fn expire_dated_ids(cluster: &Cluster) -> Result<IdAge> {
         choose_age(&readings)
     };
     let age = retry_until(Instant::now() + STALL_TIMEOUT, read_age).await?;
-    sleep(Duration::from_secs(1)).await;
-    Ok(age)
+    let ages = (age.0..=u32::MAX).map(IdAge);
+    let last_age = ages.take_while(|it| !it.is_ahead_of(age.0.into())).fold(age, IdAge::max);
+    sleep(Duration::from_secs(u64::from(last_age.0 - age.0) + 1)).await;
+    Ok(last_age)
 }
 
 async fn read_unix_seconds(transport: &Transport, node: &NodeConfig) -> Option<u64> {

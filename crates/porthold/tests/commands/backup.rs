@@ -37,7 +37,11 @@ pub fn settle_command(address: &str, command: &str) -> Result<Value, String> {
 
 /// Returns a UUIDv7 that is dated now.
 pub fn create_uuid_v7() -> String {
-    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    create_future_uuid_v7(0)
+}
+
+pub fn create_future_uuid_v7(offset_ms: u128) -> String {
+    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + offset_ms;
     let random = rand::random::<u32>();
     format!("{:08x}-{:04x}-7000-8000-{random:012x}", unix_ms >> 16, unix_ms & 0xFFFF)
 }

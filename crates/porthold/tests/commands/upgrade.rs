@@ -13,7 +13,7 @@ use porthold_net::Credentials;
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::backup::{assert_error, create_uuid_v7, settle_command};
+use crate::backup::{assert_error, create_future_uuid_v7, create_uuid_v7, settle_command};
 use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
 
 const DIRECTORIES: [&str; 4] = ["version-1", "version-1/dated-ids", "version-2", "version-3"];
@@ -242,7 +242,7 @@ fn a_backup_of_an_upgraded_database_has_its_ids() {
 fn assert_restores_backup(archive: &str) {
     let (workspace, expected) = extract_archive(archive);
     fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
-    let old_id = create_uuid_v7();
+    let (old_id, future_id) = (create_uuid_v7(), create_future_uuid_v7(10_000));
     workspace.assert_refused("restore backup", "--no-open-commits");
     assert!(!workspace.locate("porthold-data").exists());
     assert!(
@@ -254,6 +254,7 @@ fn assert_restores_backup(archive: &str) {
     let primary = workspace.get_address("primary", "address");
     let commit = |id: &str| settle_command(&primary, &format!("TXN.COMMIT {id} ADD 3 0 42"));
     assert_error(commit(&old_id), "EXPIRED");
+    assert_error(commit(&future_id), "EXPIRED");
     assert_error(commit("payment SINCE 17"), "EXPIRED");
     for Commit { command, .. } in &expected.commits {
         // The fourth round was committed after the backup.
