@@ -10,7 +10,9 @@ use rusqlite::ffi::{SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, sqlite3, sqlite3_file}
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
 use super::private_state::Layout;
-use super::refusals::{EXCLUSIVE_LOCKING_REASON, is_exclusive_locking_compiled_in};
+use super::refusals::{
+    DEFERRED_COMMIT_REASON, EXCLUSIVE_LOCKING_REASON, is_exclusive_locking_compiled_in,
+};
 use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
 use super::transaction::is_interruption;
@@ -46,6 +48,8 @@ pub(super) struct OpenFile {
     must_invalidate_page_cache: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
+    /// Whether a pragma, such as `incremental_vacuum`, began the current write transaction.
+    pub is_locked_by_pragma: bool,
     /// Whether the current write transaction returns rows before its commit.
     returns_rows_early: bool,
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
@@ -115,6 +119,7 @@ impl OpenFile {
             mmap_size: 0,
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
+            is_locked_by_pragma: false,
             returns_rows_early: false,
             unreported_failure: None,
             has_listed_tables: false,
@@ -359,7 +364,12 @@ impl OpenFile {
         if let Some(reason) = self.unreported_rollback.take() {
             return Err(VfsError::UnreportedRollback(reason));
         }
-        let refusal = self.get_connection().find_early_result_refusal();
+        let connection = self.get_connection();
+        if connection.is_commit_deferred() {
+            return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
+        }
+        self.is_locked_by_pragma = connection.is_autocommit() && connection.is_pragma_writing();
+        let refusal = connection.find_early_result_refusal();
         if let Some(reason) = refusal
             && !self.session.options.allows_autocommit_returning
         {

@@ -5,7 +5,7 @@
 
 use std::ffi::{CStr, c_int};
 
-use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt};
+use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
@@ -39,8 +39,7 @@ impl RawConnection {
     }
 
     pub fn is_vacuum_running(self) -> bool {
-        let is_vacuum = |sql: &CStr| split_keyword(sql.to_bytes()).0 == "VACUUM";
-        self.list_running_writes().any(|(sql, _)| sql.is_some_and(is_vacuum))
+        self.list_running_writes().any(|write| write.has_keyword("VACUUM"))
     }
 
     /// Refuses a file that is being attached, unless it is the target of `VACUUM INTO`, which ends
@@ -88,7 +87,7 @@ impl RawConnection {
         if !self.is_autocommit() {
             return None;
         }
-        self.list_running_writes().find_map(|(sql, returns_rows)| match sql {
+        self.list_running_writes().find_map(|RunningWrite { sql, returns_rows, .. }| match sql {
             // Only the statement of `sqlite3_blob_open` has no text.
             None => Some(BLOB_REASON),
             Some(sql) => (returns_rows
@@ -97,18 +96,19 @@ impl RawConnection {
         })
     }
 
-    /// Returns whether `statement` writes while a pragma that SQLite counts as a write is unfinished.
-    /// In autocommit mode, only the last of them to end commits.
-    pub fn is_commit_deferred_by_pragma(self, statement: *mut sqlite3_stmt) -> bool {
-        let api = get_api();
-        // SAFETY: see `RawConnection::new`. Statements are only inspected.
-        unsafe {
-            (api.stmt_readonly)(statement) == 0
-                && self.list_running_writes().filter_map(|(sql, _)| sql).any(|sql| {
-                    sql.as_ptr() != (api.sql)(statement)
-                        && split_keyword(sql.to_bytes()).0 == "PRAGMA"
-                })
-        }
+    /// Returns whether an autocommit write is running while a pragma or an `EXPLAIN` that SQLite
+    /// counts as a write is between two rows. Only the last of them to end commits.
+    pub fn is_commit_deferred(self) -> bool {
+        // SQLite itself fails the `COMMIT` that follows a `BEGIN IMMEDIATE`.
+        let needs_commit =
+            |write: RunningWrite| !write.may_defer_commit() && !write.has_keyword("BEGIN");
+        self.is_autocommit()
+            && self.list_running_writes().any(|write| write.may_defer_commit())
+            && self.list_running_writes().any(needs_commit)
+    }
+
+    pub fn is_pragma_writing(self) -> bool {
+        self.list_running_writes().any(|write| write.has_keyword("PRAGMA"))
     }
 
     /// Returns whether a query is running whose error the compiler may ignore. It reports that of the
@@ -131,15 +131,39 @@ impl RawConnection {
         self.list_running_statements().filter_map(get_sql).any(is_unchecked_serialize)
     }
 
-    /// Returns the text of each running statement that writes, and whether it returns rows. None
-    /// may be finalized meanwhile.
-    fn list_running_writes<'a>(self) -> impl Iterator<Item = (Option<&'a CStr>, bool)> {
+    /// Returns the running statements that write. None may be finalized meanwhile.
+    fn list_running_writes<'a>(self) -> impl Iterator<Item = RunningWrite<'a>> {
         let api = get_api();
         // SAFETY: see `RawConnection::new`. Statements are only inspected.
         self.list_running_statements().filter_map(|statement| unsafe {
-            ((api.stmt_readonly)(statement) == 0)
-                .then(|| (borrow_text((api.sql)(statement)), (api.column_count)(statement) > 0))
+            ((api.stmt_readonly)(statement) == 0).then(|| RunningWrite {
+                sql: borrow_text((api.sql)(statement)),
+                returns_rows: (api.column_count)(statement) > 0,
+                has_row: (api.data_count)(statement) > 0,
+            })
         })
+    }
+}
+
+struct RunningWrite<'a> {
+    sql: Option<&'a CStr>,
+    returns_rows: bool,
+    has_row: bool,
+}
+
+impl RunningWrite<'_> {
+    fn may_defer_commit(&self) -> bool {
+        // The rows of this pragma have no column, so `has_row` is false for them.
+        let is_incremental_vacuum =
+            |sql: &CStr| sql.to_string_lossy().to_ascii_lowercase().contains("incremental_vacuum");
+        match self.has_keyword("PRAGMA") {
+            true => self.has_row || self.sql.is_some_and(is_incremental_vacuum),
+            false => self.has_row && self.has_keyword("EXPLAIN"),
+        }
+    }
+
+    fn has_keyword(&self, keyword: &str) -> bool {
+        self.sql.is_some_and(|sql| split_keyword(sql.to_bytes()).0 == keyword)
     }
 }
 
@@ -150,6 +174,8 @@ const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
+pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
+    PRAGMA or EXPLAIN is reset, where drivers ignore a failure; first close that statement's cursor";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \

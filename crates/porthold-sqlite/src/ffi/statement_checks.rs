@@ -8,13 +8,10 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::get_state_for_release;
 use super::open_file::OpenFile;
-use super::refusals::is_unchecked_serialize;
+use super::refusals::{DEFERRED_COMMIT_REASON, is_unchecked_serialize};
 use super::script::split_keyword;
 use super::statement::Instruction;
 use crate::error::{VfsError, VfsResult};
-
-const UNFINISHED_PRAGMA_REASON: &str = "the write would commit only when an unfinished PRAGMA is \
-    reset, where drivers ignore a failure; first fetch that statement's rows or close its cursor";
 
 /// Returns the state of a file, unless a writer queue manages its transactions.
 ///
@@ -64,6 +61,10 @@ impl StatementStart {
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;
         let may_serialize = is_locked && state.may_serialize;
+        // Any other write is checked as it takes the write lock.
+        let may_share_write_lock = state.session.has_write_lock()
+            && !self.is_only_statement
+            && (self.is_outermost_autocommit || state.is_locked_by_pragma);
         if is_locked
             && (state.has_inherited_lock || state.session.store.compute().is_stopped())
             && connection.may_open_transaction(file, get_sql(), false)
@@ -73,12 +74,11 @@ impl StatementStart {
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
         }
-        if self.is_outermost_autocommit
-            && !self.is_only_statement
-            && connection.is_commit_deferred_by_pragma(self.statement)
+        if may_share_write_lock
+            && connection.is_commit_deferred()
             && connection.may_open_transaction(file, get_sql(), true)
         {
-            return Err(VfsError::Refused(UNFINISHED_PRAGMA_REASON.into()));
+            return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
         }
         match may_serialize && is_unchecked_serialize(get_sql()) {
             true => get_state().map_or(Ok(()), OpenFile::preload_image),

@@ -286,3 +286,44 @@ fn file_methods_refuse_a_lock_that_was_kept_with_no_event() {
         assert_fails(&connection, SUM, SQLITE_BUSY_SNAPSHOT);
     }
 }
+
+#[test]
+#[test]
+fn refuses_every_autocommit_write_behind_an_unfinished_statement() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (connection, reader) = (primary.create_accounts(10), primary.connect());
+    for (sql, replaces_trace) in [
+        ("PRAGMA journal_mode", false),
+        ("PRAGMA journal_mode", true),
+        ("EXPLAIN QUERY PLAN DELETE FROM accounts WHERE balance = 0", false),
+    ] {
+        let mut statement = connection.prepare(sql).unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        if replaces_trace {
+            set_trace(&connection, false);
+        }
+        assert_fails(&connection, DEPOSIT, SQLITE_PERM);
+        let reason: String = query_value(&connection, "SELECT porthold_last_error()");
+        assert_contains(reason, "unfinished PRAGMA or EXPLAIN");
+        assert!(rows.next().unwrap().is_none());
+        connection.execute_batch(DEPOSIT).unwrap();
+    }
+    assert_eq!(get_total(&reader), 1_003);
+}
+
+#[test]
+fn explicit_transaction_begins_behind_an_unfinished_pragma() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    let mut statement = connection.prepare("PRAGMA journal_mode=WAL").unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    connection.execute_batch(&format!("BEGIN IMMEDIATE; {DEPOSIT}")).unwrap();
+    assert_fails(&connection, "COMMIT", SQLITE_BUSY);
+    drop(rows);
+    connection.execute_batch("COMMIT").unwrap();
+    assert_eq!(get_total(&primary.connect()), 1_001);
+}
