@@ -10,7 +10,7 @@ use super::connection::RawConnection;
 use super::fork::{check_process, is_forked};
 use super::open_file::OpenFile;
 use super::refusals::find_pragma_refusal;
-use super::report::{format_message, report_error};
+use super::report::{format_message, get_last_error, report_error};
 use super::vfs::VFS_NAME;
 use crate::error::{VfsError, VfsResult};
 use crate::write_set::SECTOR_BYTES;
@@ -137,8 +137,7 @@ unsafe fn run_method(
     let result = result.and_then(|()| file.check_pending_rollback());
     let Err(error) = result.and_then(|()| method(file)) else { return SQLITE_OK };
     let code = report_error(&error, get_code(&error));
-    file.record_failure(error, code);
-    code
+    file.record_failure(error, code)
 }
 
 /// Like [`run_method`], for a lock or a read. It repeats a read error, whose reason is already reported.
@@ -154,10 +153,13 @@ unsafe fn run_read_method(
 ) -> c_int {
     // SAFETY: guaranteed by the caller.
     unsafe {
-        match get_state(file).as_mut().is_ok_and(OpenFile::has_pending_read_error) {
-            true => SQLITE_IOERR_READ,
-            false => run_method(file, get_code, method),
+        if let Ok(state) = get_state(file)
+            && state.has_pending_read_error()
+        {
+            let reason = get_last_error().unwrap_or_default();
+            return state.record_hidden_error(&reason, SQLITE_IOERR_READ);
         }
+        run_method(file, get_code, method)
     }
 }
 

@@ -1,11 +1,12 @@
 //! The state of one open database file, and what each of SQLite's requests does to it.
 
 use std::ffi::{c_int, c_void};
+use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
-use rusqlite::ffi::{SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, sqlite3, sqlite3_file};
+use rusqlite::ffi::{SQLITE_ABORT, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, sqlite3, sqlite3_file};
 
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
@@ -58,7 +59,7 @@ pub(super) struct OpenFile {
     /// Whether the current explicit transaction has compiled `PRAGMA table_list`, which connects each
     /// virtual table and ignores its read errors, although they roll back the transaction.
     pub has_listed_tables: bool,
-    /// The reason for a rollback that SQLite may have ignored as it compiled a statement.
+    /// The reason for a rollback that SQLite may have ignored, or that is deferred because it would.
     unreported_rollback: Option<String>,
     failed_statements: FailedStatements,
     /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
@@ -240,8 +241,8 @@ impl OpenFile {
         self.session.get_snapshot_lsn().is_some() && self.get_connection().is_autocommit()
     }
 
-    /// Records the failure of a file method, and the result code that SQLite gets for it.
-    pub fn record_failure(&mut self, error: VfsError, code: c_int) {
+    /// Records the failure of a file method, whose code is `code`, and returns the code for SQLite.
+    pub fn record_failure(&mut self, error: VfsError, code: c_int) -> c_int {
         if !error.is_busy() {
             take_retry_ticket(&self.session.store.write_lock);
         }
@@ -249,9 +250,7 @@ impl OpenFile {
         if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
             self.failed_statements.record_error(self.get_connection());
         }
-        if [SQLITE_IOERR_READ, SQLITE_IOERR_LOCK].contains(&code) && self.may_hide_rollback() {
-            self.unreported_rollback = Some(error.to_string());
-        }
+        let result_code = self.record_hidden_error(&error, code);
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
         } else if std::mem::take(&mut self.returns_rows_early) {
@@ -260,6 +259,27 @@ impl OpenFile {
         } else if self.session.get_snapshot_lsn().is_some() && self.is_serializing_unchecked() {
             self.unreported_failure = Some(VfsError::IncompleteImage(error.to_string()));
         }
+        result_code
+    }
+
+    /// Makes the next statement fail if SQLite might ignore an error, and returns the code for SQLite.
+    ///
+    /// An I/O error rolls back, and a driver sends no `COMMIT` after that. `SQLITE_ABORT` does not, so
+    /// it defers the rollback to the statement that reports it.
+    #[cold]
+    pub fn record_hidden_error(&mut self, reason: &dyn Display, code: c_int) -> c_int {
+        if ![SQLITE_IOERR_READ, SQLITE_IOERR_LOCK].contains(&code) || !self.may_hide_rollback() {
+            return code;
+        }
+        self.unreported_rollback.get_or_insert_with(|| reason.to_string());
+        // Any other compilation reports a virtual table's error, which keeps its code.
+        let is_ignored = self.get_connection().is_loading_statistics() || self.may_list_tables();
+        if is_ignored && self.get_tracer().is_some() { SQLITE_ABORT } else { code }
+    }
+
+    fn may_list_tables(&self) -> bool {
+        // SQLite reports an unqualified pragma to no attached file.
+        self.has_listed_tables || self.layout.is_some()
     }
 
     /// Returns whether an I/O error would roll back an explicit transaction, and might fail no call.
@@ -272,9 +292,9 @@ impl OpenFile {
             return false;
         }
         match self.get_tracer() {
+            _ if self.get_connection().is_loading_statistics() => true,
             Some(tracer) => tracer.is_compiling() && self.get_connection().has_unchecked_query(),
-            // SQLite reports an unqualified pragma to no attached file.
-            None => self.has_listed_tables || self.layout.is_some(),
+            None => self.may_list_tables(),
         }
     }
 
@@ -450,6 +470,8 @@ impl OpenFile {
         if self.is_commit_allowed == Some(false) {
             return Err(VfsError::Refused("the transaction was refused earlier".into()));
         }
+        // An untraced `COMMIT` can precede a deferred rollback. The transaction is complete.
+        self.unreported_rollback = None;
         self.session.commit_changes()
     }
 }

@@ -114,14 +114,24 @@ impl RawConnection {
     /// Returns whether a query is running whose error the compiler may ignore. It reports that of the
     /// schema table's, which has no text.
     pub fn has_unchecked_query(self) -> bool {
+        self.list_running_statements().next().is_some() && !self.has_schema_query(b"type")
+    }
+
+    /// Returns whether a schema load is reading `sqlite_stat1` or `sqlite_stat4`. It ignores an error.
+    pub fn is_loading_statistics(self) -> bool {
+        self.has_schema_query(b"tbl") || self.has_schema_query(b"idx")
+    }
+
+    /// Returns whether a schema load, whose queries have no text, is running one with `first_column`.
+    fn has_schema_query(self, first_column: &[u8]) -> bool {
         let api = get_api();
         // SAFETY: see `RawConnection::new`. Statements are only inspected.
-        let is_schema_query = |statement| unsafe {
+        self.list_running_statements().any(|statement| unsafe {
+            // `PRAGMA full_column_names` adds a prefix.
             (api.sql)(statement).is_null()
-                && borrow_text((api.column_name)(statement, 0)) == Some(c"type")
-        };
-        let mut statements = self.list_running_statements().peekable();
-        statements.peek().is_some() && !statements.any(is_schema_query)
+                && borrow_text((api.column_name)(statement, 0))
+                    .is_some_and(|name| name.to_bytes().ends_with(first_column))
+        })
     }
 
     /// Returns whether a `sqlite3_serialize` is running that replaces unreadable pages with zeros.

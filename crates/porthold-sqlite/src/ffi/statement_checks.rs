@@ -51,6 +51,13 @@ impl StatementStart {
         if let Some(error) = state.find_unreported_rollback()
             && (self.may_use_database || split_keyword(get_sql().to_bytes()).0 == "PRAGMA")
         {
+            // The application's own rollback replaces a deferred one.
+            if !state.get_connection().is_autocommit()
+                && split_keyword(get_sql().to_bytes()).0 == "ROLLBACK"
+            {
+                let _ = state.check_unreported_rollback();
+                return Ok(());
+            }
             return Err(error);
         } else if !self.may_use_database {
             return Ok(());
@@ -87,15 +94,20 @@ impl StatementStart {
     }
 }
 
-/// Records that a statement has failed with the error of [`StatementStart::check_file`].
+/// Records that a statement has failed with the error of [`StatementStart::check_file`], and
+/// performs a deferred rollback.
 ///
 /// # Safety
 ///
 /// `file` is an open Porthold file whose state is not borrowed.
 pub(super) unsafe fn record_reported_error(file: *mut sqlite3_file) {
     // SAFETY: guaranteed by the caller.
-    if let Some(state) = unsafe { get_checked_state(file) } {
-        let _ = state.check_unreported_rollback();
+    if let Some(state) = unsafe { get_checked_state(file) }
+        && state.check_unreported_rollback().is_err()
+    {
+        let connection = state.get_connection();
+        // After a failure the transaction is open and complete, as SQLite allows after an I/O error.
+        let _ = connection.force_rollback();
     }
 }
 

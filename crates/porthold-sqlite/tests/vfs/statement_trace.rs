@@ -193,25 +193,49 @@ fn application_keeps_its_trace_callback() {
     }
 }
 
+fn create_cluster_with_uncached_metadata(has_virtual_tables: bool) -> Cluster {
+    let cluster = Cluster::new();
+    // The schema and the accounts share the first block, which every open reads.
+    let schema = "PRAGMA page_size=4096; CREATE TABLE accounts AS SELECT 1 AS id, 100 AS balance;
+            CREATE TABLE filler AS SELECT zeroblob(1000000)";
+    let unreadable = match has_virtual_tables {
+        true => {
+            "CREATE VIRTUAL TABLE notes USING fts5(text); CREATE VIRTUAL TABLE titles USING fts5(text)"
+        }
+        false => "ANALYZE",
+    };
+    cluster.start_primary().connect().execute_batch(&format!("{schema}; {unreadable}")).unwrap();
+    cluster
+}
+
+#[test]
+fn read_error_outside_a_statement_fails_the_commit() {
+    for (explains, end) in [(false, "COMMIT"), (true, "COMMIT"), (true, "ROLLBACK")] {
+        let cluster = create_cluster_with_uncached_metadata(explains);
+        let primary = cluster.start_primary();
+        let connection = primary.try_connect("&timeout_ms=3000").unwrap();
+        connection.execute_batch("BEGIN; PRAGMA user_version=1").unwrap();
+        primary.pages.gates().requests.fail_all(Error::Invalid("the fetch failed".into()));
+        match explains {
+            true => drop(connection.prepare("EXPLAIN PRAGMA table_list").unwrap()),
+            false => assert!(connection.table_exists(None, "accounts").unwrap()),
+        }
+        primary.pages.gates().requests.open();
+        assert!(!connection.is_autocommit(), "explains={explains}");
+        match end {
+            "COMMIT" => assert_fails(&connection, end, SQLITE_IOERR_WRITE),
+            _ => connection.execute_batch(end).unwrap(),
+        }
+        assert!(connection.is_autocommit());
+        assert_eq!(query_value::<i64>(&connection, "PRAGMA user_version"), 0);
+        connection.execute_batch(DEPOSIT).unwrap();
+    }
+}
+
 #[test]
 fn rollback_that_the_compiler_ignores_fails_the_statement() {
     for sql in [DEPOSIT, SUM, "PRAGMA table_list", "SELECT * FROM pragma_table_list"] {
-        let cluster = Cluster::new();
-        // The schema and the accounts share the first block, which every open reads.
-        let schema =
-            "PRAGMA page_size=4096; CREATE TABLE accounts AS SELECT 1 AS id, 100 AS balance;
-            CREATE TABLE filler AS SELECT zeroblob(1000000)";
-        let unreadable = match sql.contains("table_list") {
-            true => {
-                "CREATE VIRTUAL TABLE notes USING fts5(text); CREATE VIRTUAL TABLE titles USING fts5(text)"
-            }
-            false => "ANALYZE",
-        };
-        cluster
-            .start_primary()
-            .connect()
-            .execute_batch(&format!("{schema}; {unreadable}"))
-            .unwrap();
+        let cluster = create_cluster_with_uncached_metadata(sql.contains("table_list"));
         let primary = cluster.start_primary();
         let mut connection = primary.try_connect("&timeout_ms=3000").unwrap();
         let pages = primary.pages.clone();
