@@ -4,4 +4,6 @@
 - **Promise:** After a statement fails a check, `porthold_last_error()` has the reason.
 - **Symptom:** After a write behind an unfinished pragma is refused, `SELECT porthold_last_error()` and `SELECT 1` fail with `SQLITE_INTERRUPT` until the pragma's cursor ends. So does the fetch of its rows, which the reason recommends. After a failed `sqlite3_serialize` beside an open cursor, `ROLLBACK` fails in the same way.
 - **Cause:** Since `52dd766` a check fails its statement with `sqlite3_interrupt`. SQLite clears that flag only when no statement is running, and this refusal always leaves one. The Rust tests read the reason without SQL.
-- **Test:** `refusal_interrupts_last_error`.
+- **Fix:** The write is refused at the write lock, with no interrupt. The reason now recommends only closing the cursor.
+- **Still open:** A check that no file method can make still interrupts (`tests/bugs/open/check_interrupts_open_cursors.py`). Clearing the flag was rejected: it could drop the application's own interrupt, and would let `incremental_vacuum` continue after its transaction was rolled back.
+- **Test:** `refuses_every_autocommit_write_behind_an_unfinished_statement`, and `tests/bugs/manual/refusal_interrupts_last_error.py`.

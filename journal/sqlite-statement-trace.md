@@ -33,8 +33,6 @@ two now expect the right rows instead of `SQLITE_BUSY_SNAPSHOT`, and two get the
 
 - Between the application's `sqlite3_trace_v2` and the next call to the library, no statement is seen (`new_trace_callback_hides_rollback`).
   SQLite tells nobody of that call. The older checks in the file methods stay for that interval, and for `SQLITE_OMIT_TRACE`.
-- A rollback that a compilation hides is reported only by a later statement. A driver that compiles a statement, never runs it,
-  and then skips `COMMIT` because no transaction is open, gets no error. See [explain-hides-rollback.md](explain-hides-rollback.md).
 
 | Rejected | Why |
 |---|---|

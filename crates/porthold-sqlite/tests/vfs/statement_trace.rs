@@ -312,7 +312,6 @@ fn file_methods_refuse_a_lock_that_was_kept_with_no_event() {
 }
 
 #[test]
-#[test]
 fn refuses_every_autocommit_write_behind_an_unfinished_statement() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
