@@ -5,4 +5,4 @@
 - **Cause:** `read_manifest` returns the read error, whereas an unreadable segment or id file counts as a lost disk. `read_owner` does the same for
   `identity`, and `sync_files` for a run that cannot be opened, although `docs/page-service.md` says that such a run counts as corrupt.
 - **Fix:** all three treat `EIO` as damage. Any other error, such as a missing permission, still stops the start.
-- **Test:** `tests/bugs/fixed/unreadable_file_prevents_start.py`, for the manifest. The other two were not run.
+- **Test:** `tests/bugs/fixed/unreadable_file_prevents_start.py`, and by hand with `--page`. A run that cannot be opened was not tried.
