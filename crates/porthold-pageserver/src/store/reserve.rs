@@ -18,6 +18,7 @@ use super::run::{Block, IoMode, Run};
 const SAMPLE_COUNT: u32 = 512;
 /// An estimate is used until flushes or merges have changed this fraction of the runs.
 const STALE_ESTIMATE_DIVISOR: u64 = 256;
+const FILTER_BYTES_PER_PAGE: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Reserve {
@@ -94,8 +95,16 @@ impl Store {
             (layers.runs.clone(), free_bytes.max(unused_bytes))
         };
         let block_bytes = count_block_bytes(&runs);
-        // The margins are for the output's index and the estimate's error.
-        let compute_reserve = |data_bytes: u64| data_bytes + data_bytes / 16 + block_bytes / 128;
+        // The output's filter and discards can be as large as those of all of its inputs.
+        let index_bytes: u64 = (runs.iter().map(|run| &run.index))
+            .map(|index| {
+                FILTER_BYTES_PER_PAGE * index.page_count
+                    + index.discards.count_memory_bytes() as u64
+            })
+            .sum();
+        // The margins are for the rest of the index and the estimate's error.
+        let compute_reserve =
+            |data_bytes: u64| (data_bytes + index_bytes) * 17 / 16 + block_bytes / 128;
         // A flush of new pages enlarges the output by its own size.
         let has_space =
             |data_bytes| available_bytes >= compute_reserve(data_bytes) + 2 * flush_bytes;

@@ -642,3 +642,19 @@ fn a_large_record_stays_in_its_batch_until_it_is_flushed() {
         }
     }
 }
+
+#[test]
+fn the_reserve_holds_the_filter_of_a_collection_of_small_changes() {
+    let mut fixture = Fixture::new();
+    *fixture.store.directory.capacity_bytes.lock() = Some(1 << 20);
+    let writes = Vec::from_iter((0..2000).map(|page| (page, 0, &[1; 8][..])));
+    while fixture.store.flush().is_ok() {
+        // The last flushes are small, so that their own margin does not hold the filter.
+        let spare_bytes =
+            fixture.store.directory.measure_free_bytes().unwrap().saturating_sub(70_000);
+        fixture.commit(&[], &writes[..(spare_bytes as usize / 170).clamp(20, 2000)]);
+    }
+    fixture.store.raise_horizon(fixture.log.end_lsn());
+    assert_eq!(fixture.store.merge(), Ok(true));
+    fixture.store.flush().unwrap();
+}
