@@ -27,4 +27,5 @@ and [refusal-interrupts-last-error](../refusal-interrupts-last-error.md).
 
 - A build with `SQLITE_OMIT_TRACE`, which no test covers either.
 - An automatic extension that attaches a Porthold database: the scratch connection may recurse.
-- Two copies of the library in one process, and a write behind a statement that got `SQLITE_BUSY` and was not reset.
+- Two copies of the library in one process.
+- A write behind a statement that got `SQLITE_BUSY` and was not reset, since found to be [a bug](../busy-statement-defers-commit.md).

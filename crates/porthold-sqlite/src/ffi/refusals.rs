@@ -107,6 +107,11 @@ impl RawConnection {
             && self.list_running_writes().any(needs_commit)
     }
 
+    /// Returns the text of each write that is executing, or that got `SQLITE_BUSY` and was not reset.
+    pub fn list_writes_without_row<'a>(self) -> impl Iterator<Item = &'a CStr> {
+        self.list_running_writes().filter(|write| !write.has_row).filter_map(|write| write.sql)
+    }
+
     pub fn is_pragma_writing(self) -> bool {
         self.list_running_writes().any(|write| write.has_keyword("PRAGMA"))
     }
@@ -185,7 +190,8 @@ const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
-    PRAGMA or EXPLAIN is reset, where drivers ignore a failure; first close that statement's cursor";
+    PRAGMA or EXPLAIN, or a write that got SQLITE_BUSY, is reset, where drivers ignore a failure; \
+    first close that statement's cursor";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \

@@ -68,6 +68,14 @@ impl StatementStart {
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;
         let may_serialize = is_locked && state.may_serialize;
+        if self.is_outermost_autocommit {
+            // No other statement is executing.
+            state.has_busy_write = !self.is_only_statement
+                && connection
+                    .list_writes_without_row()
+                    .any(|sql| sql.as_ptr() != get_sql().as_ptr())
+                && split_keyword(get_sql().to_bytes()).0 != "BEGIN";
+        }
         // Any other write is checked as it takes the write lock.
         let may_share_write_lock = state.session.has_write_lock()
             && !self.is_only_statement
