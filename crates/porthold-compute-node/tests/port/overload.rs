@@ -83,8 +83,8 @@ async fn sheds_first_steps_that_wait_for_other_connections_but_no_later_step() {
 async fn sheds_the_backlog_of_one_connection_only_if_it_is_tagged() {
     let server = Server::start_primary().await;
     slow_workers(&server, Duration::from_millis(20));
-    assert_eq!(count_refusals(&server, "PAGE.READ MIN 0 TIMEOUT 250 1 0 0", 30_000).await, 0);
-    assert!(count_refusals(&server, "TAG 1 PAGE.READ MIN 0 TIMEOUT 250 1 0 0", 60_000).await > 0);
+    assert_eq!(count_refusals(&server, "PAGE.READ MIN 0 TIMEOUT 1000 1 0 0", 60_000).await, 0);
+    assert!(count_refusals(&server, "TAG 1 PAGE.READ MIN 0 TIMEOUT 1000 1 0 0", 60_000).await > 0);
 }
 
 #[tokio::test]

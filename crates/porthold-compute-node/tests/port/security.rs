@@ -110,14 +110,16 @@ async fn refuses_the_authentication_of_a_client_past_the_limit_inside_tls() {
 
 #[tokio::test]
 async fn closes_plaintext_and_silent_clients_of_a_tls_port() {
-    let stall_timeout = Duration::from_millis(200);
-    let server = start_secure_server(true, Limits { stall_timeout, ..Limits::default() }).await;
+    let server = start_secure_server(true, Limits::default()).await;
     let mut plaintext = TcpStream::connect(&server.address).await.unwrap();
     plaintext.write_all(format!("AUTH {WRITER}\r\n").as_bytes()).await.unwrap();
     let mut reply = Vec::new();
     plaintext.read_to_end(&mut reply).await.unwrap();
     assert_eq!(reply[0], 21, "expected a TLS alert");
+    assert_eq!(server.get_metric("port_evicted_connections_total"), 0);
 
+    let stall_timeout = Duration::from_millis(200);
+    let server = start_secure_server(true, Limits { stall_timeout, ..Limits::default() }).await;
     let mut silent = TcpStream::connect(&server.address).await.unwrap();
     wait_until(|| server.get_metric("port_evicted_connections_total") == 1).await;
     assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
