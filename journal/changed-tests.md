@@ -233,3 +233,15 @@ The reviewer wrote none of them. `1a63777` changed only a signature in an older 
 | The two tests of a rollback under an R-tree expect the new total at once, not `SQLITE_BUSY_SNAPSHOT` first | Stricter in what they assert |
 | The two tests of inherited exclusive locking expect `SQLITE_PERM`, not an I/O error | As strict in what they assert: the same statement fails, with an exact code and reason |
 | All four together | **Weaker in coverage, and restored but for one check.** They no longer reach the checks in the file's methods, which still serve while the application has replaced the trace callback. With the four checks of `check_held_lock` disabled, and an abort for a write without a lock, all 94 tests of `tests/vfs` and the 6 related scripts of `tests/bugs/fixed` passed. `file_methods_refuse_a_lock_that_was_kept_with_no_event` has the old expectations, and fails without each of three checks. That of `has_foreign_rtree` has no test, since another precedes it there |
+
+## Review of the test edits in the storage fixes from `09ad6db` to `681a4c8`
+
+The reviewer wrote none of them. A verdict is from reading, unless it names a run.
+
+| Edit | Verdict |
+|---|---|
+| Calls of `choose_merge`, `create_file` and `advance_to` get one more argument; `replace_node` moves to `sqlite_support.py` | As strict. No assertion changed |
+| `assert_export`, two tests of id backups and the backup format's test cover the forgotten times | Stricter |
+| `rebuild_removes_only_intact_run` fills the disk after the copy, and requires the rebuild | Stricter. It fails on `ce456a9`, with `has_run=False` |
+| `old_log_disks_start_new_history` renames its directories; `repeated_restore_reuses_lsns` and `session_past_log_end_is_accepted` delete the restart records | As strict. Each keeps its assertion, and avoids the part that `3614bc6` fixed |
+| `unpin_leaves_full_disk_failed`, `cache_keeps_lost_history`, `restored_ids_confirm_lost_commit`, `saved_position_ends_gap_in_lost_history` and `gap_at_limit_repeats_lsns` move to `manual` | Unchanged, and each has a new Rust test. CI no longer runs them on real processes. The fourth keeps its restart records, so since `3614bc6` it would pass without its own fix |
