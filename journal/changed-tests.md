@@ -245,3 +245,16 @@ The reviewer wrote none of them. A verdict is from reading, unless it names a ru
 | `rebuild_removes_only_intact_run` fills the disk after the copy, and requires the rebuild | Stricter. It fails on `ce456a9`, with `has_run=False` |
 | `old_log_disks_start_new_history` renames its directories; `repeated_restore_reuses_lsns` and `session_past_log_end_is_accepted` delete the restart records | As strict. Each keeps its assertion, and avoids the part that `3614bc6` fixed |
 | `unpin_leaves_full_disk_failed`, `cache_keeps_lost_history`, `restored_ids_confirm_lost_commit`, `saved_position_ends_gap_in_lost_history` and `gap_at_limit_repeats_lsns` move to `manual` | Unchanged, and each has a new Rust test. CI no longer runs them on real processes. The fourth keeps its restart records, so since `3614bc6` it would pass without its own fix |
+
+## Review of the test edits in `3614bc6`, `14ffa53` and `775baff`
+
+The reviewer wrote none of them. Both forms of each script ran on builds before and after the fixes. Both forms of the port tests passed 3 runs on the unchanged code.
+
+| Edit | Verdict |
+|---|---|
+| `old_log_disks_start_new_history` renames the old directories back | As strict, with the same assertion and pattern. The original and `--copy` fail before the fix and pass after it. The new form fails on both builds, and its control passes |
+| `repeated_restore_reuses_lsns` deletes shared memory before each restore | As strict, with the same assertion and pattern. The original, now `--control`, fails before the fix and passes 14 restores after it. The new form fails on both builds |
+| Those two together | A default run of the scripts no longer has the fixed cases. Each has a Rust test, which runs the nodes in one process |
+| `session_past_log_end_is_accepted` deletes shared memory | As strict, and necessary: the token would now be inside the second gap, not past the log's end. The new form reads 100 before `a0ac399`, and gets `TOOOLD` now |
+| `sheds_the_backlog_of_one_connection_only_if_it_is_tagged` has a timeout of 1 s, not 250 ms, and twice the untagged reads | As strict for the defects tried. Both forms fail if an untagged backlog is read ahead and charged like a tagged one (3 of 3 runs), and if a tagged one is not charged (1 of 1). Neither fails if only the untagged input of one receive is charged (0 of 3). The untagged half now tolerates a charged delay of 100 ms, not 25, and the tagged half requires as much |
+| `closes_plaintext_and_silent_clients_of_a_tls_port` uses two servers | Stricter: it also asserts that the plaintext client was not evicted. Both forms fail without the timeout of a silent client (1 of 1) |
