@@ -258,3 +258,14 @@ The reviewer wrote none of them. Both forms of each script ran on builds before 
 | `session_past_log_end_is_accepted` deletes shared memory | As strict, and necessary: the token would now be inside the second gap, not past the log's end. The new form reads 100 before `a0ac399`, and gets `TOOOLD` now |
 | `sheds_the_backlog_of_one_connection_only_if_it_is_tagged` has a timeout of 1 s, not 250 ms, and twice the untagged reads | As strict for the defects tried. Both forms fail if an untagged backlog is read ahead and charged like a tagged one (3 of 3 runs), and if a tagged one is not charged (1 of 1). Neither fails if only the untagged input of one receive is charged (0 of 3). The untagged half now tolerates a charged delay of 100 ms, not 25, and the tagged half requires as much |
 | `closes_plaintext_and_silent_clients_of_a_tls_port` uses two servers | Stricter: it also asserts that the plaintext client was not evicted. Both forms fail without the timeout of a silent client (1 of 1) |
+
+## Review of the test edits in `a0ac399`, `775baff` and `0af2249`
+
+The reviewer wrote none of them. `7bfb882` and `3df4e64` only add to older tests.
+
+| Edit | Verdict |
+|---|---|
+| `settles_an_open_commit_of_a_lost_session_without_raising_its_token` opens the commit with an earlier token, or none | As strict. The original required a bug. It fails 2 of 2 runs if the resend raises the token, and if `TOOOLD` settles the attempts of other tokens |
+| `sheds_the_backlog_of_one_connection_only_if_it_is_tagged` has a timeout of 1 s, not 250 ms, and twice the untagged reads | As strict for its subject. It fails if an untagged backlog is treated as a tagged one, and if a tagged one is not shed. The tagged half is stricter. The untagged half now allows a computed delay of 100 ms, not 25 |
+| `closes_plaintext_and_silent_clients_of_a_tls_port` uses two servers | As strict, by reading: every assertion remains, and one is new |
+| `killed_import_hides_commit` accepts an import that exits without a fence | As strict. That exit is the fix, the balance must still be 5, and a build without the fix fails |
