@@ -303,7 +303,7 @@ fn check_history(
         summary.is_recovering
             && (summary.is_copy || summary.condition() != LogDiskCondition::Intact)
     };
-    let needs_every_copy = nodes.iter().filter(is_replaced).count() > (nodes.len() - 1) / 2;
+    let needs_every_copy = nodes.iter().filter(is_replaced).count() > shared.peers.len() / 2;
     let missing_copy = shared.find_missing_page_node(&reports).filter(|_| needs_every_copy);
     // A copy from another restore may be newer than these disks, so it cannot show that they are
     // current.
