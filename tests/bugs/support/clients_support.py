@@ -26,7 +26,7 @@ def build_driver(directory, name="clients_driver", crates=("porthold-client",)):
         file.writelines(f'{crate} = {{ path = "{source}/crates/{crate}" }}\n' for crate in crates)
     target = os.environ.get("CARGO_TARGET_DIR", f"{package}/target")
     subprocess.run(
-        ["cargo", "build", "--quiet", "--release", "-j", "4", "--target-dir", target],
+        ["cargo", "build", "--quiet", "--release", "--target-dir", target],
         cwd=package,
         check=True,
     )
