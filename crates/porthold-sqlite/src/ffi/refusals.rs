@@ -96,7 +96,7 @@ impl RawConnection {
         })
     }
 
-    /// Returns whether an autocommit write is running while a pragma or an `EXPLAIN` that SQLite
+    /// Returns whether an autocommit write is running while another statement that SQLite
     /// counts as a write is between two rows. Only the last of them to end commits.
     pub fn is_commit_deferred(self) -> bool {
         // SQLite itself fails the `COMMIT` that follows a `BEGIN IMMEDIATE`.
@@ -173,7 +173,7 @@ impl RunningWrite<'_> {
             |sql: &CStr| sql.to_string_lossy().to_ascii_lowercase().contains("incremental_vacuum");
         match self.has_keyword("PRAGMA") {
             true => self.has_row || self.sql.is_some_and(is_incremental_vacuum),
-            false => self.has_row && self.has_keyword("EXPLAIN"),
+            false => self.has_row,
         }
     }
 
@@ -190,8 +190,8 @@ const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
-    PRAGMA or EXPLAIN, or a write that got SQLITE_BUSY, is reset, where drivers ignore a failure; \
-    first close that statement's cursor";
+    PRAGMA or EXPLAIN, or a write that has rows left or got SQLITE_BUSY, is reset, where drivers \
+    ignore a failure; first close that statement's cursor";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
