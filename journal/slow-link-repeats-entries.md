@@ -1,10 +1,14 @@
-# A leader once sent most entries twice over a slow link
+# A leader repeats entries over a link of a few Mbit/s
 
-**Open, and not reproduced.** In one run of `.ci/run` on a slow machine, `leader_repeats_no_probe_that_is_still_on_a_slow_link` counted 18.8 MB
-for 10.1 MB of log. The follower caught up. The test is unchanged.
+**Open.** Two runs of `.ci/run` found it, on a machine whose host withheld much of its processor time.
+`leader_repeats_no_probe_that_is_still_on_a_slow_link` counted 18.8 and 16.9 MB for 10.1 MB of log. The follower caught up.
 
-**Attempts.** It passed 48 parallel runs at a load average near 200, 8 runs with receive buffers of 2 and 32 MiB, and 11 runs with a pause of over 2 s
-during the catch-up.
+**Wrong guesses.** Receive buffers of 2 and 32 MiB (8 runs), and a pause of over 2 s during the catch-up (11 runs), changed nothing. Nor did 48 parallel runs.
 
-**Lead.** Even in passing runs the slow connection is reset about every 6 s. Presumably the HTTP/2 keepalive of 4 s expires behind the queued entries.
-Each reset discards a partial message of up to 1 MiB, so a slower link may make little progress. Try a rate of 200 kB/s.
+**Cause.** The test's proxy slept after each read, so late timers lowered its rate. With 3,500 ns a byte instead of 1,000, the test counted 16.5 MB.
+The slow connection is reset about every 6 s, presumably because the HTTP/2 keepalive of 4 s expires behind the queued entries.
+Each reset would discard a partial message of up to 1 MiB.
+
+**Fix.** None for the resets. The proxy now makes up for late timers, so that each test has the rate that it states. No limit or workload has changed.
+
+**Lead.** In the second of those runs, `new_leader_knows_that_the_writer_has_closed` found no leader for 60 s. That is not explained.

@@ -109,6 +109,8 @@ async fn forward_bytes(
     let (sender, mut receiver) = tokio::sync::mpsc::channel(64);
     let read_chunks = async {
         let mut buffer = vec![0; 64 << 10];
+        // Later reads make up for a late timer, which would otherwise lower the rate.
+        let mut timer_lateness = Duration::ZERO;
         loop {
             // Small reads make a limited rate smooth, as on a real link.
             let is_limited = link.nanoseconds_per_byte[pair.1].load(Ordering::Relaxed) > 0;
@@ -117,10 +119,16 @@ async fn forward_bytes(
             let [delay_ms, node_delay_ms, nanoseconds_per_byte] =
                 [&link.delay_ms, &link.node_delay_ms[pair.1], &link.nanoseconds_per_byte[pair.1]]
                     .map(|value| value.load(Ordering::Relaxed));
-            let delay = Duration::from_millis(delay_ms)
-                + Duration::from_nanos(nanoseconds_per_byte * length as u64);
-            if !delay.is_zero() {
-                sleep(delay).await;
+            let transfer_time = Duration::from_nanos(nanoseconds_per_byte * length as u64);
+            let remaining_time = transfer_time.saturating_sub(timer_lateness);
+            timer_lateness = timer_lateness.saturating_sub(transfer_time);
+            if !remaining_time.is_zero() {
+                let end_at = Instant::now() + remaining_time;
+                tokio::time::sleep_until(end_at).await;
+                timer_lateness = end_at.elapsed();
+            }
+            if delay_ms > 0 {
+                sleep(Duration::from_millis(delay_ms)).await;
             }
             let due_at = Instant::now() + Duration::from_millis(node_delay_ms);
             sender.send((due_at, buffer[..length].to_vec())).await.ok()?;
