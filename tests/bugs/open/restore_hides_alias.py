@@ -1,0 +1,52 @@
+"""After a restore, a new connection in the primary's process must see every acknowledged commit.
+
+The primary opens a cluster file with `localhost`, and readers open one with `127.0.0.1`. One reader
+from before the restore is still open. With --control, the nodes only restart.
+"""
+
+from pathlib import Path
+
+from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
+from support import copy_directories, kill_nodes, mark_restored, start_nodes
+
+COMMIT_COUNT = 50
+
+
+def start_cluster(nodes):
+    start_nodes(nodes, nodes.nodes)
+    assert nodes.wait_ready(60) is not None, nodes.list_unready()
+
+
+def main():
+    with start_services("--log-stream-delay", "200ms") as nodes:
+        path = Path(nodes.directory, "application.toml")
+        path.write_text(Path(nodes.file).read_text().replace("127.0.0.1", "localhost"))
+        writer = connect_database(path)
+        writer.execute("CREATE TABLE counter AS SELECT 0 AS value")
+        writer.close()
+        kill_nodes(nodes, nodes.nodes)
+        copy_directories(nodes, nodes.nodes, ".", "copy")
+        start_cluster(nodes)
+
+        old_reader = connect_database(nodes.file, "role=replica")
+        writer = connect_database(path, "role=primary&takeover=1")
+        writer.execute("UPDATE counter SET value = -1")
+        assert old_reader.execute("SELECT value FROM counter").fetchall() == [(-1,)]
+        writer.close()
+        kill_nodes(nodes, nodes.nodes)
+        if not IS_CONTROL:
+            copy_directories(nodes, nodes.nodes, "copy", ".")
+            mark_restored(nodes)
+        start_cluster(nodes)
+
+        writer = connect_database(path, "role=primary&takeover=1")
+        reader = connect_database(nodes.file, "role=replica")
+        stale_count = 0
+        for value in range(1, COMMIT_COUNT + 1):
+            writer.execute("UPDATE counter SET value = ?", [value])
+            stale_count += reader.execute("SELECT value FROM counter").fetchall() != [(value,)]
+    print(f"expected: no stale read of {COMMIT_COUNT}; actual: {stale_count=}")
+    return int(stale_count > 0)
+
+
+run_main(main)
