@@ -1,0 +1,13 @@
+# A primary that reconnects during a takeover reads an old balance
+
+- **Found by** the core's tester, from `porthold-compute/src/lease.rs`.
+- **How it showed.** A proxy resets a SQLite primary's log connections for 2 s. Another process opens with `takeover=1`, and its claim is delayed.
+  The primary reconnects, commits, reads, and is cut off. The claim arrives, and the successor raises a balance from 1 to 21.
+  The old primary then reads 1 with no error: in 7 of 10 runs on a loaded machine, and in 0 of 3 without the reset.
+- **Promise.** A read in the primary's process includes every commit acknowledged before it, because every successor waits 0.8 s.
+- **Cause.** `compute_lease_wait` uses the status that the successor read before its claim. That status showed the writer as absent, so it does not wait.
+  But a writer that is absent because its connection ended can reconnect in the same epoch (`record_activity` in `presence.rs`), and take a new lease.
+  The claim is conditional only on the epoch.
+- **The same mistake,** by the code: `Condition::Closed` and `Condition::Vacant` use that status too, so `role=primary` can fence a writer that is active again.
+- **A fix to try.** Skip the wait only if the writer said that it closed, which is final. Or have the log report, with the new epoch, whether the replaced writer was open.
+- **Test.** `tests/bugs/manual/reconnected_primary_reads_stale.py`. It needs a claim and a commit within 0.8 s.
