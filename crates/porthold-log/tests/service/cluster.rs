@@ -307,6 +307,14 @@ impl TestCluster {
         self.restore_disk(index, &files);
     }
 
+    /// Makes node `index` the only one that stands for election soon, in a stable cluster.
+    pub async fn restart_with_short_election_timeout(&mut self, index: usize) {
+        self.stop_node(index).await;
+        self.options.election_timeout = create_small_options().election_timeout;
+        self.start_node(index).await;
+        self.wait_until_running().await;
+    }
+
     pub async fn stop_all(&mut self) {
         for index in 0..NODE_COUNT {
             self.stop_node(index).await;

@@ -2,11 +2,16 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
 use porthold_client::LogClient;
 use porthold_core::{Epoch, Error, LogService, Lsn};
 use porthold_net::Transport;
+use porthold_protocol::log_codec::{encode_database, split_packet};
+use porthold_protocol::wire::RaftMessage;
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::{AdminCommand, NodeState};
+use raft::eraftpb::MessageType;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{
@@ -223,4 +228,28 @@ async fn leader_resigns_if_its_links_to_both_followers_keep_stalling() {
     }
     history.write_commits(10).await;
     history.check_log(&cluster.connect_to_node(leader), Lsn(0)).await;
+}
+
+#[tokio::test]
+async fn follower_votes_early_although_appends_were_queued_when_the_leader_exited() {
+    let mut cluster = TestCluster::start_with_stable_leader().await;
+    let [leader, successor, voter] = cluster.list_roles().await;
+    cluster.restart_with_short_election_timeout(successor).await;
+    cluster.cut_link(successor, voter);
+    let term = cluster.get_metric(leader, "log_term");
+    cluster.stop_node(leader).await;
+
+    // The leader's last stream: a burst of empty appends, directly followed by its end.
+    let config = cluster.create_config(leader);
+    let [from, to] = [leader, voter].map(|index| index as u64 + 1);
+    let kind = MessageType::MsgAppend as i32;
+    let packet = (RaftMessage { kind, from, to, term, ..RaftMessage::default() }, Bytes::new());
+    let fragment = split_packet(encode_database(config.database), packet).next().unwrap();
+    let channel = Transport::default().connect(&config.nodes[voter].address).unwrap();
+    let response = LogPeerClient::new(channel).replicate(stream::iter(vec![fragment; 200])).await;
+    response.unwrap().into_inner().count().await;
+
+    cluster.heal_links();
+    // A renewed lease would keep the voter from voting or standing for `TIMEOUT`.
+    timeout(TIMEOUT / 2, cluster.find_leader()).await.expect("the voter has ended its lease");
 }

@@ -8,9 +8,7 @@ use porthold_core::LogService;
 use porthold_net::Transport;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{
-    CLIENT, NODE_COUNT, TestCluster, create_deadline, create_small_options, wait_until,
-};
+use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline, wait_until};
 use crate::history::History;
 
 /// Longer than the second that a writer has to reconnect.
@@ -89,10 +87,7 @@ async fn new_leader_knows_that_the_writer_has_closed() {
     // A dropped writer reports its close to one leader only, which must therefore stay.
     let mut cluster = TestCluster::start_with_stable_leader().await;
     let [leader, successor, _] = cluster.list_roles().await;
-    cluster.stop_node(successor).await;
-    cluster.options.election_timeout = create_small_options().election_timeout;
-    cluster.start_node(successor).await;
-    cluster.wait_until_running().await;
+    cluster.restart_with_short_election_timeout(successor).await;
     let log = cluster.connect("observer");
     let history = open_writer(&cluster).await;
     let count_entries = |index| cluster.get_metric(index, "log_entries_total");

@@ -89,6 +89,8 @@ struct Driver<'a> {
     read_round: u64,
     /// A commit index of the leader that this node has not reached, and when it learned of it.
     leader_commit: Option<(u64, Instant)>,
+    /// A leader whose stream has ended, until the appends that it left in the queue are handled.
+    closed_leader_id: Option<u64>,
     tick_count: usize,
     resignation: Resignation,
     view: watch::Sender<View>,
@@ -145,6 +147,7 @@ pub(crate) async fn run_driver(
         restore_term: 0,
         read_round: 0,
         leader_commit: None,
+        closed_leader_id: None,
         tick_count: 0,
         resignation: Resignation::default(),
         view: watch::Sender::default(),
@@ -184,6 +187,12 @@ impl Driver<'_> {
             for _ in 0..if has_capacity { MAX_QUEUED_BULK_EVENTS } else { 0 } {
                 let Ok(event) = bulk_events.try_recv() else { break };
                 self.handle_event(event)?;
+            }
+            // Each append resets the election timer, and the notice has overtaken them.
+            let raft = &mut self.raft.raft;
+            if self.closed_leader_id.take_if(|_| bulk_events.is_empty()) == Some(raft.leader_id) {
+                // The leader has probably exited, so only the random part of the timeout remains.
+                raft.election_elapsed = raft.election_timeout();
             }
             self.start_read_round();
             while self.raft.has_ready() {
@@ -307,8 +316,7 @@ impl Driver<'_> {
         let proposal = match (event, leader) {
             (Event::Message(packet, snapshot), _) => return self.handle_message(packet, snapshot),
             (Event::PeerClosed(id), _) if id == self.raft.raft.leader_id => {
-                // The leader has probably exited, so only the random part of the timeout remains.
-                self.raft.raft.election_elapsed = self.raft.raft.election_timeout();
+                self.closed_leader_id = Some(id);
                 None
             }
             (Event::ReadIndex(reader), Some(leader)) => {
