@@ -1,17 +1,18 @@
-# A leader repeats entries over a slow link
+# A slow link never delivers a large entry
 
-**Open.** Two runs of `.ci/run` found it, on a machine whose host withheld much of its processor time.
-`leader_repeats_no_probe_that_is_still_on_a_slow_link` counted 18.8 and 16.9 MB for 10.1 MB of log. The follower caught up.
+**Found** by two runs of `.ci/run`, on a machine whose host withheld much of its processor time.
+`leader_repeats_no_probe_that_is_still_on_a_slow_link` counted 18.8 and 16.9 MB for 10.1 MB of log, because late timers had slowed the test's proxy.
+At 150 kB/s, an entry or a commit of 1 MiB did not arrive in 60 s.
 
 **Wrong guesses.** Receive buffers of 2 and 32 MiB (8 runs), and a pause of over 2 s during the catch-up (11 runs), changed nothing. Nor did 48 parallel runs.
 
-**Cause.** The test's proxy slept after each read, so late timers lowered its rate. With 3,500 ns a byte instead of 1,000, the test counted 16.5 MB.
-Even in passing runs, the slow connection is reset about every 6 s, presumably because the HTTP/2 keepalive of 4 s expires behind the queued entries.
-Each reset would discard a partial message of up to 1 MiB, so a link of 200 kB/s may make little progress.
+**Cause.** An HTTP/2 frame could have 1 MiB, and hyper's keepalive counts only whole frames as received. After a second inside one frame, the receiver sent a ping.
+The reply waited behind the data, and the receiver closed the connection after 4 s (`keep-alive timed out`), which discarded the partial message.
 
-**Fix.** None for the resets. The proxy now makes up for late timers, so that each test has the rate that it states. No limit or workload has changed.
+**Fix.** Frames have at most 65 KiB, in both directions, so a link of 67 kB/s or more causes no ping while it delivers data.
+A slower link is reset only if over 4 s of data are queued in it.
 
-**Review,** by reading, by a developer who did not write it: not quite as strict. Timer rounding had made the links slower than stated, by an estimated 10 to 40%,
-so three tests are easier and one is stricter. A late timer now permits a burst. The case of 3,500 ns a byte still needs a test that is expected to fail.
+**Tests.** `follower_receives_a_large_entry_at_150_kilobytes_a_second` and `writer_appends_a_large_commit_at_150_kilobytes_a_second` time out without the fix.
 
-**Lead.** In the second of those runs, `new_leader_knows_that_the_writer_has_closed` found no leader for 60 s. That is not explained.
+**The test proxy** makes up for late timers since 2e09c9b, so that each test has the rate that it states. A developer who did not write that change judged it
+not quite as strict: timer rounding had made the links 10 to 40% slower than stated. The two new tests use a link over six times slower than the old ones.

@@ -24,7 +24,9 @@ use crate::{Credentials, DescriptorBudget, Workers};
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 /// It allows about 200 MB/s at a round trip of 2 ms, and queues for 4 ms at 1 Gbit/s.
 const BACKGROUND_WINDOW_BYTES: u32 = 512 << 10;
-pub(crate) const MAX_FRAME_BYTES: u32 = 1 << 20;
+/// Keepalive counts only whole frames as received, and a ping's reply waits behind the sent ones, so
+/// a slow link must deliver one within [`KEEPALIVE_INTERVAL`]. A fragment of 64 KiB fits one.
+pub(crate) const MAX_FRAME_BYTES: u32 = 65 << 10;
 /// Bounds TCP's handshake, and so the round trip between nodes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The round trips before a connection's first request: TCP, TLS and the versions.

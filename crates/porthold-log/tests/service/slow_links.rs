@@ -8,7 +8,7 @@ use porthold_client::LogClient;
 use porthold_core::{CommitId, Deadline, LogBatch, LogService, Lsn, PageId, Result};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline};
+use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline, wait_until};
 use crate::history::{History, create_patch};
 
 /// A cluster, its writer, and one other client.
@@ -220,4 +220,34 @@ async fn subscriber_uses_a_congested_leader_only_after_waiting_for_the_followers
     followers.iter().for_each(|follower| cluster.cut_link(CLIENT, *follower));
     history.check_log(&log, Lsn(0)).await;
     assert!(asked_at.elapsed() >= Duration::from_secs(1), "elapsed={:?}", asked_at.elapsed());
+}
+
+/// At 150 kB/s, 1 MiB takes longer than the keepalive's interval and timeout together.
+const SLOW_NANOSECONDS_PER_BYTE: u64 = 6667;
+
+async fn write_megabyte_commit(history: &mut History) {
+    let pages = Vec::from_iter((0..135).map(|page| (PageId(page), create_patch(0, &[1; 8000]))));
+    history.add_commit(&[], &pages);
+    history.commit_batch().await;
+}
+
+#[tokio::test]
+async fn follower_receives_a_large_entry_at_150_kilobytes_a_second() {
+    let Fixture { cluster, mut history, .. } = Fixture::start().await;
+    let [_, follower, _] = cluster.list_roles().await;
+    cluster.peer_link.nanoseconds_per_byte[follower].store(SLOW_NANOSECONDS_PER_BYTE, Relaxed);
+    write_megabyte_commit(&mut history).await;
+    let has_commit = || cluster.get_status(follower).lsn == history.get_end_lsn();
+    wait_until("the follower has the commit", has_commit).await;
+}
+
+#[tokio::test]
+async fn writer_appends_a_large_commit_at_150_kilobytes_a_second() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    for rate in &cluster.client_link.nanoseconds_per_byte {
+        rate.store(SLOW_NANOSECONDS_PER_BYTE, Relaxed);
+    }
+    write_megabyte_commit(&mut history).await;
+    assert_eq!(cluster.get_status(cluster.find_leader().await).lsn, history.get_end_lsn());
 }
