@@ -9,5 +9,6 @@
   But a writer that is absent because its connection ended can reconnect in the same epoch (`record_activity` in `presence.rs`), and take a new lease.
   The claim is conditional only on the epoch.
 - **The same mistake,** by the code: `Condition::Closed` and `Condition::Vacant` use that status too, so `role=primary` can fence a writer that is active again.
+  A new leader shows a lost writer as active for 1 s and then as absent, so a lease from that second also outlasts the report.
 - **A fix to try.** Skip the wait only if the writer said that it closed, which is final. Or have the log report, with the new epoch, whether the replaced writer was open.
 - **Test.** `tests/bugs/manual/reconnected_primary_reads_stale.py`. It needs a claim and a commit within 0.8 s.

@@ -7,71 +7,15 @@ to end within 0.8 s, so a loaded machine can hide it.
 --control: the connections are not reset.
 """
 
-import contextlib
 import os
-import re
-import socket
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+from claim_proxy import CLAIM_PATTERN, LogProxy
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
 from support import execute_in_process, start_sqlite_process
 
-# The epoch, token and name of the LogWriterClaim for epoch 2. Status replies hold that of epoch 1.
-CLAIM_PATTERN = re.compile(rb"\x08\x02\x12\x10.{16}\x1a.embedded-", re.DOTALL)
 QUERY = "SELECT balance FROM accounts"
-
-
-def start_thread(function, *arguments):
-    threading.Thread(target=function, args=arguments, daemon=True).start()
-
-
-class LogProxy:
-    """Forwards one process's connections to the log nodes. `path` is its cluster file."""
-
-    def __init__(self, nodes, file_name):
-        self.sockets, self.is_refusing = [], False
-        self.should_delay, self.has_delayed = lambda data: False, threading.Event()
-        text = Path(nodes.file).read_text()
-        for name in nodes.logs:
-            listener, address = socket.create_server(("127.0.0.1", 0)), nodes.nodes[name]["address"]
-            text = text.replace(f'"{address}"', f'"127.0.0.1:{listener.getsockname()[1]}"')
-            start_thread(self.accept_connections, listener, nodes.endpoints[name][:2])
-        self.path = Path(nodes.file).with_name(file_name)
-        self.path.write_text(text)
-
-    def accept_connections(self, listener, address):
-        while True:
-            client = listener.accept()[0]
-            if self.is_refusing:
-                client.close()
-                continue
-            try:
-                pair = [client, socket.create_connection(address)]
-            except ConnectionRefusedError:
-                return
-            for item in pair:
-                item.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.sockets.extend(pair)
-            start_thread(self.copy_bytes, *pair)
-            start_thread(self.copy_bytes, *reversed(pair))
-
-    def copy_bytes(self, source, target):
-        with contextlib.suppress(OSError):
-            while data := source.recv(65536):
-                while self.should_delay(data):
-                    self.has_delayed.set()
-                    time.sleep(0.005)
-                target.sendall(data)
-            target.shutdown(socket.SHUT_WR)
-
-    def reset_connections(self):
-        self.is_refusing = True
-        for item in self.sockets:
-            with contextlib.suppress(OSError):
-                item.shutdown(socket.SHUT_RDWR)
 
 
 def main():
@@ -86,7 +30,7 @@ def main():
                 old_proxy.reset_connections()
             time.sleep(2)
 
-            new_proxy.should_delay = CLAIM_PATTERN.search
+            new_proxy.should_delay = lambda data, _: CLAIM_PATTERN.search(data)
             takeover = pool.submit(connect_database, new_proxy.path, "role=primary&takeover=1")
             assert new_proxy.has_delayed.wait(10), "the successor sent no claim"
             old_proxy.is_refusing = False
@@ -96,8 +40,8 @@ def main():
             assert execute_in_process(primary, QUERY) == "[(1,)]"
 
             start = time.monotonic()
-            old_proxy.should_delay = lambda data: True
-            new_proxy.should_delay = lambda data: False
+            old_proxy.should_delay = lambda *_: True
+            new_proxy.should_delay = lambda *_: False
             successor = takeover.result()
             successor.execute("UPDATE accounts SET balance = balance + 20")
             elapsed_s = time.monotonic() - start
