@@ -6,6 +6,6 @@
 
 **Fix.** Before a run is taken back, it is evicted from the kernel's cache, and verified through that cache too.
 
-**Test.** `tests/bugs/manual/cached_damage_is_never_rebuilt.py`. It needs root for a loop device, so CI does not run it.
+**Test.** `tests/bugs/fixed/cached_damage_is_never_rebuilt.py`, which needs a loop device.
 
 **Cost.** Taking a run back reads it twice.

@@ -6,6 +6,6 @@
 
 **Fix.** A collection starts early if its output is about not to fit. While it runs, flushes and other merges leave it that space.
 
-**Test.** `collects_early_only_if_the_output_is_about_not_to_fit`. Only `tests/bugs/manual/collection_exceeds_documented_disk.py`, which depends on timing, covers the pause.
+**Test.** `collects_early_only_if_the_output_is_about_not_to_fit`, `ingest_pauses_before_it_takes_the_space_of_a_running_collection`, and `tests/bugs/manual/collection_exceeds_documented_disk.py`.
 
 **Cost.** On a tight disk, ingest can pause until a collection ends.

@@ -8,4 +8,6 @@
 
 **Test.** `lists_nested_discards_in_bounded_parts`, and `tests/bugs/fixed/discard_memory.py`.
 
+**Open.** The index of a run of discards is 31% of its documented disk, instead of under 4%. `index_of_discards_fits_the_sizing_rule` is expected to fail.
+
 **Cost.** A lookup is a binary search for each level. Not measured.

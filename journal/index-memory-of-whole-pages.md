@@ -9,4 +9,6 @@ Not counting overwritten patches would have mended only some patterns.
 
 **Test.** `index_keeps_no_copy_of_a_page_that_is_rewritten_whole`.
 
+**Open.** That still exceeds the rule of about 24 bytes. `index_of_hot_pages_fits_the_sizing_rule` measures 52, and is expected to fail.
+
 **Cost.** A read of a page with a few large, partly overlapping changes reads more patches from the log. The limit is still 255 for each run. Not timed.

@@ -6,6 +6,6 @@
 
 **Fix.** Each shard has its own stalled state, and may always use an equal share of the waits, and of 4 MiB of copies.
 
-**Test.** `a_stalled_shard_refuses_no_wait_for_another`, and `tests/bugs/fixed/lagging_shard_refuses_other_shard.py`. The share of copies has no test.
+**Test.** `a_stalled_shard_refuses_no_wait_for_another`, and `tests/bugs/fixed/lagging_shard_refuses_other_shard.py`. `copies_of_the_tail_for_one_shard_refuse_no_read_of_another` covers the share of copies.
 
 **Cost.** With several shards, the waits can approach twice their limit, and the copies exceed theirs by 4 MiB.

@@ -7,6 +7,6 @@
 - **With no disk fault:** `fetch_snapshot` installs id files that are ahead of the receiver's log until it has caught up, and an older copy of a
   disk is beyond a change to the recorder. So the restore itself has to drop the ids inside its gap.
 - **Fix:** `mark-restored` cuts the id files back to the disk's last record, and the recorder stops at the last entry that its own disk has synced.
-- **Test:** `restore_drops_the_ids_that_a_disk_has_past_its_log` for the first, and `tests/bugs/manual/restored_ids_confirm_lost_commit.py`.
+- **Test:** `restore_drops_the_ids_that_a_disk_has_past_its_log` for the first, `tests/bugs/fixed/id_files_precede_their_records.py` for the second, and `tests/bugs/manual/restored_ids_confirm_lost_commit.py`.
   `tests/bugs/manual/restored_snapshot_confirms_lost_commit.py` shows the case of a snapshot.
 - **Not covered:** a disk that 0.3.0 has already marked keeps such ids until they expire.

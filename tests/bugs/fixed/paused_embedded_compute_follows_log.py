@@ -5,6 +5,7 @@ With --control, each node keeps its address.
 
 import signal
 
+from cluster import pause_process
 from sqlite_support import connect_database, replace_node, run_main, start_services
 from support import execute_in_process, start_sqlite_process
 
@@ -17,7 +18,7 @@ def main():
         uri = f"file:bank?vfs=porthold&cluster={nodes.file}&consistency=latest&timeout_ms=30000"
         with start_sqlite_process(uri) as process:
             assert execute_in_process(process, "SELECT count(*) FROM accounts") == "[(0,)]"
-            process.send_signal(signal.SIGSTOP)
+            pause_process(process)
             for name in nodes.logs:
                 replace_node(nodes, name)
             connect_database(nodes.file).execute("INSERT INTO accounts VALUES (1)")

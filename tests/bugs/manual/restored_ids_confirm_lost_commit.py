@@ -7,31 +7,15 @@ With --control, the write is not stalled.
 
 import os
 import shutil
-import subprocess
 import sys
 from pathlib import Path
 
 import cluster
 import support
-from log_support import get_metric, split_log_nodes, write_log
+from log_support import get_metric, has_recorded_ids, split_log_nodes, stall_segment_writes, write_log
 from sqlite_support import IS_CONTROL, pause_nodes
 
 DEPOSIT = ("TXN.COMMIT", "deposit", "ADD", 7, 0, 5)
-
-
-def stall_segment_writes(pid):
-    names = Path(f"/proc/{pid}/task").glob("*/comm")
-    thread = next(path.parent for path in names if path.read_text() == "log-writer\n")
-    options = ["-e", "trace=pwrite64", "-e", "inject=pwrite64:delay_enter=500000000"]
-    tracer = subprocess.Popen(["strace", *options, "-p", thread.name], stderr=subprocess.PIPE)
-    assert b"attached" in tracer.stderr.readline()
-    return tracer
-
-
-def has_recorded_ids(directory):
-    saved_at = (directory / "manifest").stat().st_mtime_ns
-    return any(path.stat().st_mtime_ns < saved_at for path in directory.glob("archive-*.ids"))
-
 
 os.environ["STRESS_DIRECTORY"] = "/dev/shm"
 with cluster.Cluster("--replicas", 0) as nodes:

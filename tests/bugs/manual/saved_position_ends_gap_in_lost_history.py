@@ -35,6 +35,10 @@ with Cluster("--replicas", 1, "--candidates", 0) as nodes:
 
     kill_nodes(nodes, nodes.nodes)
     copy_directories(nodes, services, "copy", ".")
+    # As after a reboot. The restart records would otherwise cover the lost history by themselves.
+    for name in nodes.logs:
+        (path,) = nodes.list_shared_files(name)
+        Path(path).unlink()
     mark_restored(nodes)
     # The log recovers only once its third node is up, so the replica reaches it before that.
     start_nodes(nodes, nodes.logs[:2])

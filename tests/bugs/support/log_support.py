@@ -7,6 +7,7 @@ import random
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import cluster
 
@@ -113,3 +114,17 @@ def mount_small_disk(nodes, name, mebibytes):
 def measure_free_mib(path):
     statistics = os.statvfs(path)
     return statistics.f_bavail * statistics.f_frsize // MIB
+
+
+def stall_segment_writes(pid):
+    names = Path(f"/proc/{pid}/task").glob("*/comm")
+    thread = next(path.parent for path in names if path.read_text() == "log-writer\n")
+    options = ["-e", "trace=pwrite64", "-e", "inject=pwrite64:delay_enter=500000000"]
+    tracer = subprocess.Popen(["strace", *options, "-p", thread.name], stderr=subprocess.PIPE)
+    assert b"attached" in tracer.stderr.readline()
+    return tracer
+
+
+def has_recorded_ids(directory):
+    saved_at = (directory / "manifest").stat().st_mtime_ns
+    return any(path.stat().st_mtime_ns < saved_at for path in directory.glob("archive-*.ids"))

@@ -344,6 +344,24 @@ async fn reads_waiting_on_a_paused_shard_get_no_read_of_another_refused() {
     assert_eq!(join_all(reads).await, vec![Ok(vec![0; 4]); 3000]);
 }
 
+/// A known issue: see `journal/standing-overload-refuses-early.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a wait of a quarter of the timeout was refused")]
+async fn standing_overload_admits_a_read_that_would_queue_for_under_half_its_timeout() {
+    let (fixture, service) = &create_fixture(true);
+    fixture.write_value(1, 1);
+    let is_refused = |page, wait_ms| {
+        *service.sources[0].expected_wait.lock() = Duration::from_millis(wait_ms);
+        let result = read_bytes(fixture, [page], 0, Priority::Demand).now_or_never();
+        matches!(result, Some(Err(Error::Overloaded { .. })))
+    };
+    for _ in 0..21 {
+        assert!(is_refused(4, 501));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(!is_refused(8, 250), "a wait of a quarter of the timeout was refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn read_is_refused_whole_only_for_a_queue_that_it_would_join() {
     let (fixture, service) = &create_fixture(true);

@@ -77,6 +77,35 @@ async fn a_stalled_shard_refuses_no_wait_for_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_of_the_tail_for_one_shard_refuse_no_read_of_another() {
+    let (fixture, pages) = create_fixture(true, None);
+    for shard in &pages.shards {
+        shard.set_applied_limit(Lsn(0));
+        shard.gates().replies.set_delay(Duration::from_millis(20));
+    }
+    let write_page = |value| {
+        fixture.log.commit_writes(&[(2, 0, &[value; 512])]);
+        fixture.replay()
+    };
+    let lsns = Vec::from_iter((0..200).map(write_page));
+    // A load's first page of records does not count towards the limit.
+    for _ in 0..20 {
+        fixture.log.commit_writes(&[(1, 8, &[1; 512])]);
+    }
+    let lsn = fixture.write_value(1, 7);
+    // No two reads can use the same image, so their loads need 10 MB of records in all.
+    let reads = join_all(lsns.iter().map(|&lsn| fixture.read_value(2, lsn)));
+    let other_read = async {
+        // Those loads start as the first fetch ends, and last from 20 to 40 ms.
+        sleep(Duration::from_millis(30)).await;
+        fixture.read_value(1, lsn).await
+    };
+    let (results, other_result) = tokio::join!(reads, other_read);
+    assert!(results.iter().any(|result| matches!(result, Err(Error::Overloaded { .. }))));
+    assert_eq!(other_result, Ok((7, lsn)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fetch_that_only_a_lagging_copy_can_take_is_planned_again() {
     let endpoints = EndpointSet::new(["current", "lagging"], 0);
     let (fixture, pages) = create_fixture(true, Some(Driver::new(endpoints)));

@@ -303,6 +303,17 @@ async fn dated_id_is_refused_once_an_id_as_new_is_forgotten() {
     .await;
 }
 
+/// A known issue: see `journal/forgotten-uuid-is-not-settled.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Err(Expired(")]
+async fn resend_settles_a_forgotten_uuid() {
+    let ids = Vec::from_iter((0..8).map(|index| format_dated_id(1000 + index, 0)));
+    check_after_forgetting(&ids, async |primary, outcomes| {
+        assert_eq!(primary.run_commit(&ids[0], &create_operations(0)).await, outcomes[0]);
+    })
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn full_id_budget_refuses_only_new_undated_ids() {
     let cluster = Cluster::new();

@@ -206,3 +206,22 @@ async fn index_keeps_no_copy_of_a_page_that_is_rewritten_whole() {
     let index_bytes = cluster.get_metric(0, "log_index_bytes");
     assert!(index_bytes < 88 * CHANGE_COUNT, "index_bytes={index_bytes}");
 }
+
+/// A known issue: see `journal/index-memory-of-whole-pages.md`.
+#[tokio::test]
+#[should_panic(expected = "bytes_per_change=")]
+async fn index_of_hot_pages_fits_the_sizing_rule() {
+    const CHANGE_COUNT: u64 = 2560;
+    let cluster =
+        TestCluster::start_with(|cluster| cluster.options.index_run_bytes = 1 << 20).await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    for number in 0..CHANGE_COUNT {
+        let patch = create_patch(number as usize / 40 * 100, &[number as u8; 100]);
+        history.add_commit(&[], &[(PageId(number % 10), patch)]);
+    }
+    history.commit_batch().await;
+    let is_indexed = || cluster.get_metric(0, "log_indexed_lsn") == history.get_end_lsn().0;
+    crate::cluster::wait_until("the log is indexed", is_indexed).await;
+    let bytes_per_change = cluster.get_metric(0, "log_index_bytes") / CHANGE_COUNT;
+    assert!(bytes_per_change <= 30, "bytes_per_change={bytes_per_change}, expected about 24");
+}

@@ -109,7 +109,7 @@ impl Store {
         }
     }
 
-    fn claim_merge(&self, horizon: Lsn) -> Option<Vec<Arc<Run>>> {
+    pub(super) fn claim_merge(&self, horizon: Lsn) -> Option<Vec<Arc<Run>>> {
         let _files = self.files_lock.lock();
         let runs = self.list_runs();
         let summaries = runs.iter().enumerate().map(|(index, run)| RunSummary {

@@ -423,6 +423,18 @@ fn stores_no_checkpoint_before_a_write_of_the_whole_page() {
 }
 
 #[test]
+fn a_read_error_marks_a_run_for_a_retry_and_not_as_damaged() {
+    let mut fixture = Fixture::new();
+    fixture.commit(&[], &[(1, 0, &[1])]);
+    fixture.store.flush().unwrap();
+    let run = &fixture.store.list_runs()[0];
+    // `pread` rejects this offset with `EINVAL`.
+    run.read_bytes(1 << 63, &mut [0]).unwrap_err();
+    assert_eq!((run.has_failed_read(), run.is_damaged.load(Relaxed)), (true, false));
+    fixture.check_versions();
+}
+
+#[test]
 fn lists_nested_discards_in_bounded_parts() {
     let mut fixture = Fixture::new();
     for (first, count) in [(21, 1), (3, 10), (100, 7), (16, 16), (17, 2), (4, 1)] {
@@ -440,6 +452,19 @@ fn lists_nested_discards_in_bounded_parts() {
         pages.extend(ranges.iter().flat_map(|range| range.first.0..range.first.0 + range.count));
     }
     assert_eq!(pages, (3..13).chain(16..32).chain(100..107).collect());
+}
+
+/// A known issue: see `journal/discard-memory.md`.
+#[test]
+#[should_panic(expected = "exceeds 4%")]
+fn index_of_discards_fits_the_sizing_rule() {
+    let mut fixture = Fixture::new();
+    let create_range = |index: u64| PageRange { first: PageId(1000 * index), count: 100 };
+    fixture.commit(&Vec::from_iter((0..10_000).map(create_range)), &[]);
+    fixture.store.flush().unwrap();
+    let run = &fixture.store.list_runs()[0];
+    let (index_bytes, disk_bytes) = (run.index.count_memory_bytes(), 3 * run.size_bytes);
+    assert!(25 * index_bytes < disk_bytes, "index_bytes={index_bytes} exceeds 4% of {disk_bytes}");
 }
 
 fn import_run(store: &Store, run: &Run) {
@@ -641,6 +666,30 @@ fn a_large_record_stays_in_its_batch_until_it_is_flushed() {
             fixture.check_versions();
         }
     }
+}
+
+#[test]
+fn ingest_pauses_before_it_takes_the_space_of_a_running_collection() {
+    let mut fixture = Fixture::new();
+    let image = [1; PAGE_SIZE];
+    let writes = Vec::from_iter((0..256).map(|page| (page, 0, &image[..])));
+    for _ in 0..4 {
+        fixture.commit(&[], &writes);
+        fixture.store.flush().unwrap();
+    }
+    let (data_bytes, run_bytes) = (2 << 20, fixture.store.layers.read().count_run_bytes());
+    *fixture.store.directory.capacity_bytes.lock() = Some(run_bytes + data_bytes * 3 / 2);
+    let horizon = fixture.log.end_lsn();
+    fixture.store.raise_horizon(horizon);
+    let inputs = fixture.store.claim_merge(horizon).unwrap();
+    let mut ingested_bytes = 0;
+    while fixture.store.has_room() {
+        assert!(ingested_bytes < data_bytes / 2, "ingested_bytes={ingested_bytes}");
+        fixture.commit(&[], &writes[..1]);
+        ingested_bytes += PAGE_SIZE as u64;
+    }
+    assert!(ingested_bytes > data_bytes / 4, "ingested_bytes={ingested_bytes}");
+    fixture.store.merge_runs(&inputs, horizon).unwrap();
 }
 
 #[test]
