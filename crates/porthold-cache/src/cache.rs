@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     /// The end of the last of `gaps`, so that newer snapshots take no lock.
     pub(crate) gaps_end_lsn: AtomicU64,
     pub(crate) gaps: Mutex<LsnGaps>,
+    /// [`LsnGaps::get_min_page_lsn`] of `gaps`.
+    pub(crate) min_page_lsn: AtomicU64,
     pub(crate) sample: ReadSample,
     pub(crate) visible_lsn: CachePadded<AtomicU64>,
     pub(crate) publication: CachePadded<Notify>,
@@ -120,6 +122,7 @@ impl Cache {
                 has_horizon: AtomicBool::new(false),
                 gaps_end_lsn: AtomicU64::default(),
                 gaps: Mutex::default(),
+                min_page_lsn: AtomicU64::default(),
                 sample: ReadSample::new(),
                 visible_lsn: CachePadded::default(),
                 publication: CachePadded::default(),

@@ -64,9 +64,10 @@ impl CacheWriter {
         }
         let lsn = self.cache.visible_lsn();
         self.has_diverged |= self.locate(lsn).is_some_and(|position| !lineage.contains(position));
-        // Invariant 15. Publishing an LSN past a gap releases both stores.
+        // Invariant 15. Publishing an LSN past a gap releases these stores.
         *self.cache.0.gaps.lock() = lineage.gaps().clone();
         self.cache.0.gaps_end_lsn.set(lineage.gaps().get_end_lsn().0);
+        self.cache.0.min_page_lsn.set(lineage.gaps().get_min_page_lsn().0);
         self.lineage = Some(lineage);
         // At LSN 0 the log's end is not known yet, so the first skip decides on the saved frames.
         if lsn > Lsn(0) {

@@ -1,6 +1,7 @@
 //! Reads at one LSN.
 
 use std::future::poll_fn;
+use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
 
@@ -63,6 +64,17 @@ impl<'a> Snapshot<'a> {
         if self.lsn < horizon { Err(Error::TooOld { lsn: self.lsn, horizon }) } else { Ok(()) }
     }
 
+    /// Returns the `page_lsn` that a read reports for a page whose last record is at `record_lsn`.
+    /// An import can count as the last change of a page with no record.
+    #[inline(always)]
+    pub(crate) fn resolve_page_lsn(self, record_lsn: Lsn) -> Lsn {
+        if record_lsn > Lsn(0) {
+            return record_lsn;
+        }
+        let min_page_lsn = Lsn(self.cache.0.min_page_lsn.load(Relaxed));
+        if min_page_lsn <= self.lsn { min_page_lsn } else { record_lsn }
+    }
+
     #[inline(always)]
     fn is_inside_page(self, offset: usize, length: usize) -> bool {
         offset.checked_add(length).is_some_and(|end| end <= self.cache.page_size())
@@ -74,7 +86,7 @@ impl<'a> Snapshot<'a> {
             return None;
         }
         self.cache.0.sample.record_read(page);
-        self.cache.0.frames.read(page, self.lsn, offset, output)
+        Some(self.resolve_page_lsn(self.cache.0.frames.read(page, self.lsn, offset, output)?))
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, without locking, allocating or waiting.
@@ -197,7 +209,7 @@ impl<'a> Snapshot<'a> {
                 let bytes = &mut output[output_offset..][..slice.length];
                 shared.sample.record_read(slice.page);
                 if let Some(lsn) = shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
-                    page_lsns[index] = lsn;
+                    page_lsns[index] = self.resolve_page_lsn(lsn);
                 } else {
                     misses.reserve(PIPELINE_WIDTH.min(slices.len() - index));
                     misses.push(Miss::new(*slice, index, output_offset));
@@ -271,7 +283,8 @@ impl<'a> Snapshot<'a> {
     pub fn try_read_page(self, page: PageId) -> Option<PageGuard<'a>> {
         self.check_horizon().ok()?;
         self.cache.0.sample.record_read(page);
-        let guard = self.cache.0.frames.pin(page, self.lsn)?;
+        let mut guard = self.cache.0.frames.pin(page, self.lsn)?;
+        guard.page_lsn = self.resolve_page_lsn(guard.page_lsn);
         self.cache.0.metrics.add(Counter::Reads, 1);
         Some(guard)
     }
@@ -288,8 +301,10 @@ impl<'a> Snapshot<'a> {
         let mut image = vec![0; self.cache.page_size()];
         let page_lsn = self.read(page, 0, &mut image, options).await?;
         let shared = &self.cache.0;
-        (shared.frames.pin(page, self.lsn))
+        let mut guard = (shared.frames.pin(page, self.lsn))
             .or_else(|| shared.state.lock().pool.pin_copy(&shared.frames, page_lsn, &image))
-            .ok_or(Error::Overloaded { retry_after_ms: 1 })
+            .ok_or(Error::Overloaded { retry_after_ms: 1 })?;
+        guard.page_lsn = page_lsn;
+        Ok(guard)
     }
 }

@@ -49,17 +49,32 @@ impl LsnGap {
 
 /// Every gap of one history, oldest first. Clones share them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct LsnGaps(Arc<[LsnGap]>);
+pub struct LsnGaps {
+    gaps: Arc<[LsnGap]>,
+    min_page_lsn: Lsn,
+}
 
 impl LsnGaps {
     /// Returns the gaps, oldest first.
     pub fn as_slice(&self) -> &[LsnGap] {
-        &self.0
+        &self.gaps
     }
 
     /// Returns the end of the last gap, or 0.
     pub fn get_end_lsn(&self) -> Lsn {
-        self.0.last().map_or(Lsn(0), |gap| gap.through_lsn)
+        self.gaps.last().map_or(Lsn(0), |gap| gap.through_lsn)
+    }
+
+    /// Returns the LSN at which an import counts as a change of every page, or 0. That is the case if
+    /// its backup omits the changed pages that equal unwritten ones.
+    pub fn get_min_page_lsn(&self) -> Lsn {
+        self.min_page_lsn
+    }
+
+    /// Returns these gaps with another [`Self::get_min_page_lsn`].
+    #[must_use]
+    pub fn with_min_page_lsn(self, min_page_lsn: Lsn) -> Self {
+        Self { min_page_lsn, ..self }
     }
 
     /// Checks that `lsn` names a version of the pages, as for `AT`, a pin or `CHECKLSN`.
@@ -69,7 +84,7 @@ impl LsnGaps {
     /// [`Error::TooOld`] inside a gap, and between 0 and an import's gap: clients hold those LSNs
     /// of the backup's source.
     pub fn check_readable(&self, lsn: Lsn) -> Result<()> {
-        if let Some(import) = self.0.iter().rfind(|gap| gap.restored_lsn > gap.after_lsn)
+        if let Some(import) = self.gaps.iter().rfind(|gap| gap.restored_lsn > gap.after_lsn)
             && (Lsn(1)..=import.through_lsn).contains(&lsn)
         {
             return Err(import.describe_too_old(lsn));
@@ -93,11 +108,11 @@ impl LsnGaps {
             gap.through_lsn.min(through_lsn).0.saturating_sub(gap.after_lsn.max(after_lsn).0)
         };
         let length = through_lsn.0.saturating_sub(after_lsn.0);
-        self.0.iter().map(count_overlap).fold(length, u64::saturating_sub)
+        self.gaps.iter().map(count_overlap).fold(length, u64::saturating_sub)
     }
 
     fn check_outside(&self, lsn: Lsn, get_start: impl Fn(&LsnGap) -> Lsn) -> Result<()> {
-        match self.0.get(self.0.partition_point(|gap| gap.through_lsn < lsn)) {
+        match self.gaps.get(self.gaps.partition_point(|gap| gap.through_lsn < lsn)) {
             Some(gap) if get_start(gap) < lsn => Err(gap.describe_too_old(lsn)),
             _ => Ok(()),
         }
@@ -107,7 +122,7 @@ impl LsnGaps {
 impl FromIterator<LsnGap> for LsnGaps {
     /// Collects gaps that ascend and do not overlap.
     fn from_iter<T: IntoIterator<Item = LsnGap>>(gaps: T) -> Self {
-        Self(gaps.into_iter().collect())
+        Self { gaps: gaps.into_iter().collect(), min_page_lsn: Lsn(0) }
     }
 }
 

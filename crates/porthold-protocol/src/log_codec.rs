@@ -245,7 +245,9 @@ pub fn decode_gaps(gaps: &[LogGap]) -> LsnGaps {
         restored_lsn: Lsn(gap.restored_lsn),
         through_lsn: Lsn(gap.through_lsn),
     };
-    gaps.iter().map(decode_gap).collect()
+    let import = gaps.iter().rfind(|gap| gap.changes_all_pages);
+    let min_page_lsn = import.map_or(0, |gap| gap.through_lsn.saturating_add(1));
+    LsnGaps::from_iter(gaps.iter().map(decode_gap)).with_min_page_lsn(Lsn(min_page_lsn))
 }
 
 /// Encodes a page set.

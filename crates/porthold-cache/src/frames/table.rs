@@ -358,7 +358,7 @@ impl FrameUsage for FrameTable {
 pub struct PageGuard<'a> {
     pub(super) table: &'a FrameTable,
     pub(super) frame: FrameId,
-    pub(super) page_lsn: Lsn,
+    pub(crate) page_lsn: Lsn,
 }
 
 impl PageGuard<'_> {

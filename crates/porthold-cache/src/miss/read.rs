@@ -157,6 +157,7 @@ impl PendingRead {
         output: &mut [u8],
         page_lsns: &mut [Lsn],
     ) -> Result<()> {
+        let snapshot = Snapshot { cache: &self.cache, lsn: self.lsn };
         let Inbox { outcomes, bytes, awaited_count, waker } = &mut *self.inbox.lock();
         self.pending_count -= outcomes.len();
         for (index, outcome) in outcomes.drain(..) {
@@ -166,7 +167,7 @@ impl PendingRead {
                 (Outcome::Read(page_lsn, offset), _) => {
                     miss.select_output(output)
                         .copy_from_slice(&bytes[offset..][..miss.slice.length]);
-                    page_lsns[miss.slice_index] = page_lsn;
+                    page_lsns[miss.slice_index] = snapshot.resolve_page_lsn(page_lsn);
                     continue;
                 }
                 (Outcome::OtherVersion, _) => JoinPolicy::Never,
@@ -248,7 +249,7 @@ impl PendingRead {
                     && let Some(page_lsn) =
                         shared.frames.read(page, lsn, offset, miss.select_output(output))
                 {
-                    page_lsns[miss.slice_index] = page_lsn;
+                    page_lsns[miss.slice_index] = snapshot.resolve_page_lsn(page_lsn);
                     return Ok(());
                 }
                 shared.metrics.add(Counter::Misses, usize::from(is_first_attempt));

@@ -2,11 +2,11 @@
 
 use std::os::unix::fs::FileExt;
 
-use porthold_cache::CacheConfig;
-use porthold_core::{DatabaseId, FileFormat, Lsn};
+use porthold_cache::{CacheConfig, Slice};
+use porthold_core::{DatabaseId, FileFormat, Lsn, LsnGaps, PageId};
 use porthold_memory::{MemoryLog, MemoryPages};
 
-use crate::fixture::{Fixture, create_config, create_lineage, wait_until_idle};
+use crate::fixture::{Fixture, create_config, create_lineage, create_options, wait_until_idle};
 use crate::restart::{PAGE_COUNT, Services, count_fetches_to_read_all};
 
 /// Replaces the services with those of a longer log that never changed the cached pages.
@@ -161,4 +161,29 @@ async fn running_cache_does_not_save_its_pages_under_another_history() {
     fixture.writer.lock().publish(services.log.end_lsn());
     drop(fixture);
     assert_eq!(count_fetches_to_read_all(&services.start(1)).await, PAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_read_reports_an_import_as_the_last_change_of_an_unwritten_page() {
+    let fixture = Fixture::new(create_config(100));
+    let lsns = [1, 2, 3].map(|value| fixture.write_value(0, value));
+    fixture.replay();
+    assert_eq!(fixture.read_value(1, lsns[2]).await.unwrap().1, Lsn(0));
+    let gaps = LsnGaps::default().with_min_page_lsn(lsns[1]);
+    fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 1)]).with_gaps(gaps));
+    let snapshot = fixture.cache.snapshot();
+    let mut page_lsns = [Lsn(0)];
+    let slice = Slice { page: PageId(1), offset: 0, length: 0 };
+    assert!(snapshot.try_read_batch(&[slice], &mut [], &mut page_lsns));
+    let actual = [
+        page_lsns[0],
+        snapshot.try_read(PageId(1), 0, &mut []).unwrap(),
+        snapshot.try_read_page(PageId(1)).unwrap().page_lsn(),
+        fixture.read_value(1, lsns[2]).await.unwrap().1,
+        fixture.read_value(20, lsns[2]).await.unwrap().1,
+        snapshot.read_page(PageId(300), create_options()).await.unwrap().page_lsn(),
+    ];
+    assert_eq!(actual, [lsns[1]; 6]);
+    assert_eq!(fixture.read_value(0, lsns[2]).await.unwrap().1, lsns[2]);
+    assert_eq!(fixture.read_value(1, lsns[0]).await.unwrap().1, Lsn(0));
 }

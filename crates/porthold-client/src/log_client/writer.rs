@@ -58,6 +58,21 @@ impl LogClient {
         deadline: Deadline,
     ) -> Result<Box<dyn LogWriter>> {
         let gap = LogGap { restored_lsn, through_lsn: above_lsn, ..LogGap::default() };
+        self.open_writer_after_gap(previous_epoch, identity, gap, deadline).await
+    }
+
+    /// As [`Self::open_writer_above`], with every field of the requested `gap`.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::open_writer_above`].
+    pub async fn open_writer_after_gap(
+        &self,
+        previous_epoch: Epoch,
+        identity: WriterIdentity,
+        gap: LogGap,
+        deadline: Deadline,
+    ) -> Result<Box<dyn LogWriter>> {
         self.open_epoch(previous_epoch, identity, Some(gap), None, deadline).await
     }
 

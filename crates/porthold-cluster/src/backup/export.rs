@@ -120,9 +120,8 @@ impl Cluster {
         let (database, page_count, fill_seed) =
             (config.database, config.page_count, config.fill_seed);
         let manifest = Manifest { database, lsn, page_count, fill_seed };
-        let mut gaps = log.get_lineage().gaps().as_slice().to_vec();
-        gaps.retain(|gap| gap.through_lsn < lsn);
-        let mut writer = BackupWriter::new(file, &manifest, &gaps).describe("write", path)?;
+        let mut writer =
+            BackupWriter::new(file, &manifest, log.get_lineage().gaps()).describe("write", path)?;
         // No pin keeps the commit ids, so they are read first.
         let mut batches = pin!(log.export_commit_ids(lsn, STALL_TIMEOUT));
         let mut commit_id_count = 0;

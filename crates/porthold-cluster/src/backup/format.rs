@@ -3,21 +3,22 @@
 //! | Part | Encoding |
 //! |---|---|
 //! | Header | [`FileFormat`], with the source database |
-//! | Manifest | `u64` LSN, `u64` page count, `u64` fill seed, `u8` flags (1: has a fill seed), `u32` CRC-32C |
+//! | Manifest | `u64` LSN, `u64` page count, `u64` fill seed, `u8` flags (1: has a fill seed, 2: may omit changed pages), `u32` CRC-32C |
 //! | Gaps | `u32` count, each earlier [`LsnGap`] as three `u64` LSNs, `u32` CRC-32C. Not in version 1 |
 //! | Commit ids | Records of imported ids, by ascending LSN. Not in version 1 |
 //! | Pages | Commit records that turn an unwritten database into the source. Discards come first |
 //! | End | An empty commit record |
 //!
 //! Every record has a checksum, and its digest is its index. Versions 1 and 2 omit a changed page that
-//! equals an unwritten one. Version 2 has only the greatest time of the forgotten ids.
+//! equals an unwritten one, and so does a backup of a database that was imported from such a file.
+//! Version 2 has only the greatest time of the forgotten ids.
 
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, BufMut};
 use porthold_core::{
-    CommitId, CommitIdBatch, CommitView, DatabaseId, Error, FileFormat, Lsn, LsnGap, PageId,
-    PageRange, Patch, Record, Result, compute_checksum, encode_commit, encode_imported_ids,
+    CommitId, CommitIdBatch, CommitView, DatabaseId, Error, FileFormat, Lsn, LsnGap, LsnGaps,
+    PageId, PageRange, Patch, Record, Result, compute_checksum, encode_commit, encode_imported_ids,
 };
 
 pub(super) const BACKUP_FORMAT: FileFormat = FileFormat { magic: *b"PHLDBKUP", version: 3 };
@@ -47,16 +48,18 @@ pub(super) struct BackupWriter<W> {
 }
 
 impl<W: Write> BackupWriter<W> {
-    pub(super) fn new(mut output: W, manifest: &Manifest, gaps: &[LsnGap]) -> io::Result<Self> {
+    pub(super) fn new(mut output: W, manifest: &Manifest, gaps: &LsnGaps) -> io::Result<Self> {
         let mut fields = Vec::new();
         for number in [manifest.lsn.0, manifest.page_count, manifest.fill_seed.unwrap_or(0)] {
             fields.put_u64_le(number);
         }
-        fields.put_u8(u8::from(manifest.fill_seed.is_some()));
+        let may_omit_pages = (Lsn(1)..=manifest.lsn).contains(&gaps.get_min_page_lsn());
+        fields.put_u8(u8::from(manifest.fill_seed.is_some()) | u8::from(may_omit_pages) << 1);
         fields.put_u32_le(compute_checksum(&fields));
         output.write_all(&BACKUP_FORMAT.encode_header(manifest.database))?;
         output.write_all(&fields)?;
-        output.write_all(&encode_gaps(gaps))?;
+        let gap_count = gaps.as_slice().partition_point(|gap| gap.through_lsn < manifest.lsn);
+        output.write_all(&encode_gaps(&gaps.as_slice()[..gap_count]))?;
         Ok(Self { output, record_count: 0 })
     }
 
@@ -166,7 +169,7 @@ impl<R: Read> BackupReader<R> {
         Ok(Self {
             gaps: if has_commit_ids { read_gaps(&mut input)? } else { Vec::new() },
             has_commit_ids,
-            has_all_changed_pages: format.version > 2,
+            has_all_changed_pages: format.version > 2 && flags & 2 == 0,
             input,
             manifest,
             record_bytes: 0,
@@ -225,7 +228,8 @@ mod tests {
             Manifest { database: DatabaseId(7), lsn: Lsn(9), page_count: 50, fill_seed: Some(0) };
         let mut bytes = Vec::new();
         let gaps = [LsnGap { after_lsn: Lsn(1), restored_lsn: Lsn(2), through_lsn: Lsn(3) }];
-        let mut writer = BackupWriter::new(&mut bytes, &manifest, &gaps).unwrap();
+        let mut writer =
+            BackupWriter::new(&mut bytes, &manifest, &LsnGaps::from_iter(gaps)).unwrap();
         let entries = vec![CommitIdEntry { outcome: Outcome::default(), lsn: Lsn(8) }];
         let forgotten_times = IdAgeSet::from_bounds(&[10, 20, 30, 30]);
         let ids = CommitIdBatch {

@@ -11,10 +11,10 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, TryStreamExt};
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogStatus, LogWriter, Lsn, PageId,
-    PageRange, Retention, WriterIdentity, encode_commit, encode_epoch_after_gap,
-    encode_imported_ids, encode_retention,
+    CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogStatus, LogWriter, Lsn, Retention,
+    WriterIdentity, encode_epoch_after_gap, encode_imported_ids, encode_retention,
 };
+use porthold_protocol::wire::LogGap;
 use tokio::time::{Instant, timeout};
 
 use super::format::BackupReader;
@@ -52,13 +52,14 @@ impl ImportWriter {
     async fn skip_lsns(
         &mut self,
         log: &LogClient,
-        restored_lsn: Lsn,
-        above_lsn: Lsn,
+        Lsn(restored_lsn): Lsn,
+        Lsn(through_lsn): Lsn,
+        changes_all_pages: bool,
     ) -> Result<()> {
         self.wait_for_appends(0).await?;
         let (epoch, identity) = (self.writer.epoch(), create_identity());
-        let open =
-            log.open_writer_above(epoch, identity, restored_lsn, above_lsn, create_deadline());
+        let gap = LogGap { restored_lsn, through_lsn, changes_all_pages, ..LogGap::default() };
+        let open = log.open_writer_after_gap(epoch, identity, gap, create_deadline());
         *self = Self::new(open.await?);
         Ok(())
     }
@@ -106,15 +107,6 @@ fn build_record(encode: impl FnOnce(&mut Vec<u8>) -> usize) -> Vec<u8> {
     record
 }
 
-/// Returns a record that discards every page, if the backup omits changed pages of zeros. Otherwise
-/// their `page_lsn` would be 0, and `CHECKLSN page 0` would pass.
-fn build_initial_discard(reader: &BackupReader<impl Read>) -> Option<Vec<u8>> {
-    let discards = [PageRange { first: PageId(0), count: reader.manifest.page_count }];
-    (!reader.has_all_changed_pages && reader.manifest.fill_seed.is_none()).then(|| {
-        build_record(|output| encode_commit(output, CommitId::default(), 0, &discards, []))
-    })
-}
-
 /// Returns whether any commit or conflict is at or below `lsn`.
 pub(super) async fn has_outcomes(log: &LogClient, lsn: Lsn) -> Result<bool> {
     let mut batches = pin!(log.export_commit_ids(lsn, STALL_TIMEOUT));
@@ -160,7 +152,6 @@ pub(super) async fn restore_backup(
             CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age, ..Default::default() };
         build_record(|output| encode_imported_ids(output, 0, &batch))
     };
-    let discard_record = build_initial_discard(&reader);
     // An import's gap has a `restored_lsn` above its start, even if the backup is the shorter log.
     let epoch_bytes = encode_epoch_after_gap(&mut Vec::new(), Epoch(0), 1) as u64;
     let horizon_record_lsn = writer.end_lsn.0 + build_horizon(Lsn(0)).len() as u64;
@@ -168,20 +159,18 @@ pub(super) async fn restore_backup(
         .fold(horizon_record_lsn, |lsn, gap| lsn.max(gap.through_lsn.0) + epoch_bytes);
     let restored_lsn = backup_lsn.max(Lsn(max_gap_start_lsn + 1));
     let above_lsn = above_lsn.max(restored_lsn);
-    let added_bytes = build_last_ids(Lsn(0)).len() + discard_record.as_ref().map_or(0, Vec::len);
+    let added_bytes = build_last_ids(Lsn(0)).len();
     let end_lsn = Lsn(above_lsn.0 + epoch_bytes + record_bytes + added_bytes as u64);
 
     writer.append_record(build_horizon(end_lsn)).await?;
     for gap in &reader.gaps {
-        writer.skip_lsns(log, gap.restored_lsn, gap.through_lsn).await?;
+        writer.skip_lsns(log, gap.restored_lsn, gap.through_lsn, false).await?;
     }
-    writer.skip_lsns(log, restored_lsn, above_lsn).await?;
+    // An omitted page would have `page_lsn` 0, so that `CHECKLSN page 0` would pass.
+    writer.skip_lsns(log, restored_lsn, above_lsn, !reader.has_all_changed_pages).await?;
     for index in 0_u64.. {
         if index == u64::from(id_record_count) {
             writer.append_record(build_last_ids(end_lsn)).await?;
-            if let Some(record) = &discard_record {
-                writer.append_record(record.clone()).await?;
-            }
         }
         if reader.read_record()?.is_none() {
             break;

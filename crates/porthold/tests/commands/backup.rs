@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::time::SystemTime;
 
 use porthold_cluster::{Cluster, ImportFile};
-use porthold_core::PAGE_SIZE;
+use porthold_core::{FileFormat, PAGE_SIZE};
 use porthold_net::Credentials;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -250,6 +250,39 @@ fn an_export_survives_an_overloaded_primary() {
 }
 
 #[test]
+fn the_import_of_an_old_seeded_backup_changes_every_page() {
+    let workspace = Workspace::start_cluster("--replicas 0 --shards 1 --copies 1 --fill-seed 9");
+    let image = read_page(&workspace, "", "LATEST", 7);
+    workspace.run("export old.backup");
+    // Version 2 has the same contents if page 7 was changed and changed back.
+    let mut bytes = fs::read(workspace.locate("old.backup")).unwrap();
+    let format = FileFormat { magic: *b"PHLDBKUP", version: 3 };
+    let database = format.decode_header(&bytes).unwrap();
+    bytes.splice(
+        ..FileFormat::HEADER_BYTES,
+        FileFormat { version: 2, ..format }.encode_header(database),
+    );
+    fs::write(workspace.locate("old.backup"), bytes).unwrap();
+
+    for name in ["old", "exported-again"] {
+        let target = format!("--dir {name}");
+        start_import(&workspace, &target, &format!("{name}.backup"));
+        let run_command = |command: &str| call_primary(&workspace, &target, command);
+        let page_lsn = run_command("PAGE.READ 7 0 0").unwrap()[1][0].take();
+        assert_eq!(read_page(&workspace, &target, "LATEST", 7), image);
+        assert_eq!(run_command("PAGE.READ 7 0 0").unwrap()[1][0], page_lsn);
+        assert_error(
+            run_command(&format!("TXN.COMMIT {name}-a CHECKLSN 7 0 WRITE 1 0 x")),
+            "CONFLICT",
+        );
+        run_command(&format!("TXN.COMMIT {name}-b CHECKLSN 7 {page_lsn} WRITE 1 0 x")).unwrap();
+        if name == "old" {
+            workspace.run("export exported-again.backup --dir old");
+        }
+    }
+}
+
+#[test]
 fn restores_a_sparse_database_as_of_an_lsn_under_a_new_identity() {
     let workspace = Workspace::start_cluster("--replicas 0 --shards 2 --copies 1 --fill-seed 9");
     let commit = |command: &str| {
@@ -282,6 +315,7 @@ fn restores_a_sparse_database_as_of_an_lsn_under_a_new_identity() {
         let expected = read_page(&workspace, "", &format!("AT {lsn}"), page);
         assert_eq!(read_page(&workspace, "--dir copy", "LATEST", page), expected, "page {page}");
     }
+    assert_eq!(call_primary(&workspace, "--dir copy", "PAGE.READ 1 0 0").unwrap()[1][0], 0);
     workspace.assert_refused("import backup --dir copy", "already changed");
 }
 
