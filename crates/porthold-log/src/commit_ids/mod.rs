@@ -6,6 +6,6 @@ mod recorder;
 mod rollback;
 mod search;
 
-pub(crate) use self::recorder::{Recorder, collect_forgotten_times};
+pub(crate) use self::recorder::{Recorder, collect_forgotten_times, find_saved_age};
 pub(crate) use self::rollback::remove_outcomes_after;
 pub(crate) use self::search::{ArchiveIndex, search_commit_ids};

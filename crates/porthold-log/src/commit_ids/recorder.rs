@@ -1,14 +1,10 @@
 //! Moves the outcomes of committed records into files.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use porthold_core::{
-    CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Pin, Record, Result, Retention,
-};
+use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Outcome, Record, Result};
 use porthold_protocol::log_codec::decode_commit_id_entries;
-use porthold_protocol::wire::log_snapshot::PinAge;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 use porthold_server::yield_cpu_if_due;
 
@@ -22,8 +18,8 @@ use crate::storage::{
 
 /// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
 const MIN_FILE_ENTRIES: u64 = 32 << 10;
-/// Over an hour of seconds, in up to 70 KB of the manifest.
-const MAX_UNPINNED_AGES: usize = 4096;
+/// The same for a file of ages: over an hour of seconds, in 160 KiB.
+const MIN_FILE_AGES: u64 = 4096;
 
 /// The outcomes in `(after_lsn, through_lsn]`, which follow the last file's.
 #[derive(Default)]
@@ -201,60 +197,64 @@ fn drop_oldest_files(
         files[..files.len().saturating_sub(1)].iter().take_while(is_dropped).count();
     if let Some(last) = files[..dropped_count].last() {
         snapshot.forgotten_times = collect_forgotten_times(storage, snapshot, last.through_lsn)?;
-        snapshot.pin_ages = collect_pin_ages(storage, snapshot, dropped_count)?;
+        save_ages(storage, snapshot, dropped_count)?;
         snapshot.commit_id_files.drain(..dropped_count);
     }
     Ok(())
 }
 
-/// Returns the greatest age just before each increase, from the horizon to the end of the first
+/// Saves the greatest age just before each increase, from the horizon to the end of the first
 /// `dropped_count` files. A backup there needs it, since a greater one would expire the ids that
 /// follow the backup.
-fn collect_pin_ages(
-    storage: &Storage,
-    snapshot: &LogSnapshot,
-    dropped_count: usize,
-) -> Result<Vec<PinAge>> {
+fn save_ages(storage: &Storage, snapshot: &mut LogSnapshot, dropped_count: usize) -> Result<()> {
     let state = storage.table.read().get_committed().state.clone().unwrap_or_default();
-    let Retention { horizon, pins } = match Record::decode(&state.retention_record) {
-        Ok((Record::Retention(retention), _)) => retention,
-        _ => Retention::default(),
+    let horizon = match Record::decode(&state.retention_record) {
+        Ok((Record::Retention(retention), _)) => retention.horizon,
+        _ => Lsn(0),
     };
-    let mut ages = snapshot.pin_ages.clone();
+    let (directory, mut ages) = (&storage.directory, Vec::new());
     for file in &snapshot.commit_id_files[..dropped_count] {
         if file.through_lsn <= horizon.0 || file.greatest_age == file.earlier_age {
             continue;
         }
-        let mut greatest_age = file.earlier_age;
-        for entry in decode_commit_id_entries(&read_commit_id_entries(&storage.directory, file)?) {
-            if entry.outcome.age.0 > greatest_age {
-                ages.push(PinAge { lsn: entry.lsn.0.saturating_sub(1), greatest_age });
-                greatest_age = entry.outcome.age.0;
+        let mut age = IdAge(file.earlier_age);
+        for entry in decode_commit_id_entries(&read_commit_id_entries(directory, file)?) {
+            if entry.outcome.age > age {
+                let outcome = Outcome { age, ..Outcome::default() };
+                ages.push(CommitIdEntry { outcome, lsn: Lsn(entry.lsn.0.saturating_sub(1)) });
+                age = entry.outcome.age;
             }
         }
     }
-    ages.retain(|age| age.lsn >= horizon.0);
-    limit_pin_ages(&mut ages, &pins);
-    Ok(ages)
+    let files = &mut snapshot.age_files;
+    files.retain(|file| file.through_lsn >= horizon.0);
+    if let Some(last) = files.pop_if(|last| !ages.is_empty() && last.entry_count < MIN_FILE_AGES) {
+        ages.splice(..0, decode_commit_id_entries(&read_commit_id_entries(directory, &last)?));
+    }
+    ages.retain(|entry| entry.lsn >= horizon);
+    if let (Some(first), Some(last)) = (ages.first(), ages.last()) {
+        let (after_lsn, through_lsn) = (first.lsn.0.saturating_sub(1), last.lsn.0);
+        let kind = LogCommitIdFileKind::Ages.into();
+        let file = LogCommitIdFile { after_lsn, through_lsn, kind, ..Default::default() };
+        let entries = Vec::from_iter(ages.into_iter().map(CommitIdEntry::encode));
+        files.push(write_commit_id_file(directory, file, &entries)?);
+    }
+    Ok(())
 }
 
-/// Keeps the last of each 2, 4 or more seconds of `ages`, until they fit. Those of `pins` stay exact.
-fn limit_pin_ages(ages: &mut Vec<PinAge>, pins: &[Pin]) {
-    let find_lsn = |pin: &Pin| Some(ages.iter().find(|age| age.lsn >= pin.lsn.0)?.lsn);
-    let exact_lsns = BTreeSet::from_iter(pins.iter().filter_map(find_lsn));
-    for shift in 1..u32::BITS {
-        if ages.len() <= MAX_UNPINNED_AGES + exact_lsns.len() {
-            break;
-        }
-        ages.dedup_by(|next, previous| {
-            let is_merged = next.greatest_age >> shift == previous.greatest_age >> shift
-                && !exact_lsns.contains(&previous.lsn);
-            if is_merged {
-                *previous = *next;
-            }
-            is_merged
-        });
-    }
+/// Returns the greatest age at or below the retained `lsn`, if a dropped file had a greater one.
+pub(crate) fn find_saved_age(
+    storage: &Storage,
+    snapshot: &LogSnapshot,
+    lsn: Lsn,
+) -> Result<Option<IdAge>> {
+    let Some(file) = snapshot.age_files.iter().find(|file| file.through_lsn >= lsn.0) else {
+        return Ok(None);
+    };
+    let entries = read_commit_id_entries(&storage.directory, file)?;
+    Ok(decode_commit_id_entries(&entries)
+        .find(|entry| entry.lsn >= lsn)
+        .map(|entry| entry.outcome.age))
 }
 
 /// Returns the bounds of the times of the ids at or below the file boundary `through_lsn`.
@@ -272,21 +272,4 @@ pub(crate) fn collect_forgotten_times(
         times.extend_to_greatest(IdAge(file.greatest_age));
     }
     Ok(times.list_bounds())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn limited_ages_are_upper_bounds_and_exact_at_a_pin() {
-        let create_age = |second: u32| PinAge { lsn: u64::from(second) * 10, greatest_age: second };
-        let mut ages = Vec::from_iter((0..20_000).map(create_age));
-        let pin = Pin { id: 1, lsn: Lsn(805), expires_unix_ms: 0, remaining_ms: 1 };
-        limit_pin_ages(&mut ages, &[pin]);
-        assert!(ages.len() <= MAX_UNPINNED_AGES);
-        let find_age = |lsn| ages[ages.partition_point(|age| age.lsn < lsn)].greatest_age;
-        assert_eq!(find_age(805), 81);
-        assert!((82..20_000).all(|second| find_age(create_age(second).lsn) == second | 7));
-    }
 }

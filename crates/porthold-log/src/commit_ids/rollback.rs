@@ -16,7 +16,7 @@ pub(crate) fn remove_outcomes_after(
     Lsn(end_lsn): Lsn,
 ) -> Result<()> {
     snapshot.archived_lsn = snapshot.archived_lsn.min(end_lsn);
-    snapshot.pin_ages.iter_mut().for_each(|age| age.lsn = age.lsn.min(end_lsn));
+    truncate_files(directory, &mut snapshot.age_files, end_lsn)?;
     truncate_files(directory, &mut snapshot.commit_id_files, end_lsn)?;
     truncate_files(directory, &mut snapshot.archive_files, end_lsn)?;
     snapshot.archive_files.retain(|file| file.entry_count > 0);
@@ -35,7 +35,7 @@ fn truncate_files(
     (file.after_lsn, file.through_lsn) = (file.after_lsn.min(end_lsn), end_lsn);
     if file.kind() == LogCommitIdFileKind::Archive {
         file.since_count = entries.iter().filter(|entry| has_since(entry)).count() as u64;
-    } else {
+    } else if file.kind() != LogCommitIdFileKind::Ages {
         let ages = entries.iter().map(|entry| CommitIdEntry::decode(entry).outcome.age.0);
         file.greatest_age = ages.fold(file.earlier_age, u32::max);
         file.set_kind(LogCommitIdFileKind::Recent);

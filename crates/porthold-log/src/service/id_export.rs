@@ -8,7 +8,7 @@ use porthold_protocol::wire::LogInterval;
 
 use super::commit_ids::{accept_request, get_lsn, plan_reply, read_recent_file, send_batches};
 use super::replies::Replies;
-use crate::commit_ids::collect_forgotten_times;
+use crate::commit_ids::{collect_forgotten_times, find_saved_age};
 use crate::shared::Shared;
 use crate::storage::read_commit_id_entries;
 
@@ -23,14 +23,15 @@ pub(super) async fn serve_export(
     let requested = accept_request(&shared, after_lsn, through_lsn, &replies).await?;
     let plan = shared.run_blocking(move |_, storage| {
         let snapshot = storage.manifest.pin_snapshot(None);
-        Ok((plan_reply(storage, &snapshot, requested, usize::MAX)?, snapshot))
+        let saved_age = find_saved_age(storage, &snapshot, through_lsn)?;
+        Ok((plan_reply(storage, &snapshot, requested, usize::MAX)?, saved_age, snapshot))
     });
-    let ((files, mut last_interval, last_entries), snapshot) = plan.await?;
+    let ((files, mut last_interval, last_entries), saved_age, snapshot) = plan.await?;
     // Every recent file may start above `through_lsn`.
     last_interval.after_lsn = last_interval.after_lsn.min(through_lsn.0);
     let stored_age = files.first().map_or(last_interval.earlier_age, |file| file.earlier_age);
-    for age in snapshot.pin_ages.iter().filter(|age| age.lsn >= through_lsn.0) {
-        last_interval.earlier_age = last_interval.earlier_age.min(age.greatest_age);
+    if let Some(IdAge(age)) = saved_age {
+        last_interval.earlier_age = last_interval.earlier_age.min(age);
     }
     let (forgotten_lsn, earlier_age) = match files.first() {
         Some(file) => (file.after_lsn, file.earlier_age),

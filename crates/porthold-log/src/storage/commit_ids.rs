@@ -21,7 +21,7 @@ pub(crate) type EncodedEntry = [u8; CommitIdEntry::BYTES];
 
 /// Returns every commit id file of `snapshot`.
 pub(crate) fn list_files(snapshot: &LogSnapshot) -> impl Iterator<Item = &LogCommitIdFile> {
-    snapshot.commit_id_files.iter().chain(&snapshot.archive_files)
+    snapshot.commit_id_files.iter().chain(&snapshot.archive_files).chain(&snapshot.age_files)
 }
 
 /// Returns the error of a request for commit ids while imported ones are not all in files.

@@ -92,9 +92,18 @@ async fn an_export_at_an_old_pin_expires_no_later_id() {
 
 #[tokio::test]
 async fn an_export_at_an_old_retained_lsn_expires_no_later_id() {
+    assert_exact_forgotten_ages(100).await;
+}
+
+#[tokio::test]
+async fn an_export_expires_no_later_id_with_hours_of_retained_history() {
+    assert_exact_forgotten_ages(10).await;
+}
+
+async fn assert_exact_forgotten_ages(ids_per_second: u32) {
     let (_cluster, log, mut history) = start_cluster(|_| {}).await;
     for index in 0..200_000 {
-        history.add_outcome(IdAge(1000 + index / 100), None);
+        history.add_outcome(IdAge(1000 + index / ids_per_second), None);
         if index % 1000 == 999 {
             history.commit_batch().await;
         }
