@@ -17,6 +17,7 @@ use crate::store::{HistoryState, Store};
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 /// Also how often the merge policy is consulted when nothing is flushed, as the horizon moves.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A read that fails this many retries, [`RETRY_INTERVAL`] apart, counts as damage.
 const READ_RETRY_COUNT: u32 = 10;
@@ -89,7 +90,19 @@ async fn flush_memtables(shared: &Shared, store: &Arc<Store>) -> Infallible {
     }
 }
 
+/// Waits until the runs are known to be of the log's history. Those of another one must not change.
+async fn wait_for_verified_history(store: &Store) {
+    let opened_lsn = store.get_progress().durable_lsn;
+    // Ingest compares the histories too, and can precede the log's first status.
+    while *store.history_state.lock() != HistoryState::Verified
+        && store.get_progress().applied_lsn == opened_lsn
+    {
+        sleep(VERIFICATION_POLL_INTERVAL).await;
+    }
+}
+
 async fn merge_runs(shared: &Shared, store: &Arc<Store>) -> Infallible {
+    wait_for_verified_history(store).await;
     loop {
         let store = store.clone();
         match run_blocking(move || run_in_time_slices(|| store.merge())).await {
@@ -106,6 +119,8 @@ async fn merge_runs(shared: &Shared, store: &Arc<Store>) -> Infallible {
 /// Reads every run from the device, so that damage is repaired while the other copy is still
 /// intact. A failed block marks its run, which the supervisor notices.
 async fn scrub_runs(store: &Arc<Store>) -> Infallible {
+    // Without a damaged run, the earlier ones may match the log, which would then replace the later ones.
+    wait_for_verified_history(store).await;
     loop {
         let runs: Vec<_> = store.list_runs().iter().map(Arc::downgrade).collect();
         for run in runs {

@@ -259,3 +259,31 @@ async fn a_verified_transfer_sends_nothing_if_a_later_run_is_damaged() {
     change_file(&list_runs(&service.locate_directory(0))[1], |bytes| bytes[55] ^= 1);
     assert_eq!(count_runs_and_errors().await, (0, 1));
 }
+
+#[tokio::test]
+async fn a_copy_of_another_history_neither_merges_nor_renames_its_runs() {
+    for is_damaged in [false, true] {
+        let mut service = Service::start(|spec| spec.copy_count = 1).await;
+        let directory = service.locate_directory(0);
+        loop {
+            service.write_pages(10);
+            service.stop_node(0).await;
+            // Five small runs are due for a merge.
+            if list_runs(&directory).len() >= 5 {
+                break;
+            }
+            service.start_node(0).await;
+        }
+        let paths = list_runs(&directory);
+        change_file(&paths[0], |bytes| bytes[55] ^= u8::from(is_damaged));
+        service.log = Default::default();
+        let connection = service.log.connect();
+        let requests = &connection.gates().status.requests;
+        requests.fail_all(Error::Unavailable("the log is down".into()));
+        service.start_node_with_connection(0, connection.clone()).await;
+        wait_until(|| requests.get_count() >= 30).await;
+        requests.open();
+        service.wait_for_state(0, NodeState::Failed).await;
+        assert_eq!(list_runs(&directory), paths, "is_damaged={is_damaged}");
+    }
+}

@@ -109,6 +109,10 @@ impl Service {
     }
 
     pub async fn start_node(&mut self, index: usize) {
+        self.start_node_with_connection(index, self.log.connect()).await;
+    }
+
+    pub async fn start_node_with_connection(&mut self, index: usize, connection: MemoryLog) {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let transport = Transport::default();
         std::fs::create_dir_all(self.locate_directory(index)).unwrap();
@@ -121,7 +125,7 @@ impl Service {
             transport: transport.clone(),
             listener: self.listeners[index].try_clone().unwrap(),
         };
-        let node = runtime.spawn(start_node_with_log(context, Arc::new(self.log.connect()))).await;
+        let node = runtime.spawn(start_node_with_log(context, Arc::new(connection))).await;
         self.processes[index] =
             Some(Process { node: node.unwrap().unwrap(), transport, runtime: Some(runtime) });
     }
