@@ -23,7 +23,7 @@ Each case ran once on real processes, with one client that checked a counter aft
 
 Both also occur before these commits.
 
-- On ramfs, a log node reports `log_is_disk_full` and commits get `OVERLOADED`. Presumably any file system that reports no size does that.
+- Fixed: [a log on ramfs counted as full](../ramfs-counts-as-full.md).
 - With no free descriptor on all three log nodes, `LATEST` timed out for 30 s in 1 of 12 runs on each build, right after a commit succeeded. It may need a new connection.
   One earlier run failed at the same read after as long, and its reply was not recorded.
 

@@ -2,6 +2,7 @@
 //! the pacing of background work.
 
 mod background;
+mod disk_space;
 mod node;
 mod page_reads;
 mod umask;
@@ -9,6 +10,7 @@ mod umask;
 pub use background::{
     BackgroundWriter, remove_file_gradually, run_in_time_slices, yield_cpu_if_due,
 };
+pub use disk_space::measure_free_bytes;
 pub use node::{HOT_LIST_FILE_NAME, Node, NodeContext, TEMPORARY_FILE_NAME};
 pub use page_reads::{ReadHandler, ReadServer, read_cached};
 pub use umask::{apply_original_umask, pass_original_umask, restrict_umask};

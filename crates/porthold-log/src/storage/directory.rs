@@ -152,9 +152,7 @@ impl Directory {
     }
 
     pub fn measure_free_bytes(&self) -> Result<u64> {
-        let statistics = rustix::fs::statvfs(&self.path).map_err(io::Error::from);
-        let statistics = statistics.map_err(describe_io("measure", &self.path))?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        porthold_server::measure_free_bytes(&self.path).map_err(describe_io("measure", &self.path))
     }
 
     fn list_stems(&self, suffix: &str) -> Result<Vec<String>> {

@@ -166,14 +166,8 @@ impl Directory {
         if let Some(capacity_bytes) = *self.capacity_bytes.lock() {
             return Ok(capacity_bytes.saturating_sub(super::tests::measure_directory(&self.path)));
         }
-        let usage = rustix::fs::statvfs(&self.path);
-        let usage = usage.map_err(|error| self.describe_io_error(error.into()))?;
-        // A file system without a size reports no blocks.
-        Ok(if usage.f_blocks == 0 {
-            u64::MAX
-        } else {
-            usage.f_bavail.saturating_mul(usage.f_frsize)
-        })
+        porthold_server::measure_free_bytes(&self.path)
+            .map_err(|error| self.describe_io_error(error))
     }
 
     /// Gives temporary names to the files outside `chain` whose interval it covers, and returns
