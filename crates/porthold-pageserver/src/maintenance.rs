@@ -32,6 +32,7 @@ pub(crate) async fn maintain_store(shared: &Shared, store: &Arc<Store>) -> Infal
         never = flush_memtables(shared, store) => never,
         never = merge_runs(shared, store) => never,
         never = merge_runs(shared, store) => never,
+        never = free_full_disk(shared, store) => never,
         never = scrub_runs(store) => never,
         never = retry_failed_reads(store) => never,
     }
@@ -112,6 +113,24 @@ async fn merge_runs(shared: &Shared, store: &Arc<Store>) -> Infallible {
                 tracing::error!(%error, "cannot merge runs");
                 sleep(10 * RETRY_INTERVAL).await;
             }
+        }
+    }
+}
+
+/// Folds what fits on a disk that was filled past the reserve for a collection, as by another program.
+async fn free_full_disk(shared: &Shared, store: &Arc<Store>) -> Infallible {
+    wait_for_verified_history(store).await;
+    loop {
+        sleep(RETRY_INTERVAL).await;
+        if !shared.has_write_failure() {
+            continue;
+        }
+        let (store, started_at) = (store.clone(), tokio::time::Instant::now());
+        match run_blocking(move || run_in_time_slices(|| store.collect_in_steps())).await {
+            Ok(true) => shared.runs_merged.notify_waiters(),
+            // The search reads blocks, so it gets a tenth of the time.
+            Ok(false) => sleep(9 * started_at.elapsed()).await,
+            Err(error) => tracing::error!(%error, "cannot fold expired runs"),
         }
     }
 }

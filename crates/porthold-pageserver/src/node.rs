@@ -132,7 +132,7 @@ impl Node for PageNode {
             metrics.insert(name.into(), value as f64);
         }
         // A node that cannot write needs an operator, although it still serves what it has.
-        let cannot_write = failed_flush_count > 0 || store.is_blocked_by_failed_merge();
+        let cannot_write = shared.has_write_failure();
         let state = if cannot_write { NodeState::Failed } else { *shared.state.lock() };
         NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn, metrics }
     }
@@ -165,8 +165,14 @@ impl Node for PageNode {
             tasks.shutdown().await;
             self.shared.set_state(NodeState::Loading);
             let store = self.shared.store.get();
-            // Flushing only shortens the next start: the log still has these changes.
-            if let Err(error) = run_blocking(move || store.flush_all().and(store.close())).await {
+            // Flushing only shortens the next start: the log still has these changes. On a full
+            // disk, it could wait for a whole collection.
+            let can_flush = !self.shared.has_write_failure();
+            let close_store = move || {
+                let outcome = if can_flush { store.flush_all() } else { Ok(()) };
+                outcome.and(store.close())
+            };
+            if let Err(error) = run_blocking(close_store).await {
                 tracing::warn!(%error, "cannot flush before exiting");
             }
         })

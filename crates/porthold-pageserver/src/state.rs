@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -101,6 +102,11 @@ impl Shared {
     pub fn list_peers(&self) -> impl Iterator<Item = &NodeConfig> {
         let is_peer = |node: &&NodeConfig| node.shard == Some(self.shard) && node.name != self.name;
         self.cluster.list_nodes(Role::Page).filter(is_peer)
+    }
+
+    /// Returns whether flushes fail, or ingest waits for merges that do.
+    pub fn has_write_failure(&self) -> bool {
+        self.failed_flush_count.load(Relaxed) > 0 || self.store.get().is_blocked_by_failed_merge()
     }
 
     pub fn set_state(&self, state: NodeState) {

@@ -10,6 +10,7 @@ use porthold_core::{Error, Lsn, Result};
 use porthold_server::remove_file_gradually;
 
 use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_entries};
+use super::reserve::find_collection_step;
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
@@ -58,6 +59,46 @@ impl Store {
         let Some(inputs) = self.claim_merge(horizon) else {
             return Ok(false);
         };
+        self.merge_claimed_runs(inputs, horizon).map(|()| true)
+    }
+
+    /// Frees a disk that has no space for a whole collection: folds groups of expired runs for as
+    /// long as one fits and shrinks. Returns whether any did.
+    pub fn collect_in_steps(&self) -> Result<bool> {
+        // A flush would take the space that each step frees for the next.
+        let _flush = self.flush_lock.lock();
+        let (horizon, mut has_collected) = (Lsn(self.horizon.load(Relaxed)), false);
+        while let Some(inputs) = self.claim_collection_step(horizon)? {
+            self.merge_claimed_runs(inputs, horizon)?;
+            has_collected = true;
+        }
+        if has_collected {
+            *self.failed_merge.lock() = None;
+        }
+        Ok(has_collected)
+    }
+
+    fn claim_collection_step(&self, horizon: Lsn) -> Result<Option<Vec<Arc<Run>>>> {
+        let free_bytes = self.directory.measure_free_bytes()?;
+        let is_idle = |runs: &[Arc<Run>]| !runs.iter().any(|run| run.is_merging.load(Relaxed));
+        let runs = self.list_runs();
+        if !is_idle(&runs) {
+            return Ok(None);
+        }
+        let expired = &runs[..runs.partition_point(|run| run.index.end_lsn <= horizon)];
+        let Some(inputs) = find_collection_step(expired, free_bytes)? else { return Ok(None) };
+        let _files = self.files_lock.lock();
+        let layers = self.layers.read().clone();
+        if !is_idle(&runs) || !runs.iter().map(Arc::as_ptr).eq(layers.runs.iter().map(Arc::as_ptr))
+        {
+            return Ok(None);
+        }
+        inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
+        self.reserve.lock().start_merge(layers.count_run_bytes().saturating_add(free_bytes));
+        Ok(Some(inputs.to_vec()))
+    }
+
+    fn merge_claimed_runs(&self, inputs: Vec<Arc<Run>>, horizon: Lsn) -> Result<()> {
         self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
         let outcome = self.merge_runs(&inputs, horizon);
         if inputs[0].index.start_lsn == Lsn(0) {
@@ -77,7 +118,7 @@ impl Store {
         inputs.into_iter().for_each(|run| run.is_merging.store(false, Relaxed));
         let outcome = outcome.map(|retired_paths| self.remove_files(&retired_paths));
         self.reserve.lock().finish_merge();
-        outcome.map(|()| true)
+        outcome
     }
 
     /// Returns whether ingest waits for merges that fail.

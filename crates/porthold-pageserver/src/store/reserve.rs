@@ -1,6 +1,7 @@
 //! Keeps the space that a collection needs. A merge writes its output before it removes its inputs,
 //! so a disk that flushes have filled could never be freed.
 
+use std::iter::successors;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -95,16 +96,7 @@ impl Store {
             (layers.runs.clone(), free_bytes.max(unused_bytes))
         };
         let block_bytes = count_block_bytes(&runs);
-        // The output's filter and discards can be as large as those of all of its inputs.
-        let index_bytes: u64 = (runs.iter().map(|run| &run.index))
-            .map(|index| {
-                FILTER_BYTES_PER_PAGE * index.page_count
-                    + index.discards.count_memory_bytes() as u64
-            })
-            .sum();
-        // The margins are for the rest of the index and the estimate's error.
-        let compute_reserve =
-            |data_bytes: u64| (data_bytes + index_bytes) * 17 / 16 + block_bytes / 128;
+        let compute_reserve = |data_bytes| compute_output_bytes(&runs, data_bytes);
         // A flush of new pages enlarges the output by its own size.
         let has_space =
             |data_bytes| available_bytes >= compute_reserve(data_bytes) + 2 * flush_bytes;
@@ -133,6 +125,43 @@ impl Store {
             && (can_shrink || is_worth_collecting(block_bytes, data_bytes));
         Ok((can_help && !has_space(data_bytes)).then(|| compute_reserve(data_bytes)))
     }
+}
+
+/// Returns the space for merging `runs`, whose blocks fold to about `data_bytes`.
+fn compute_output_bytes(runs: &[Arc<Run>], data_bytes: u64) -> u64 {
+    // The output's filter and discards can be as large as those of all of its inputs.
+    let index_bytes: u64 = (runs.iter().map(|run| &run.index))
+        .map(|index| {
+            FILTER_BYTES_PER_PAGE * index.page_count + index.discards.count_memory_bytes() as u64
+        })
+        .sum();
+    // The margins are for the rest of the index and the estimate's error.
+    (data_bytes + index_bytes) * 17 / 16 + count_block_bytes(runs) / 128
+}
+
+/// Returns adjacent runs of `expired` that are worth folding, and whose output fits `free_bytes`.
+/// It tries all of them, then overlapping groups of half as many, and so on.
+pub(super) fn find_collection_step(
+    expired: &[Arc<Run>],
+    free_bytes: u64,
+) -> Result<Option<&[Arc<Run>]>> {
+    let halve_count = |count: &usize| (*count > 1).then(|| count.div_ceil(2));
+    for run_count in successors(Some(expired.len().max(1)), halve_count) {
+        for runs in expired.windows(run_count).rev().step_by(run_count.div_ceil(2)) {
+            if matches!(runs, [only] if only.index.horizon == only.index.end_lsn)
+                || runs.iter().any(|run| run.index.folded_bytes >= free_bytes)
+            {
+                continue;
+            }
+            let data_bytes = estimate_data_bytes(runs)?;
+            if compute_output_bytes(runs, data_bytes) < free_bytes
+                && is_worth_collecting(count_block_bytes(runs), data_bytes)
+            {
+                return Ok(Some(runs));
+            }
+        }
+    }
+    Ok(None)
 }
 
 fn count_block_bytes(runs: &[Arc<Run>]) -> u64 {

@@ -707,3 +707,47 @@ fn the_reserve_holds_the_filter_of_a_collection_of_small_changes() {
     assert_eq!(fixture.store.merge(), Ok(true));
     fixture.store.flush().unwrap();
 }
+
+/// Expires all versions and leaves `free_bytes`, as another program could. Returns whether the store
+/// can then flush 1 MiB.
+fn can_free_full_disk(fixture: &mut Fixture, free_bytes: u64) -> bool {
+    fixture.store.raise_horizon(fixture.log.end_lsn());
+    *fixture.store.directory.capacity_bytes.lock() =
+        Some(measure_directory(fixture.directory.path()) + free_bytes);
+    (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](fixture, round));
+    assert!(fixture.store.flush().is_err() && fixture.store.merge().is_err());
+    fixture.store.collect_in_steps().unwrap();
+    fixture.check_versions();
+    fixture.store.flush().is_ok()
+}
+
+#[test]
+fn a_disk_with_less_free_space_than_data_folds_the_runs_that_fit() {
+    for (run_count, rounds_per_run) in [(1, 40), (5, 8), (40, 1)] {
+        let mut fixture = Fixture::new();
+        (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
+        fixture.store.flush().unwrap();
+        for _ in 0..run_count {
+            (0..rounds_per_run).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, 8 * round));
+            fixture.store.flush().unwrap();
+        }
+        assert_eq!(fixture.store.collect_in_steps(), Ok(false));
+        assert!(can_free_full_disk(&mut fixture, 200 << 10), "run_count={run_count}");
+        fixture.reopen();
+        fixture.check_versions();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the disk stays full with 4 MiB of expired versions")]
+fn a_disk_with_less_free_space_than_any_run_frees_itself() {
+    let mut fixture = Fixture::new();
+    for _ in 0..5 {
+        (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
+        fixture.store.flush().unwrap();
+    }
+    assert!(
+        can_free_full_disk(&mut fixture, 512 << 10),
+        "the disk stays full with 4 MiB of expired versions"
+    );
+}
