@@ -20,8 +20,7 @@ A stalled log disk must not include the restart record: blocking that write stop
 
 ## Leads
 
-- While one page copy's reads hung or took 0.3 to 2 s, requests failed after the first second in 4 of 14 periods: 1, 2, 8 and about 70.
-  The load average was 70 to 230, and a run with no delay had one failure too. Repeat it on a quiet machine.
+- Fixed: [requests failed while one page copy was slow](../slow-page-disk-fails-reads.md).
 - `history_load.py` still notes "SIGTERM dropped the reply of a commit" (14 in 66 stops). Its client reads no reply after a failed send, and one that does lost none.
 - From reading: a primary that has had no `SIGHUP` does not know an added candidate, so it does not resign when a shard is cut off.
 - From reading: a Rust client never asks its seeds again, and refuses two computes that have swapped addresses.

@@ -321,8 +321,13 @@ impl<R: Request> Dispatcher<R> {
                 && self.router.applied_lsn >= Some(need_lsn)
             {
                 self.router.raise_latency(attempt.endpoint, 2 * age, now);
-                let endpoint = self.router.choose_endpoint(route, now);
-                self.send_hedge(index, endpoint, now);
+                match self.router.choose_endpoint(route, now) {
+                    Some(endpoint) if self.router.is_stalled(&attempt, endpoint, now) => {
+                        self.counters.retries_total += 1;
+                        self.send_attempt(index, endpoint, now);
+                    }
+                    endpoint => self.send_hedge(index, endpoint, now),
+                }
             }
             let interval = if age < hedge_delay { hedge_delay - age } else { age };
             self.schedule_check(index, now + interval.min(MAX_CHECK_INTERVAL));

@@ -127,6 +127,14 @@ impl Router {
         route.attempts.iter().rfind(|it| self.is_suitable(it.endpoint, need_lsn)).copied()
     }
 
+    /// Returns whether `attempt` may move to `alternative` without a budget, as from a silent endpoint.
+    /// An endpoint whose disk hangs is never silent, since it still sends heartbeats and cached pages.
+    pub fn is_stalled(&self, attempt: &Attempt, alternative: usize, now: Instant) -> bool {
+        now - attempt.sent_at >= self.endpoints.get_silence_timeout(alternative)
+            && self.endpoints.is_slow(attempt.endpoint, now)
+            && !self.endpoints.is_slow(alternative, now)
+    }
+
     /// Returns the best suitable endpoint that has a slot and no attempt of `route`. One that is slow or
     /// has failed it replaces a better one that is full only once the request's age exceeds its latency.
     pub fn choose_endpoint(&self, route: &Route, now: Instant) -> Option<usize> {

@@ -206,3 +206,33 @@ fn stalls_of_a_client_are_not_taken_for_a_queue() {
         assert_within!(history.measure_latency(0.99, |_| true) / max_stall_seconds, ..2.1);
     }
 }
+
+/// A server whose disk hangs still sends heartbeats, so it is never silent.
+#[test]
+fn moves_stalled_requests_to_a_fast_server_without_a_budget() {
+    let mut now = Instant::now();
+    let mut dispatcher = Dispatcher::new(EndpointSet::new(["stalled", "healthy"], 0), now);
+    let deadline = now + Duration::from_secs(1);
+    let options = RequestOptions { priority: Demand, deadline, need_lsn: Lsn(0), affinity: None };
+    (0..2).for_each(|server| dispatcher.handle_progress(server, Some(Lsn(0)), now));
+    (0..512).for_each(|_| dispatcher.submit(Read { options, start_seconds: 0.0 }, now));
+    while dispatcher.completions.len() < 512 {
+        while dispatcher.poll_transmit(0, now).is_some() {}
+        now += Duration::from_millis(1);
+        while let Some((id, _)) = dispatcher.poll_transmit(1, now) {
+            dispatcher.handle_reply(1, id, Ok(true), now);
+        }
+        (0..2).for_each(|server| dispatcher.handle_progress(server, Some(Lsn(0)), now));
+        dispatcher.handle_timeout(now);
+    }
+    assert_eq!(dispatcher.completions.iter().filter(|(_, result)| result.is_err()).count(), 0);
+}
+
+#[test]
+fn moves_few_stalled_requests_when_every_server_is_slow() {
+    let history = simulate(&[Load::new(Demand, 2000.0)], 2, 4.0, |_, time| Conditions {
+        delay_seconds: 0.7 * f64::from(time > 1.0),
+        ..HEALTHY
+    });
+    assert_within!(history.counters[0].retries_total, ..history.counters[0].requests_total / 100);
+}
