@@ -9,6 +9,3 @@ The sessions' developer found them. At a load average near 85 on 32 cores, they 
   client before its alert. That client now has its own server.
 
 Both passed 30 of 30 runs afterwards, at a load average of 40 to 80.
-
-**Lead.** `keeps_commits_in_order_while_their_waits_overlap` timed out once under load, and not in 2,868 runs alone. It waits for page 3 to be
-cached, but a congested compute fetches only a fragment. That cause is not confirmed.

@@ -1,5 +1,7 @@
 //! What pipelined commands may assume of each other, and which of their waits overlap.
 
+use std::collections::BTreeMap;
+
 use porthold_core::PageId;
 
 use crate::fixture::{Server, Value, get_deadline, wait_until};
@@ -64,15 +66,23 @@ async fn keeps_commits_in_order_while_their_waits_overlap() {
     let server = Server::start_primary().await;
     let mut client = server.connect().await;
     let (requests, appends) = (&server.pages.gates().requests, &server.log.gates().append.replies);
+    let replies = &server.pages.gates().replies;
     requests.hold_if(|request| request.page == PageId(1));
+    replies.hold_if(|request| request.page == PageId(3));
     appends.hold_all();
     // The second depends on the first, whose other page arrives last.
     client.send("TXN.COMMIT deposit TIMEOUT 60000 ADD 1 0 1 ADD 2 0 10\nTXN.COMMIT withdraw TIMEOUT 60000 CHECKMIN 2 0 10 ADD 2 0 -10 ADD 3 0 10").await;
     let held = requests.wait_for_held().await;
     let has_changed =
         |page| server.pages.compute_image(PageId(page), server.log.end_lsn()).bytes[0] != 0;
-    wait_until(|| server.compute.cache().snapshot().try_read(PageId(3), 0, &mut [0]).is_some())
-        .await;
+    // Page 3 may never be cached: once the held fetch is late, a commit fetches only its bytes.
+    replies.wait_for_held().await.release();
+    wait_until(|| {
+        let mut metrics = BTreeMap::new();
+        server.compute.cache().collect_metrics(&mut metrics);
+        metrics["cache_loads_in_progress"] == 1.0
+    })
+    .await;
     assert!(!has_changed(3));
     held.release();
     // Both reach the log before the first is acknowledged.
