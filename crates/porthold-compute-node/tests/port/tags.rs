@@ -63,7 +63,7 @@ async fn refuses_misses_past_the_memory_budget_and_still_answers_hits() {
     let misses =
         (0..MISS_COUNT).map(|tag| format!("TAG {tag} PAGE.READ MIN 0 TIMEOUT 60000 1 0 1\n"));
     client.send(&misses.collect::<String>()).await;
-    client.send(&format!("TAG {MISS_COUNT} PAGE.READ MIN 0 3 0 1")).await;
+    client.send(&format!("TAG {MISS_COUNT} PAGE.READ MIN 0 TIMEOUT 60000 3 0 1")).await;
     let mut tags = Vec::new();
     loop {
         match receive_tagged(&mut client).await {
