@@ -232,9 +232,9 @@ fn resumes_an_interrupted_creation_without_deleting_a_disk() {
     // A creation in which only one log node had started.
     let workspace = Workspace::new();
     let spec = porthold_config::ClusterSpec::default();
-    drop(
-        porthold_cluster::Cluster::create_local(workspace.locate("porthold-data"), &spec).unwrap(),
-    );
+    let cluster = porthold_cluster::Cluster::create_local(workspace.locate("porthold-data"), &spec);
+    workspace.reserve_ports();
+    drop(cluster.unwrap());
     let node = workspace.spawn("node --cluster porthold-data/cluster.toml log-0 --create");
     wait_until(|| workspace.locate("porthold-data/log-0/data/manifest").exists());
     drop(node);

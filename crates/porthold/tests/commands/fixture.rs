@@ -1,22 +1,29 @@
 //! Runs the binary, and talks to its nodes as a client does.
 
+use std::collections::HashMap;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use porthold_client::resp::Connection;
+use porthold_config::ClusterConfig;
 use porthold_net::Credentials;
 use porthold_protocol::resp::Reply;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 pub const SMALL_CACHE: &str = "--cache-size 8MiB --log-memory 8MiB";
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// A working directory. Dropping it stops the local clusters in it.
-pub struct Workspace(TempDir);
+pub struct Workspace {
+    directory: TempDir,
+    port_reservations: Mutex<HashMap<SocketAddr, TcpSocket>>,
+}
 
 /// A child process that is killed on drop.
 pub struct Process(pub Child);
@@ -30,7 +37,7 @@ impl Drop for Process {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
-        for entry in std::fs::read_dir(&self.0).unwrap().flatten() {
+        for entry in std::fs::read_dir(&self.directory).unwrap().flatten() {
             let _ = self.build_command("down --dir").arg(entry.path()).output();
             remove_shared_memory(&entry.path());
             if std::thread::panicking() {
@@ -43,7 +50,7 @@ impl Drop for Workspace {
 /// If `path` is a cluster file, removes the files that its separately started nodes left.
 fn remove_shared_memory(path: &Path) {
     let is_toml = path.extension().is_some_and(|extension| extension == "toml");
-    let Some(Ok(config)) = is_toml.then(|| porthold_config::ClusterConfig::load(path)) else {
+    let Some(Ok(config)) = is_toml.then(|| ClusterConfig::load(path)) else {
         return;
     };
     let prefix = format!("porthold-{}-", config.database);
@@ -68,7 +75,7 @@ fn print_logs(directory: &Path) {
 
 impl Workspace {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { directory: tempfile::tempdir().unwrap(), port_reservations: Mutex::default() }
     }
 
     /// Returns a workspace with a detached cluster in the default directory.
@@ -79,12 +86,12 @@ impl Workspace {
     }
 
     pub fn locate(&self, path: &str) -> PathBuf {
-        self.0.path().join(path)
+        self.directory.path().join(path)
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_porthold"));
-        command.current_dir(&self.0).args(arguments.split_whitespace());
+        command.current_dir(&self.directory).args(arguments.split_whitespace());
         command
     }
 
@@ -92,10 +99,38 @@ impl Workspace {
         Process(self.build_command(arguments).stdout(Stdio::piped()).spawn().unwrap())
     }
 
+    /// Reserves each port of the local clusters that has no listener, as their supervisors do.
+    /// Otherwise another test's new cluster could take the port of one that is stopped.
+    pub fn reserve_ports(&self) {
+        let entries = std::fs::read_dir(&self.directory).unwrap().flatten();
+        let configs =
+            entries.flat_map(|entry| ClusterConfig::load(&entry.path().join("cluster.toml")));
+        let nodes = configs.flat_map(|config| config.nodes);
+        for text in nodes.flat_map(|node| [node.address, node.admin_address]) {
+            let (address, socket) = (text.parse().unwrap(), TcpSocket::new_v4().unwrap());
+            socket.set_reuseaddr(true).unwrap();
+            if socket.bind(address).is_ok() {
+                self.port_reservations.lock().unwrap().insert(address, socket);
+            }
+        }
+    }
+
     /// Runs a command that must succeed, and returns its output.
     #[track_caller]
     pub fn run(&self, arguments: &str) -> String {
-        let output = self.build_command(arguments).output().unwrap();
+        let name = arguments.split_whitespace().next();
+        let output = std::thread::scope(|scope| {
+            let command = scope.spawn(|| self.build_command(arguments).output().unwrap());
+            // A port can be reserved once its node stops listening, just before the supervisor exits.
+            while name == Some("down") && !command.is_finished() {
+                self.reserve_ports();
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            command.join().unwrap()
+        });
+        if matches!(name, Some("bench" | "down" | "import" | "restore")) {
+            self.reserve_ports();
+        }
         assert!(
             output.status.success(),
             "{arguments}: {}",
@@ -221,7 +256,7 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) {
 
 /// Returns the processes whose command line names a path in `workspace`.
 pub fn list_processes(workspace: &Workspace) -> Vec<i32> {
-    let prefix = workspace.0.path().canonicalize().unwrap().join("");
+    let prefix = workspace.directory.path().canonicalize().unwrap().join("");
     let is_match = |pid: &i32| {
         let arguments = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
         String::from_utf8_lossy(&arguments).contains(prefix.to_str().unwrap())
