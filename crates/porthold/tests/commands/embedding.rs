@@ -10,12 +10,13 @@ use porthold_embed::{
 };
 use porthold_net::Transport;
 
-use crate::fixture::Workspace;
+use crate::fixture::{Workspace, wait_until};
+use crate::restored_history::fetch_status;
 
 fn start_cluster() -> (Workspace, ClusterHandle) {
     let workspace = Workspace::new();
-    workspace.run("up --detach --dir data --cache-size 8MiB --replicas 0 --no-primary");
-    let mut cluster = ClusterHandle::load(workspace.locate("data")).unwrap();
+    workspace.run("up --detach --cache-size 8MiB --replicas 0 --no-primary");
+    let mut cluster = ClusterHandle::load(workspace.locate("porthold-data")).unwrap();
     cluster.timeout = Duration::from_secs(90);
     (workspace, cluster)
 }
@@ -45,7 +46,7 @@ async fn bundled_services_pass_the_conformance_suite() {
 
 #[test]
 fn second_primary_is_refused_unless_it_takes_over_or_the_first_has_exited() {
-    let (_workspace, cluster) = start_cluster();
+    let (workspace, cluster) = start_cluster();
     let open = |mode| cluster.clone().open_blocking(mode);
     let first = open(OpenMode::Primary).unwrap();
     let lsn = add_number(&first, "a", 5).unwrap();
@@ -57,6 +58,10 @@ fn second_primary_is_refused_unless_it_takes_over_or_the_first_has_exited() {
     let token = add_number(&second, "b", 1).unwrap();
     assert_eq!(read_number(&first, Position::Min(token)), 6);
 
+    // After a slow claim, a follower may forward the writer, and the leader would not see its crash.
+    let is_forwarding =
+        |name| fetch_status(&workspace, name)["metrics"]["log_forwarded_streams"] != 0.0;
+    wait_until(|| !["log-0", "log-1", "log-2"].into_iter().any(is_forwarding));
     drop(second);
     let third = open(OpenMode::Primary).unwrap();
     std::thread::scope(|scope| {
