@@ -198,7 +198,9 @@ async fn a_query_waits_for_its_own_commit_and_keeps_its_lsn_through_a_wait(inter
     let fixture = Fixture::start(interface, "trace = 'trace.csv'", rows).await;
     fixture.log.gates().append.replies.set_delay(Duration::from_millis(100));
     assert_eq!(fixture.run_load(async {}).await.measured.queries.verified, 1);
-    let commit: CommitRecord = fixture.read_records("commits").remove(0);
+    // The history is in the order of the replies, and the second session's can come first.
+    let commits: Vec<CommitRecord> = fixture.read_records("commits");
+    let commit = commits.iter().max_by_key(|commit| commit.pages.len()).unwrap();
     let query: QueryRecord = fixture.read_records("queries").remove(0);
     assert_eq!((commit.pages.len(), query.slices.len(), query.compute_index), (1992, 2993, 2));
     assert!(query.bounds.session_lsn > 0 && query.slices[0].page_lsn >= query.bounds.session_lsn);
