@@ -164,8 +164,8 @@ impl CacheWriter {
     /// there. `lsn` must be at or above every applied change.
     ///
     /// Cached pages are kept if the log's page sets prove them unchanged, or else rolled forward.
-    /// The visible LSN never decreases: if a restored log ends below it, reads wait for the log to
-    /// reach it, and replay continues from there.
+    /// The visible LSN never decreases: if a restored log ends below it, replay continues from the
+    /// visible LSN, and reads fail with [`Error::TooOld`] until a higher one is published.
     ///
     /// # Panics
     ///
@@ -174,7 +174,12 @@ impl CacheWriter {
         if lsn <= self.cache.visible_lsn() && !self.has_diverged {
             return;
         }
-        let lsn = lsn.max(self.cache.visible_lsn());
+        let visible_lsn = self.cache.visible_lsn();
+        if lsn < visible_lsn {
+            // It was published in the lost history, and may be inside a transaction of the new one.
+            self.cache.0.horizon.set(self.cache.horizon().0.max(visible_lsn.0 + 1));
+        }
+        let lsn = lsn.max(visible_lsn);
         let mut state = self.cache.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
         state.pool.begin_generation(self.cache.visible_lsn());

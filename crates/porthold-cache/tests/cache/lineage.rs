@@ -126,6 +126,12 @@ async fn skip_below_the_visible_lsn_keeps_no_page_of_a_lost_history() {
             count_fetches_to_read_all(&fixture).await;
             fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), epoch_id)]));
             fixture.writer.lock().skip_to(Lsn(lsn.0 - distance));
+            // In the new history, `lsn` may be inside a transaction.
+            if distance > 0 && epoch_id == 2 {
+                let result = fixture.read_value(3, lsn).await;
+                assert!(matches!(result, Err(porthold_core::Error::TooOld { .. })), "{result:?}");
+                fixture.write_value(3, 2);
+            }
             assert_eq!(count_fetches_to_read_all(&fixture).await, expected_count);
         }
     }
