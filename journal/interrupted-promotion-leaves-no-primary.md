@@ -8,4 +8,7 @@
 - **Cause.** After the claim times out, `open_writer` sets `retry_condition` to `LastWriter` and tries for 10 s to refresh the status. If that fails too,
   the retry's first `check_condition` uses `get_last_status`, which predates the claim and names the old primary. It returns `ReadOnly`, which ends the retries.
 - **The same mistake,** by the code: a claim that reaches the log only after the retry has read a current status also fences the primary with no successor.
-- **Test.** `tests/bugs/open/interrupted_promotion_leaves_no_primary.py`.
+- **Fix.** After an interrupted claim, the compute watches for the log to pass the epoch that it meant to end, and then takes the role if it is the last writer.
+  `resign` or a promotion ends the watch. It costs nothing.
+- **Rejected.** Repeating the claim while the epoch is unchanged would fence a healthy primary long after the command.
+- **Tests.** Both `promotion_finishes_*` tests of `porthold-compute` fail without the fix. `tests/bugs/manual/interrupted_promotion_leaves_no_primary.py` uses real processes.

@@ -142,6 +142,8 @@ pub(crate) struct Elector {
     pub requests: mpsc::Receiver<RoleRequest>,
     /// A promotion that is retried until it succeeds or its condition is false.
     pub retry_condition: Option<Condition>,
+    /// The epoch that an interrupted claim would end. The log may accept that claim at any time.
+    claimed_after_epoch: Option<Epoch>,
     /// Durable ids only. A candidate keeps it current, so that a takeover loads few.
     ids: CommitIdTable,
     watch: WriterWatch,
@@ -155,6 +157,7 @@ impl Elector {
                 StartRole::PrimaryIfLastWriter => Some(Condition::LastWriter),
                 StartRole::PrimaryIfVacant => Some(Condition::VacantOrLastWriter),
             },
+            claimed_after_epoch: None,
             ids: CommitIdTable::new(shared.config.remembered_commit_ids),
             shared,
             requests,
@@ -180,7 +183,7 @@ impl Elector {
             }
             let error = match self.open_writer(condition, request.as_ref()).await {
                 Ok(writer) => {
-                    self.retry_condition = None;
+                    (self.retry_condition, self.claimed_after_epoch) = (None, None);
                     let empty = CommitIdTable::new(shared.config.remembered_commit_ids);
                     let ids = std::mem::replace(&mut self.ids, empty);
                     return Promotion { writer, ids, request };
@@ -212,9 +215,16 @@ impl Elector {
                 biased;
                 Some(request) = self.requests.recv() => match request.change {
                     RoleChange::Promote(condition) => return (condition, Some(request)),
-                    RoleChange::Resign(_) => request.answer(Ok(())),
+                    RoleChange::Resign(_) => {
+                        self.claimed_after_epoch = None;
+                        request.answer(Ok(()));
+                    }
                 },
                 () = shared.elector_wakeup.notified() => {}
+                Some(()) = wait_for_later_epoch(shared, self.claimed_after_epoch) => {
+                    self.claimed_after_epoch = None;
+                    return (*self.retry_condition.insert(Condition::LastWriter), None);
+                }
                 () = self.watch.wait_for_vacancy(shared), if is_candidate => {
                     return (Condition::Vacant, None);
                 }
@@ -281,14 +291,23 @@ impl Elector {
             Err(error) => {
                 // The old primary may be fenced already, and must not be left with no successor.
                 self.retry_condition = Some(Condition::LastWriter);
+                self.claimed_after_epoch = Some(status.epoch);
                 let _ = shared.confirm_status(create_deadline(), |_| ()).await;
                 // The retry may find this attempt's writer closed, and would then wait for no lease.
-                sleep(shared.compute_lease_wait(&status)).await;
+                sleep(shared.compute_lease_wait(&status, true)).await;
                 Err(Error::Unknown(format!("the promotion was interrupted: {error}")))
             }
             writer => writer,
         }
     }
+}
+
+/// Resolves once the log has passed `epoch`, or at once with `None` if there is none. Cancel safe.
+async fn wait_for_later_epoch(shared: &Shared, epoch: Option<Epoch>) -> Option<()> {
+    while epoch? >= shared.monitor.get_last_status().epoch {
+        sleep(shared.config.status_interval).await;
+    }
+    Some(())
 }
 
 /// What a candidate has seen of the log's writer.

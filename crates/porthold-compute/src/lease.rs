@@ -27,12 +27,8 @@ pub(crate) struct Lease {
     earlier_expiry: Expiry,
 }
 
-fn is_writer_open(status: &LogStatus) -> bool {
-    status.is_writer_active || status.is_writer_silent
-}
-
-fn may_have_lease(status: &LogStatus) -> bool {
-    is_writer_open(status) && status.writer.as_ref().is_none_or(|writer| writer.address.is_none())
+fn can_take_lease(status: &LogStatus) -> bool {
+    status.epoch.0 > 0 && status.writer.as_ref().is_none_or(|writer| writer.address.is_none())
 }
 
 impl Compute {
@@ -74,16 +70,18 @@ impl Shared {
     /// Accounts for the writers that were replaced between two consecutive statuses.
     pub fn track_replaced_writers(&self, previous: &LogStatus, status: &LogStatus) {
         // Nothing is known of a writer that neither status shows.
-        if status.epoch.0 > previous.epoch.0 + u64::from(!may_have_lease(previous)) {
+        if status.epoch.0 > previous.epoch.0 + u64::from(!can_take_lease(previous)) {
             self.lease.earlier_expiry.extend_to(self.uptime.read() + LEASE_DURATION);
         }
     }
 
     /// Returns how long a lease may remain once the writer of `replaced` is fenced.
-    pub fn compute_lease_wait(&self, replaced: &LogStatus) -> Duration {
-        if may_have_lease(replaced) {
+    /// `may_have_returned` is whether it may have reconnected since that status showed it as closed.
+    pub fn compute_lease_wait(&self, replaced: &LogStatus, may_have_returned: bool) -> Duration {
+        let is_open = may_have_returned || replaced.is_writer_active || replaced.is_writer_silent;
+        if is_open && can_take_lease(replaced) {
             LEASE_DURATION
-        } else if is_writer_open(replaced) && !self.has_writer_appended(replaced) {
+        } else if is_open && !self.has_writer_appended(replaced) {
             // The replaced writer may itself have been waiting.
             self.lease.earlier_expiry.get_remaining_time(&self.uptime)
         } else {
@@ -96,7 +94,7 @@ impl Shared {
     /// `writer` stays open until then even if the compute stops, since a closed writer tells the
     /// next one that no lease remains.
     pub fn start_lease_wait(&self, replaced: &LogStatus, writer: &Arc<dyn LogWriter>) -> Instant {
-        let delay = self.compute_lease_wait(replaced);
+        let delay = self.compute_lease_wait(replaced, writer.was_previous_writer_open());
         let end = Instant::now() + delay;
         if !delay.is_zero() {
             let writer = writer.clone();

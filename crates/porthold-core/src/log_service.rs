@@ -344,6 +344,13 @@ pub trait LogWriter: Send + Sync + 'static {
     /// Returns the LSN of the epoch record, where the first append starts.
     fn start_lsn(&self) -> Lsn;
 
+    /// Returns whether the log may have reported the replaced writer as active in the second before
+    /// this epoch, unless that writer has closed itself. A log that never reports a closed writer as
+    /// active again may keep the default.
+    fn was_previous_writer_open(&self) -> bool {
+        false
+    }
+
     /// Queues `batch`, which starts where the previous one ended, before returning.
     ///
     /// The future resolves once the batch is durable. The writer resends across failures, in

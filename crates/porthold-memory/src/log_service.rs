@@ -168,11 +168,13 @@ impl LogService for MemoryLog {
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<Box<dyn LogWriter>>> {
         let call = self.gates().open_writer.call(previous_epoch, async move {
+            let was_previous_writer_open = self.state.lock().is_writer_active;
             let start_lsn = self.open_epoch(previous_epoch, identity)?;
             let epoch = Epoch(previous_epoch.0 + 1);
             let (appends, queue) = mpsc::unbounded_channel();
             tokio::spawn(deliver_appends(self.clone(), epoch, queue));
-            Ok(Box::new(Writer { log: self.clone(), epoch, start_lsn, appends }) as _)
+            let log = self.clone();
+            Ok(Box::new(Writer { log, epoch, start_lsn, was_previous_writer_open, appends }) as _)
         });
         self.enforce_deadline(deadline, Lsn(0), call).boxed()
     }
@@ -227,6 +229,7 @@ struct Writer {
     log: MemoryLog,
     epoch: Epoch,
     start_lsn: Lsn,
+    was_previous_writer_open: bool,
     /// The caller of `append` bounds this queue.
     appends: mpsc::UnboundedSender<Append>,
 }
@@ -246,6 +249,10 @@ impl LogWriter for Writer {
 
     fn start_lsn(&self) -> Lsn {
         self.start_lsn
+    }
+
+    fn was_previous_writer_open(&self) -> bool {
+        self.was_previous_writer_open
     }
 
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>> {

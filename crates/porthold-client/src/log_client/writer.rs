@@ -152,6 +152,10 @@ impl LogWriter for Writer {
         Lsn(self.last_acknowledgement.lock().epoch_lsn)
     }
 
+    fn was_previous_writer_open(&self) -> bool {
+        self.last_acknowledgement.lock().was_previous_writer_open
+    }
+
     fn append(&self, batch: LogBatch) -> BoxFuture<'static, Result<()>> {
         let completion = batch.records().try_for_each(|record| record.map(drop)).and_then(|()| {
             let (start_lsn, mut end_lsn) = (batch.start_lsn, self.end_lsn.lock());

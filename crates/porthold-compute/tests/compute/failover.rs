@@ -294,3 +294,37 @@ async fn candidate_whose_takeover_is_deferred_goes_last() {
     drop(second);
     wait_until(|| first.get_status().is_primary).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn promotion_finishes_after_a_long_partition_that_lost_the_reply_to_its_claim() {
+    let cluster = Cluster::new();
+    let _primary = cluster.start_primary().await;
+    let successor = cluster.start_replica().await;
+    let replies = &successor.log.gates().open_writer.replies;
+    replies.hold_all();
+    let (promotion, ()) = tokio::join!(successor.promote(create_deadline()), async {
+        let reply = replies.wait_for_held().await;
+        successor.isolate();
+        reply.fail(Error::Unavailable("reset".into()));
+        replies.open();
+        sleep(Duration::from_secs(30)).await;
+        successor.heal();
+    });
+    assert_error!(promotion, Error::Unknown(_));
+    wait_until(|| successor.get_status().is_primary).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn promotion_finishes_if_its_claim_arrives_after_the_timeout() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let mut identity = None;
+    let successor = cluster.start_node("next", |config| identity = Some(config.identity.clone()));
+    let successor = successor.await;
+    successor.log.gates().open_writer.requests.fail_next(Error::Unavailable("no reply".into()));
+    assert_error!(successor.promote(create_deadline()).await, Error::Unknown(_));
+    sleep(Duration::from_secs(30)).await;
+    primary.run_commit("first", &[create_write(1, 1)]).await.unwrap();
+    cluster.log.open_epoch(Epoch(1), identity.unwrap()).unwrap();
+    wait_until(|| successor.get_status().is_primary).await;
+}

@@ -93,3 +93,23 @@ async fn lease_needs_a_recent_confirmation_of_an_active_embedded_primary() {
     assert!(!primary.has_lease());
     assert!(!renew_lease(&cluster.start_primary().await).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_waits_for_a_writer_that_reconnected_before_the_claim() {
+    let cluster = Cluster::new();
+    let primary = start_embedded_primary(&cluster).await;
+    let successor = cluster.start_replica().await;
+    cluster.log.set_writer_active(false);
+    let claims = &successor.log.gates().open_writer.requests;
+    claims.hold_all();
+    let (promotion, ()) = tokio::join!(successor.promote(create_deadline()), async {
+        let claim = claims.wait_for_held().await;
+        cluster.log.set_writer_active(true);
+        assert!(primary.confirm_primary(create_deadline()).await.unwrap() && primary.has_lease());
+        primary.isolate();
+        claim.release();
+    });
+    promotion.unwrap();
+    successor.run_commit("first", &[create_write(1, 1)]).await.unwrap();
+    assert!(!primary.has_lease());
+}

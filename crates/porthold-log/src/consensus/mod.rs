@@ -44,7 +44,8 @@ pub(crate) enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Leadership {
     pub term: u64,
-    /// The later of the start of the leadership and the commit of the current epoch.
+    pub started_at: Instant,
+    /// The later of `started_at` and the commit of the current epoch.
     pub changed_at: Instant,
 }
 

@@ -43,6 +43,8 @@ struct Streams {
     lost_at: Option<Instant>,
     /// Whether the writer has said that it closes.
     is_closed: bool,
+    /// The last state of the previous epoch's writer, if that had a stream in the same term.
+    previous_state: Option<WriterState>,
 }
 
 #[derive(Debug)]
@@ -127,7 +129,8 @@ impl WriterPresence {
     ) -> StreamGuard<'a> {
         let mut streams = self.0.lock();
         if key > streams.key {
-            *streams = Streams { key, ..Streams::default() };
+            let previous_state = (streams.key == (key.0, key.1 - 1)).then(|| streams.get_state());
+            *streams = Streams { key, previous_state, ..Streams::default() };
         }
         streams.stream_count += 1;
         let number = streams.stream_count;
@@ -146,6 +149,17 @@ impl StreamGuard<'_> {
 
     pub fn get_writer_state(&self) -> WriterState {
         self.lock_streams().map_or(WriterState::Absent, |streams| streams.get_state())
+    }
+
+    /// Returns whether the previous epoch's writer may have a lease. One that was absent because
+    /// its connection had ended may have returned since.
+    pub fn was_previous_writer_open(&self, view: &View) -> bool {
+        match self.lock_streams().and_then(|streams| streams.previous_state) {
+            Some(state) => state != WriterState::Absent,
+            // A new leader reports any writer as active for `WRITER_TIMEOUT`, and a lease is shorter.
+            None => (view.leadership)
+                .is_none_or(|leadership| leadership.started_at.elapsed() < 2 * WRITER_TIMEOUT),
+        }
     }
 
     pub fn record_activity(&self, is_busy: bool) {
@@ -225,6 +239,19 @@ mod tests {
             drop(stream);
             advance(WRITER_TIMEOUT).await;
             assert_eq!(presence.0.lock().get_state(), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn next_writer_learns_whether_an_absent_writer_has_returned() {
+        for has_returned in [false, true] {
+            let presence = WriterPresence::default();
+            drop(add_direct_stream(&presence));
+            advance(WRITER_TIMEOUT).await;
+            assert_eq!(presence.0.lock().get_state(), WriterState::Absent);
+            let _stream = has_returned.then(|| add_direct_stream(&presence));
+            let next = presence.add_stream((1, 2), false, &|| ());
+            assert_eq!(next.was_previous_writer_open(&View::default()), has_returned);
         }
     }
 

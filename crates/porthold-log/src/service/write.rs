@@ -188,6 +188,7 @@ async fn send_acknowledgements(
             archive_start_lsn: get_archive_start_lsn(shared.get_storage()?),
             is_id_budget_full: shared.is_id_budget_full.load(Ordering::Relaxed),
             is_subscriber_behind: congestion.is_subscriber_behind(),
+            was_previous_writer_open: guard.was_previous_writer_open(&view),
             lineage: lineage.take(),
         };
         replies.send(acknowledgement, Bytes::new()).await?;

@@ -472,7 +472,8 @@ impl Driver<'_> {
         if is_leader && view.committed.term == term && !self.propose_missing_restore(&view) {
             let leader = self.leader.get_or_insert_with(|| {
                 tracing::info!(term, %end_lsn, "the log node is now the leader");
-                let leadership = Leadership { term, changed_at: Instant::now() };
+                let started_at = Instant::now();
+                let leadership = Leadership { term, started_at, changed_at: started_at };
                 let sequencer = Sequencer::new(&view);
                 let (readers, next_readers, read_view) = Default::default();
                 Leader { leadership, sequencer, readers, next_readers, read_view }
