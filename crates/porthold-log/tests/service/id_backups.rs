@@ -6,12 +6,14 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, CommitIdBatch, CommitIdEntry, IdAge, LogBatch, LogService, LogWriter, Lsn, Pin,
-    Retention, encode_commit, encode_imported_ids,
+    CommitId, CommitIdBatch, CommitIdEntry, FileFormat, IdAge, LogBatch, LogService, LogWriter,
+    Lsn, Pin, Retention, encode_commit, encode_imported_ids,
 };
+use porthold_protocol::wire::LogManifest;
+use prost::Message;
 use tokio::time::Instant;
 
-use crate::cluster::{NODE_COUNT, TIMEOUT, create_deadline};
+use crate::cluster::{NODE_COUNT, TIMEOUT, create_deadline, wait_until};
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
 use crate::history::create_identity;
 
@@ -88,6 +90,39 @@ async fn an_export_at_an_old_pin_expires_no_later_id() {
             break;
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the backup expires ids from after the pin")]
+async fn an_export_at_a_pin_from_before_the_upgrade_expires_no_later_id() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    history.add_outcome(IdAge(500), None);
+    let lsn = history.get_end_lsn();
+    let pin = Pin { id: 1, lsn, expires_unix_ms: u64::MAX, remaining_ms: 1 << 40 };
+    history.add_retention(&Retention { horizon: lsn, pins: vec![pin] });
+    write_outcomes(&mut history, 200_000).await;
+    let (format, database) =
+        (FileFormat { magic: *b"PHLOGMAN", version: 4 }, cluster.config.database);
+    let paths = Vec::from_iter(
+        (0..NODE_COUNT).map(|index| cluster.locate_directory(index).join("manifest")),
+    );
+    let read_manifest = |path| {
+        let bytes = std::fs::read(path).unwrap();
+        LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap()
+    };
+    let has_ages = |path| read_manifest(path).snapshot.is_some_and(|it| !it.age_files.is_empty());
+    wait_until("the pin's id file is dropped", || paths.iter().all(has_ages)).await;
+    cluster.stop_all().await;
+    // Earlier releases dropped id files without saving their ages.
+    for path in &paths {
+        let mut manifest = read_manifest(path);
+        manifest.snapshot.as_mut().unwrap().age_files.clear();
+        std::fs::write(path, format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+    }
+    cluster.start_all().await;
+    let age = export_batches(&log, lsn).await.last().unwrap().forgotten_age;
+    assert!(age >= IdAge(500), "age={age:?} would let a forgotten id run again");
+    assert_eq!(age, IdAge(500), "the backup expires ids from after the pin");
 }
 
 #[tokio::test]
