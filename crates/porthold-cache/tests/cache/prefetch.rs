@@ -62,6 +62,12 @@ async fn random_reads_cause_few_extra_fetches() {
 /// Runs `query_count` queries that read one of `leaf_count` adjacent pages, and then five scattered
 /// pages. Returns how many missed the first.
 async fn count_leaf_misses(fixture: &Fixture, leaf_count: u64, query_count: usize) -> usize {
+    // The cache uses no frame that its threads have yet to commit, and they run in real time.
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    while fixture.get_metric("cache_uncommitted_bytes") > 0 {
+        assert!(std::time::Instant::now() < deadline, "cache_uncommitted_bytes is not 0");
+        std::thread::sleep(Duration::from_millis(1));
+    }
     let (mut random, mut miss_count) = (SmallRng::seed_from_u64(1), 0);
     for _ in 0..query_count {
         let initial_count = fixture.get_metric("cache_misses_total");
