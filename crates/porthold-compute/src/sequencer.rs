@@ -22,7 +22,7 @@ use crate::metrics::Counters;
 use crate::pins::PinTimer;
 use crate::queue_delay::LogWait;
 use crate::snapshot::check_token_issued;
-use crate::transaction::{CheckedTransaction, Operation};
+use crate::transaction::{CheckedTransaction, Operation, Transaction, hash_commit_id};
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 
@@ -297,6 +297,7 @@ impl Sequencer {
         self.check_id_age(commit)?;
         // A deposed primary lacks its successor's LSNs, so the rejection has to confirm the epoch.
         if let Err(error) = self.check_lsns(commit) {
+            self.renew_page_lsns(commit)?;
             return Ok(self.reject_request(error));
         }
         if let Some(error) = commit.read_error.take() {
@@ -324,6 +325,32 @@ impl Sequencer {
             counters.future_ids.fetch_add(1, Ordering::Relaxed);
         }
         Ok(Decision { durability, verdict: conflict.map_or(Verdict::Appended, Verdict::Conflict) })
+    }
+
+    /// Rewrites the slices that `commit` has read, unchanged, if their `page_lsn` is inside a gap.
+    /// Otherwise a client that reads such a page again, and checks its `page_lsn`, would never commit.
+    fn renew_page_lsns(&mut self, commit: &PreparedCommit) -> Result<()> {
+        if commit.read_error.is_some() || self.writer.is_overloaded() || self.queue.is_full() {
+            return Ok(());
+        }
+        let operations = commit.transaction.operations.iter();
+        let mut spans = Vec::from_iter(operations.filter_map(Operation::get_read_span));
+        spans.dedup();
+        let mut base_bytes = &commit.bytes[..];
+        for ((page, offset, length), &page_lsn) in spans.into_iter().zip(&commit.page_lsns) {
+            let bytes = base_bytes.split_off(..length).expect("the slice was read");
+            if self.gaps.check_restored(page_lsn).is_err()
+                && self.overlay.get_entry(page).version <= page_lsn.0
+            {
+                self.working_set.add_write(page, offset, bytes, 1);
+            }
+        }
+        if self.working_set.get_page_count() > 0 {
+            let id = hash_commit_id(&Transaction::without_resend(Vec::new()).id);
+            let age = IdAge::WITHOUT_RESEND;
+            self.append_working_set(Outcome { id, age, digest: 0, conflict: None })?;
+        }
+        Ok(())
     }
 
     /// Fills the working set, or returns the index of the operation that conflicts.

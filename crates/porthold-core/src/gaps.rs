@@ -34,8 +34,11 @@ pub fn choose_above_lsn(restored_lsn: Lsn, requested: Option<Lsn>, random: u64) 
 pub struct LsnGap {
     /// The log's end before the gap.
     pub after_lsn: Lsn,
-    /// The end of the restored copy, within the bounds. It exceeds `after_lsn` only for an import,
-    /// which restores the outcomes up to this LSN, but not the versions of pages.
+    /// The LSN through which the restored copy is known to equal the lost history.
+    ///
+    /// It exceeds `after_lsn` only for an import, which restores the outcomes up to this LSN, but not
+    /// the versions of pages. It is below `after_lsn` if the lost history may have replaced the copy's
+    /// last records. Those take effect, but their LSNs count as inside the gap.
     pub restored_lsn: Lsn,
     /// The LSN above which the history continues.
     pub through_lsn: Lsn,
@@ -89,7 +92,7 @@ impl LsnGaps {
         {
             return Err(import.describe_too_old(lsn));
         }
-        self.check_outside(lsn, |gap| gap.after_lsn)
+        self.check_outside(lsn, |gap| gap.after_lsn.min(gap.restored_lsn))
     }
 
     /// Checks that no restore has dropped the commits up to `lsn`, as for `SINCE`.

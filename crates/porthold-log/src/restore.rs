@@ -7,21 +7,30 @@
 //! 2. Each node that recovers remembers the gap that the marks ask for.
 //! 3. A leader whose log lacks that gap commits it before it serves anyone.
 
+use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::path::Path;
 
 use porthold_core::{
     DatabaseId, Error, LogStatus, Lsn, MAX_ABOVE_LSN, Record, Result, choose_above_lsn,
 };
 use porthold_protocol::wire::{
-    LogDiskCondition, LogGap, LogManifest, LogRestoreMark, LogSummary, LogWriterClaim,
+    LogDiskCondition, LogGap, LogManifest, LogMarkedTail, LogRestoreMark, LogSummary,
+    LogWriterClaim,
 };
 
 use crate::commit_ids::remove_outcomes_after;
 use crate::consensus::View;
-use crate::storage::{Directory, ManifestFile, RestartRecord, load_storage, read_manifest};
+use crate::storage::{
+    Directory, EntryTable, ManifestFile, RestartRecord, load_storage, read_manifest,
+};
 
 /// A mark raises the term by this much, so that no disk of the abandoned history has a newer log.
 const TERM_INCREMENT: u64 = 1 << 32;
+/// A shorter gap might not cover one record that only a node without its restart record has written.
+const MIN_DEFAULT_GAP_LENGTH: u64 = porthold_core::MAX_RECORD_BYTES as u64;
+/// A mark lists this many terms. Two logs that share none of them confirm nothing for each other.
+const MAX_MARKED_TERMS: usize = 64;
 
 /// The verified files of a stopped log node. The caller keeps the node from starting.
 #[derive(Debug)]
@@ -29,6 +38,7 @@ pub struct RestoredDisk {
     directory: Directory,
     manifest: LogManifest,
     end_lsn: Lsn,
+    tail: LogMarkedTail,
 }
 
 impl RestoredDisk {
@@ -65,7 +75,8 @@ impl RestoredDisk {
         {
             return Err(refuse(unfinished));
         }
-        Ok(Self { directory, manifest, end_lsn })
+        let tail = describe_tail(&manifest, &table);
+        Ok(Self { directory, manifest, end_lsn, tail })
     }
 
     /// Returns the LSN of the disk's last record.
@@ -98,12 +109,53 @@ impl RestoredDisk {
             remove_outcomes_after(&self.directory, snapshot, self.end_lsn)?;
         }
         ManifestFile::new(self.directory, self.manifest).update(|manifest| {
-            manifest.restore_mark =
-                Some(LogRestoreMark { id: rand::random(), above_lsn, is_randomized });
+            let (id, tail) = (rand::random(), Some(self.tail));
+            manifest.restore_mark = Some(LogRestoreMark { id, above_lsn, is_randomized, tail });
             (manifest.term, manifest.vote) = (manifest.term + TERM_INCREMENT, 0);
             Ok(())
         })
     }
+}
+
+fn describe_tail(manifest: &LogManifest, table: &EntryTable) -> LogMarkedTail {
+    // Since a mark that is still pending, recovery may have added another disk's entries.
+    if let Some(LogRestoreMark { id, tail: Some(tail), .. }) = &manifest.restore_mark
+        && !table.list_gaps().any(|gap| gap.mark_ids.contains(id))
+    {
+        return tail.clone();
+    }
+    let last_index = table.get_last_index();
+    // In a later term, the node may have heard of commits that replace its own entries.
+    let is_term_current = table.find_term(last_index) == Some(manifest.term);
+    let observed_lsn = if is_term_current { manifest.observed_lsn } else { 0 };
+    let term_ends = table.list_term_ends().into_iter().rev().take(MAX_MARKED_TERMS);
+    LogMarkedTail {
+        start_id: manifest.start_id,
+        term_end_lsns: term_ends.map(|end| (end.term, table.get_end_lsn(end.last_index))).collect(),
+        committed_lsn: observed_lsn
+            .clamp(table.get_checkpoint().end_lsn, table.get_end_lsn(last_index)),
+    }
+}
+
+/// Returns the LSN through which two logs are equal, or 0 if they list no common term.
+fn find_common_lsn(left: &LogMarkedTail, right: &LogMarkedTail) -> u64 {
+    let lsns = (left.term_end_lsns.iter())
+        .filter_map(|(term, lsn)| Some(*right.term_end_lsns.get(term)?.min(lsn)));
+    lsns.max().unwrap_or(0)
+}
+
+/// Returns the LSN through which no leader of the lost history can have replaced the most up-to-date
+/// of `tails`, which has one for each node. Only the most up-to-date majority could win an election.
+fn find_confirmed_lsn(mut tails: Vec<&LogMarkedTail>) -> u64 {
+    let (majority_count, mut start_ids) = (raft::majority(tails.len()), HashSet::new());
+    tails.sort_by_key(|&tail| Reverse(tail.term_end_lsns.iter().max()));
+    // Copies of one disk count once. A disk from before version 0.3.0 has no start id.
+    tails.retain(|tail| tail.start_id == 0 || start_ids.insert(tail.start_id));
+    let common_lsns = Vec::from_iter(tails.iter().map(|tail| find_common_lsn(tails[0], tail)));
+    let majority_lsn = common_lsns.get(..majority_count).and_then(|lsns| lsns.iter().min());
+    let committed_lsns =
+        tails.iter().zip(&common_lsns).map(|(tail, &lsn)| tail.committed_lsn.min(lsn));
+    committed_lsns.chain(majority_lsn.copied()).max().unwrap_or(0)
 }
 
 fn has_used_mark(summary: &LogSummary, id: u64) -> bool {
@@ -116,29 +168,18 @@ pub(crate) fn find_pending_gap(
     nodes: &[(&str, &LogSummary)],
     best: &LogSummary,
 ) -> Result<Option<LogGap>> {
-    let (mut gap, mut unmarked_names) = (LogGap::default(), Vec::new());
-    let Lsn(default_length) = choose_above_lsn(Lsn(0), None, rand::random())?;
-    let extra_length = default_length - choose_above_lsn(Lsn(0), None, 0)?.0;
+    let (mut marks, mut unmarked_names) = (Vec::new(), Vec::new());
+    let (mut observed_lsn, mut highest_lsn) = (0, 0);
     for &(name, summary) in nodes {
-        let Some(mark) = summary.restore_mark.filter(|mark| !has_used_mark(best, mark.id)) else {
-            unmarked_names.push(name);
-            continue;
-        };
-        let observed_lsn =
-            summary.client_lsns.values().copied().fold(summary.observed_lsn, u64::max);
-        let above_lsn = if mark.is_randomized {
-            // The lost history may have continued after any observation.
-            let above_lsn = observed_lsn.max(summary.highest_lsn).saturating_add(default_length);
-            // Gaps that ended at the limit would repeat LSNs for certain, and random ones only by chance.
-            let above_lsn = if above_lsn <= MAX_ABOVE_LSN.0 { above_lsn } else { 0 };
-            (mark.above_lsn + extra_length).max(above_lsn)
-        } else {
-            mark.above_lsn.max(observed_lsn)
-        };
-        gap.through_lsn = gap.through_lsn.max(above_lsn).min(MAX_ABOVE_LSN.0);
-        gap.mark_ids.push(mark.id);
+        match summary.restore_mark.as_ref().filter(|mark| !has_used_mark(best, mark.id)) {
+            Some(mark) => marks.push(mark),
+            None => unmarked_names.push(name),
+        }
+        let lsns = summary.client_lsns.values().copied().chain([summary.observed_lsn]);
+        observed_lsn = lsns.fold(observed_lsn, u64::max);
+        highest_lsn = highest_lsn.max(summary.highest_lsn).max(observed_lsn);
     }
-    if gap.mark_ids.is_empty() {
+    if marks.is_empty() {
         return Ok(None);
     } else if !unmarked_names.is_empty() {
         return Err(Error::Unavailable(format!(
@@ -147,15 +188,44 @@ pub(crate) fn find_pending_gap(
             unmarked_names.join(" and ")
         )));
     }
-    Ok(Some(gap))
+    let Lsn(default_length) = choose_above_lsn(Lsn(0), None, rand::random())?;
+    let extra_length = default_length - choose_above_lsn(Lsn(0), None, 0)?.0;
+    // Gaps that ended at the limit would repeat LSNs for certain, so an LSN that no gap can cover is
+    // ignored.
+    let above_lsns = marks.iter().flat_map(|mark| {
+        if mark.is_randomized {
+            [Some(mark.above_lsn + extra_length), fit_default_gap(highest_lsn, default_length)]
+        } else {
+            [Some(mark.above_lsn), Some(observed_lsn).filter(|lsn| *lsn <= MAX_ABOVE_LSN.0)]
+        }
+    });
+    let tails: Option<Vec<_>> = marks.iter().map(|mark| mark.tail.as_ref()).collect();
+    Ok(Some(LogGap {
+        through_lsn: above_lsns.flatten().fold(0, u64::max).min(MAX_ABOVE_LSN.0),
+        mark_ids: marks.iter().map(|mark| mark.id).collect(),
+        confirmed_lsn: tails.map(find_confirmed_lsn),
+        ..LogGap::default()
+    }))
+}
+
+/// Returns the end of a gap above `highest_lsn`, after which the lost history may have continued. If
+/// `default_length` does not fit, the gap takes an eighth to a quarter of the remaining LSNs.
+fn fit_default_gap(highest_lsn: u64, default_length: u64) -> Option<u64> {
+    let free_count = MAX_ABOVE_LSN.0.saturating_sub(highest_lsn);
+    if default_length <= free_count {
+        return Some(highest_lsn + default_length);
+    }
+    (free_count / 8 >= MIN_DEFAULT_GAP_LENGTH)
+        .then(|| highest_lsn + rand::random_range(free_count / 8..free_count / 4))
 }
 
 /// Fails if the disk of `own` took no part in the last restore of `best`. It may have continued the
 /// abandoned history, whose outcomes it would still serve.
 pub(crate) fn check_not_abandoned(own: &LogSummary, best: &LogSummary) -> Result<()> {
     let Some(gap) = best.marked_gaps.last() else { return Ok(()) };
-    let is_known =
-        |id: &u64| has_used_mark(own, *id) || own.restore_mark.is_some_and(|mark| mark.id == *id);
+    let is_known = |id: &u64| {
+        has_used_mark(own, *id) || own.restore_mark.as_ref().is_some_and(|mark| mark.id == *id)
+    };
     if own.condition() == LogDiskCondition::Intact && !gap.mark_ids.iter().any(is_known) {
         return Err(Error::Unavailable(format!(
             "this disk is from before the restore at lsn={}: delete its directory, and the node \
@@ -185,9 +255,57 @@ pub(crate) fn create_restore_claim(gap: &LogGap, view: &View) -> Option<LogWrite
 mod tests {
     use super::*;
 
+    fn create_mark(is_randomized: bool) -> Option<LogRestoreMark> {
+        Some(LogRestoreMark { id: 1, above_lsn: 1 << 45, is_randomized, tail: None })
+    }
+
+    #[test]
+    fn confirms_only_what_every_possible_leader_had() {
+        let create_tail = |start_id, ends: &[(u64, u64)], committed_lsn| LogMarkedTail {
+            start_id,
+            term_end_lsns: ends.iter().copied().collect(),
+            committed_lsn,
+        };
+        let [short, middle, long] = [10, 20, 30].map(|lsn| create_tail(lsn, &[(1, lsn)], 5));
+        let committed = create_tail(1, &[(1, 30)], 25);
+        let rival = create_tail(2, &[(1, 15), (2, 18)], 5);
+        let without_id = create_tail(0, &[(1, 30)], 5);
+        for (tails, expected_lsn) in [
+            ([&short, &long, &middle], 20),
+            ([&short, &middle, &committed], 25),
+            ([&long, &long, &short], 10),
+            ([&long, &long, &long], 5),
+            ([&long, &middle, &rival], 15),
+            ([&without_id, &without_id, &short], 30),
+        ] {
+            assert_eq!(find_confirmed_lsn(tails.into()), expected_lsn, "{tails:?}");
+        }
+    }
+
+    #[test]
+    fn default_gap_shrinks_to_fit_above_a_restart_record() {
+        for highest_lsn in [44, 40, 33].map(|bits| MAX_ABOVE_LSN.0 - (1 << bits)) {
+            let summary =
+                LogSummary { restore_mark: create_mark(true), highest_lsn, ..Default::default() };
+            let gap = find_pending_gap(&[("log-0", &summary)], &summary).unwrap().unwrap();
+            assert!(
+                (highest_lsn + (1 << 30)..MAX_ABOVE_LSN.0).contains(&gap.through_lsn),
+                "{gap:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn requested_gap_does_not_end_just_below_an_observation_past_the_limit() {
+        let (restore_mark, observed_lsn) = (create_mark(false), MAX_ABOVE_LSN.0 + 100);
+        let summary = LogSummary { restore_mark, observed_lsn, ..LogSummary::default() };
+        let gap = find_pending_gap(&[("log-0", &summary)], &summary).unwrap().unwrap();
+        assert_eq!(gap.through_lsn, 1 << 45);
+    }
+
     #[test]
     fn default_gap_starts_at_the_copy_if_it_does_not_fit_above_an_observation() {
-        let restore_mark = Some(LogRestoreMark { id: 1, above_lsn: 1 << 45, is_randomized: true });
+        let restore_mark = create_mark(true);
         let summary =
             LogSummary { restore_mark, observed_lsn: MAX_ABOVE_LSN.0 - 1, ..LogSummary::default() };
         let gap = find_pending_gap(&[("log-0", &summary)], &summary).unwrap().unwrap();
@@ -196,7 +314,7 @@ mod tests {
 
     #[test]
     fn default_gap_has_its_full_length_above_an_observation() {
-        let restore_mark = Some(LogRestoreMark { id: 1, above_lsn: 1 << 45, is_randomized: true });
+        let restore_mark = create_mark(true);
         let marked = LogSummary { restore_mark, ..LogSummary::default() };
         for summary in [
             LogSummary { observed_lsn: 1 << 47, ..marked.clone() },

@@ -193,11 +193,17 @@ impl MemoryLog {
     /// `above_lsn`, which is at most [`MAX_ABOVE_LSN`](porthold_core::MAX_ABOVE_LSN), after a gap.
     #[must_use]
     pub fn restore_above(&self, lsn: Lsn, above_lsn: Lsn) -> Self {
+        self.restore_unconfirmed(lsn, lsn, above_lsn)
+    }
+
+    /// As [`Self::restore_above`], from disks that prove only `confirmed_lsn` to have been committed.
+    #[must_use]
+    pub fn restore_unconfirmed(&self, confirmed_lsn: Lsn, lsn: Lsn, above_lsn: Lsn) -> Self {
         let restored = self.restore(lsn);
         restored.state.modify(|state| {
             let (after_lsn, epoch) = (state.history.end_lsn(), Epoch(state.history.epoch.0 + 1));
             let through_lsn = above_lsn.max(after_lsn);
-            let gap = LsnGap { after_lsn, restored_lsn: after_lsn, through_lsn };
+            let gap = LsnGap { after_lsn, restored_lsn: after_lsn.min(confirmed_lsn), through_lsn };
             let gaps = state.lineage.gaps().as_slice().iter().copied().chain([gap]).collect();
             state.lineage = state.lineage.clone().with_gaps(gaps);
             let skipped_count = through_lsn.0 - after_lsn.0;

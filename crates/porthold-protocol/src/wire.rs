@@ -148,6 +148,7 @@ impl log_state::Writer {
         let after_lsn = self.previous_end_lsn;
         let restored_lsn = requested.restored_lsn.max(after_lsn);
         let through_lsn = requested.through_lsn.max(restored_lsn);
+        let restored_lsn = restored_lsn.min(requested.confirmed_lsn.unwrap_or(u64::MAX));
         Some(LogGap { after_lsn, restored_lsn, through_lsn, ..requested })
     }
 }

@@ -1,5 +1,6 @@
 //! A commit accepts only the LSNs that the log has issued (invariant 15).
 
+use porthold_cache::ReadOptions;
 use porthold_compute::{Operation, Position, Transaction};
 use porthold_core::{Error, Lsn, PageId};
 use porthold_memory::MemoryPages;
@@ -155,4 +156,29 @@ async fn forgotten_id_is_expired_whatever_lsn_it_checks() {
             Error::Expired(_)
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_tail_of_a_restore_keeps_its_changes_but_not_its_lsns() {
+    let (mut cluster, above_lsn) = (Cluster::new(), Lsn(1 << 40));
+    let primary = cluster.start_primary().await;
+    let confirmed_lsn = primary.run_commit("confirmed", &[create_add(1, 1)]).await.unwrap();
+    let tail_lsn = primary.run_commit("tail", &[create_add(2, 7)]).await.unwrap();
+    drop(primary);
+    cluster.log = cluster.log.restore_unconfirmed(confirmed_lsn, tail_lsn, above_lsn);
+    cluster.pages = MemoryPages::new(&cluster.log, None);
+    let primary = cluster.start_primary().await;
+    for position in [Position::Min(tail_lsn), Position::At(tail_lsn)] {
+        assert_error!(primary.try_snapshot(position).map(drop), Error::TooOld { .. });
+    }
+    let read_page_lsn = async |page| {
+        let (snapshot, options) = (primary.cache().snapshot(), ReadOptions::new(create_deadline()));
+        snapshot.read(PageId(page), 0, &mut [0], options).await.unwrap()
+    };
+    let [_, deposit] = create_deposits("a", read_page_lsn(2).await);
+    assert_error!(primary.commit(deposit, create_deadline()).await, Error::TooOld { .. });
+    assert_eq!(read_page_lsn(1).await, confirmed_lsn);
+    let [_, deposit] = create_deposits("b", read_page_lsn(2).await);
+    primary.commit(deposit, create_deadline()).await.unwrap();
+    assert_eq!([primary.read_latest(1).await, primary.read_latest(2).await], [2, 7]);
 }

@@ -70,7 +70,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         peer_start_ids,
         retention_samples,
         condition: manifest.condition,
-        restore_mark: manifest.restore_mark,
+        restore_mark: manifest.restore_mark.clone(),
         marked_gaps: table.list_gaps().filter(|gap| !gap.mark_ids.is_empty()).collect(),
         // Read under the table's lock, so that it is at least the term of every entry.
         term: shared.term.load(Ordering::SeqCst).max(manifest.term),

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::directory::describe_io;
 use super::{Directory, list_files};
 
-/// Version 4 added `is_randomized` to the restore mark, which an earlier release would ignore.
+/// Version 4 added `is_randomized` and `tail` to the restore mark, which an earlier release would ignore.
 const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 4 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {
@@ -132,7 +132,7 @@ mod tests {
     fn reads_a_version_3_mark_and_keeps_a_randomized_one_from_version_3() {
         let (database, old_format) = (DatabaseId(1), FileFormat { version: 3, ..MANIFEST_FORMAT });
         let create_manifest = |is_randomized| LogManifest {
-            restore_mark: Some(LogRestoreMark { id: 1, above_lsn: 2, is_randomized }),
+            restore_mark: Some(LogRestoreMark { id: 1, above_lsn: 2, is_randomized, tail: None }),
             ..LogManifest::default()
         };
         let old_bytes = old_format.encode_file(database, &create_manifest(false).encode_to_vec());

@@ -294,3 +294,38 @@ async fn repeated_restore_continues_above_what_the_restart_records_have_seen() {
         cluster.stop_all().await;
     }
 }
+
+#[tokio::test]
+async fn restore_keeps_a_tail_that_one_disk_has_but_refuses_its_lsns() {
+    let mut cluster = TestCluster::start().await;
+    let mut commits = write_commits(&cluster, 1).await;
+    let [leader, first, second] = cluster.list_roles().await;
+    let has_commit = |index| cluster.get_status(index).lsn == commits[0].1;
+    wait_until("every node has the commit", || (0..NODE_COUNT).all(has_commit)).await;
+    cluster.stop_all().await;
+    let copies = [first, second].map(|index| (index, cluster.save_disk(index)));
+    cluster.start_all().await;
+    commits.extend(write_commits(&cluster, 1).await);
+    wait_until("the node has the tail", || cluster.get_status(leader).lsn == commits[1].1).await;
+    cluster.stop_all().await;
+
+    // As if no other node had received the tail.
+    copies.iter().for_each(|(index, copy)| cluster.restore_disk(*index, copy));
+    let (path, database) =
+        (cluster.locate_directory(leader).join("manifest"), cluster.config.database);
+    let (format, bytes) =
+        (FileFormat { magic: *b"PHLOGMAN", version: 4 }, std::fs::read(&path).unwrap());
+    let mut manifest = LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
+    manifest.observed_lsn = 0;
+    std::fs::write(path, format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    commits.extend(write_commits(&cluster, 1).await);
+    let log = cluster.connect("reader");
+    check_reads(&log, &commits).await;
+    let gaps = log.get_lineage().gaps().clone();
+    for (&(_, lsn), expected) in commits.iter().zip([true, false, true]) {
+        let results = [gaps.check_readable(lsn), gaps.check_restored(lsn)];
+        assert_eq!(results.map(|result| result.is_ok()), [expected; 2], "lsn={lsn} {gaps:?}");
+    }
+}
