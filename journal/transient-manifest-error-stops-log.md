@@ -8,6 +8,6 @@ Before that commit they exited, and a supervisor had the log back in 1.5 s.
 By the code, a read error on a segment or a commit id file has the same effect, and had it before.
 
 **Fix.** After `EIO`, the node writes and syncs a temporary file, and exits if that fails. The manifest counts as damaged only if a second read then fails too.
-Segments and id files are unchanged.
+[A later fix](two-manifest-errors-stop-log.md) covers longer errors, segments and id files.
 
 **Test.** `tests/bugs/fixed/transient_manifest_error_stops_log.py`.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -27,6 +28,8 @@ use crate::storage::{
     start_segment_threads,
 };
 use crate::{LogOptions, consensus, index, service};
+
+const LOAD_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 struct LogNode {
     shared: Arc<Shared>,
@@ -73,13 +76,12 @@ pub async fn start_node_with_options(
     let restart_record = shared_memory_path
         .map(|path| RestartRecord::open(&path, cluster.database))
         .unwrap_or_default();
-    let mut retention_clocks = RetentionClocks::new(&cluster.settings, &options);
-    manifest.retention_samples.iter().for_each(|samples| retention_clocks.merge_samples(samples));
+    let retention_clocks = RetentionClocks::new(&cluster.settings, &options);
     let bulk_thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
     let shared = Arc::new(Shared {
         retention_clocks: retention_clocks.into(),
         expired_commit_lsn: Default::default(),
-        observations: Observations::new(&options, manifest.observed_lsn),
+        observations: Observations::new(&options),
         index: index::PageIndex::new(&options, id),
         cluster,
         transport: transport.with_urgent_priority(),
@@ -94,7 +96,7 @@ pub async fn start_node_with_options(
         subscribers: Default::default(),
         shard_subscribers: Default::default(),
         shard_cache: Default::default(),
-        term: manifest.term.into(),
+        term: Default::default(),
         leader_id: Default::default(),
         bulk_threads: Arc::new(Semaphore::new(bulk_thread_count)),
         applied_index: Default::default(),
@@ -112,6 +114,7 @@ pub async fn start_node_with_options(
         stop: Default::default(),
         threads: Default::default(),
     });
+    shared.merge_manifest(&manifest);
     let page_reads = service::create_page_read_server(&shared);
     let routes = service::create_routes(&shared);
     // The port outlives a failure, so that clients learn its reason.
@@ -156,8 +159,14 @@ async fn run_node(
     restart_record: RestartRecord,
     page_reads: &ReadServer,
 ) -> Result<()> {
-    let storage =
-        porthold_net::run_blocking(|| load_storage(directory, manifest, restart_record)).await?;
+    let storage = loop {
+        let (directory, manifest) = (directory.clone(), manifest.clone());
+        match porthold_net::run_blocking(|| load_storage(directory, manifest)).await {
+            Err(error @ Error::Unavailable(_)) => tracing::warn!(%error, "cannot load the log yet"),
+            outcome => break outcome?.with_restart_record(restart_record),
+        }
+        tokio::time::sleep(LOAD_RETRY_DELAY).await;
+    };
     shared.storage.get_or_init(|| storage);
     let (disk, restore_gap) = consensus::recover(shared).await?;
     let interval = shared.options.maintenance_interval;

@@ -41,9 +41,9 @@ pub(crate) struct Observations {
 }
 
 impl Observations {
-    pub fn new(options: &LogOptions, replicated_lsn: u64) -> Self {
+    pub fn new(options: &LogOptions) -> Self {
         Self {
-            replicated_lsn: replicated_lsn.into(),
+            replicated_lsn: AtomicU64::default(),
             unverified: Mutex::default(),
             lost_after_lsn: Mutex::default(),
             reports: Mutex::default(),

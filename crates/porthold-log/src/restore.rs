@@ -21,9 +21,7 @@ use porthold_protocol::wire::{
 
 use crate::commit_ids::remove_outcomes_after;
 use crate::consensus::View;
-use crate::storage::{
-    Directory, EntryTable, ManifestFile, RestartRecord, load_storage, read_manifest,
-};
+use crate::storage::{Directory, EntryTable, ManifestFile, load_storage, read_manifest};
 
 /// A mark raises the term by this much, so that no disk of the abandoned history has a newer log.
 const TERM_INCREMENT: u64 = 1 << 32;
@@ -51,7 +49,7 @@ impl RestoredDisk {
         let refuse = |reason| Error::Invalid(format!("{} {reason}", path.display()));
         let directory = Directory { path: path.into(), database };
         let manifest = read_manifest(&directory)?.ok_or_else(|| refuse("holds no log"))?;
-        let storage = load_storage(directory.clone(), manifest.clone(), RestartRecord::default())?;
+        let storage = load_storage(directory.clone(), manifest.clone())?;
         if storage.manifest.get_contents().condition() != LogDiskCondition::Intact {
             return Err(refuse(
                 "is damaged or incomplete: replace it with a copy of another log node's",

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::{LastContact, Transport};
+use porthold_protocol::wire::LogManifest;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -88,6 +89,15 @@ impl Shared {
 
     pub fn get_consensus(&self) -> Result<&ConsensusHandle> {
         self.consensus.get().filter(|_| !self.stop.is_cancelled()).ok_or_else(|| self.refuse())
+    }
+
+    /// Adopts the term, the observation and the retention samples that `manifest` has saved.
+    pub fn merge_manifest(&self, manifest: &LogManifest) {
+        self.term.fetch_max(manifest.term, Ordering::SeqCst);
+        self.observations.replicated_lsn.fetch_max(manifest.observed_lsn, Ordering::SeqCst);
+        if let Some(samples) = &manifest.retention_samples {
+            self.retention_clocks.lock().merge_samples(samples);
+        }
     }
 
     pub fn get_leader_id(&self) -> u64 {

@@ -41,13 +41,16 @@ use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
 use crate::restore::{check_not_abandoned, find_pending_gap};
 use crate::shared::Shared;
-use crate::storage::{DiskWriter, Position, RestartRecord, WriteRequest};
+use crate::storage::{DiskWriter, Position, RestartRecord, Storage, WriteRequest};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// The same on a full disk, which can last for hours. Each attempt writes the manifest.
 const FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The delay before a damaged disk is read again doubles between these bounds.
+const MIN_RELOAD_DELAY: Duration = Duration::from_millis(250);
+const MAX_RELOAD_DELAY: Duration = Duration::from_secs(4);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// A summary has about 10 bytes for each term in the retained log, which can exceed the default limit.
 const MAX_SUMMARY_BYTES: usize = 1 << 30;
@@ -78,7 +81,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         commit_index: table.get_committed().index,
         term_ends: table.list_term_ends(),
         is_recovering,
-        is_copy: storage.is_copy,
+        is_copy: storage.is_copy.load(Ordering::SeqCst),
         highest_lsn,
         end_lsn: table.get_end_lsn(table.get_last_index()),
         observed_lsn: shared.observations.replicated_lsn.load(Ordering::SeqCst),
@@ -94,6 +97,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
 pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(DiskWriter, Option<LogGap>)> {
     let (mut disk, mut space, mut stalled_id) = (None, SpaceMonitor::default(), None);
     let mut warn_at = Instant::now() + WARNING_INTERVAL;
+    let (mut reload_delay, mut loaded_at) = (MIN_RELOAD_DELAY, Instant::now());
     loop {
         let error = match try_recover(shared, &mut disk, &mut space, &mut stalled_id).await {
             Ok(gap) => return Ok((disk.expect("recovery has written the manifest"), gap)),
@@ -103,9 +107,29 @@ pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(DiskWriter, Option<
             tracing::warn!(%error, "the log node cannot finish recovery yet");
             warn_at = Instant::now() + WARNING_INTERVAL;
         }
+        if disk.is_none() && loaded_at.elapsed() >= reload_delay {
+            if let Err(error) = shared.run_blocking(reload_damaged_disk).await {
+                tracing::warn!(%error, "cannot read the damaged disk again");
+            }
+            (reload_delay, loaded_at) = ((2 * reload_delay).min(MAX_RELOAD_DELAY), Instant::now());
+        }
         let is_full = shared.is_disk_full.load(Ordering::Relaxed);
         sleep(if is_full { FULL_RETRY_DELAY } else { RETRY_DELAY }).await;
     }
+}
+
+/// Stops counting the disk as lost if it now reads as intact, as after a transient I/O error. Call it
+/// only before the first write.
+fn reload_damaged_disk(shared: &Shared, storage: &Storage) -> Result<()> {
+    if storage.manifest.get_contents().condition() == LogDiskCondition::Rebuilding
+        && let Some(loaded) = storage.reload_intact_disk()?
+    {
+        let manifest = loaded.manifest.get_contents();
+        shared.merge_manifest(&manifest);
+        storage.replace_contents(loaded);
+        tracing::info!("the disk now reads as intact");
+    }
+    Ok(())
 }
 
 pub(super) async fn call<T>(

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::RwLock;
 use porthold_core::{Error, Result};
@@ -13,19 +14,15 @@ use prost::Message;
 
 use super::directory::describe_io;
 use super::frame::{SEGMENT_FORMAT, parse_frame};
-use super::manifest::is_manifest_copied;
+use super::manifest::{is_manifest_copied, read_manifest};
 use super::synced_marker::read_synced_marker;
 use super::{
     Directory, EntryTable, ManifestFile, Position, RestartRecord, Storage, list_files,
     read_commit_id_file,
 };
 
-/// Loads the longest valid prefix of the log that `manifest` describes.
-pub(crate) fn load_storage(
-    directory: Directory,
-    mut manifest: LogManifest,
-    mut restart_record: RestartRecord,
-) -> Result<Storage> {
+/// Loads the longest valid prefix of the log that `manifest` describes. It has no restart record.
+pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> Result<Storage> {
     // Only a leader causes these files, so they show an election although the manifest is lost.
     if manifest.term == 0
         && !(directory.list_segments()?.is_empty()
@@ -40,23 +37,28 @@ pub(crate) fn load_storage(
         reject_foreign_file(&error, &directory.locate_commit_ids(file))?;
         tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
         let manifest = LogManifest { term: manifest.term, ..Default::default() };
-        return load_storage(directory, manifest, restart_record);
+        return load_storage(directory, manifest);
     }
     let checkpoint = snapshot.checkpoint.unwrap_or_default();
     let start = Position(manifest.start_position);
     let mut table = EntryTable::new(checkpoint.clone(), start);
-    if start != Position::default() {
-        load_segments(&directory, &mut table, start)?;
-    }
+    let unreadable_segment = if start == Position::default() {
+        None
+    } else {
+        load_segments(&directory, &mut table, start)?
+    };
     // A log that ends at the synced position has at worst a torn tail or an old disk's. One that
-    // ends before it has lost data, which counts against the failure budget.
+    // ends before it has lost data, which counts against the failure budget. So may one that ends at
+    // a read error, since the marker can lag or be unreadable too.
     let marked_position = read_synced_marker(&directory)?.unwrap_or_default();
-    if table.get_cursor() < marked_position.max(Position(manifest.synced_position)) {
+    if table.get_cursor() < marked_position.max(Position(manifest.synced_position))
+        || unreadable_segment >= Some(table.get_cursor().get_segment())
+    {
         let (segment, offset) = (table.get_cursor().get_segment(), table.get_cursor().get_offset());
         tracing::warn!(segment, offset, "the log is damaged, so the disk counts as lost");
         manifest.set_condition(LogDiskCondition::Rebuilding);
     }
-    restart_record.compare_disk(&manifest, table.get_cursor());
+    let loaded_end = table.get_cursor();
     if table.get_cursor() == start {
         let last_segment = directory.list_segments()?.into_iter().max().unwrap_or(0);
         let start = Position::first_in(last_segment.max(start.get_segment()) + 1);
@@ -66,9 +68,38 @@ pub(crate) fn load_storage(
     // Recovery makes the loaded frames durable before it writes this manifest.
     manifest.synced_position = table.get_cursor().0;
     table.mark_synced(table.get_cursor(), 0);
-    let is_copy = is_manifest_copied(&directory, &manifest);
+    let is_copy = is_manifest_copied(&directory, &manifest).into();
     let manifest = ManifestFile::new(directory.clone(), manifest);
-    Ok(Storage { directory, is_copy, manifest, restart_record, table: RwLock::new(table) })
+    let (restart_record, table) = (RestartRecord::default(), RwLock::new(table));
+    Ok(Storage { directory, is_copy, loaded_end, manifest, restart_record, table })
+}
+
+impl Storage {
+    /// Adds `restart_record`, after comparing it with the loaded disk.
+    pub fn with_restart_record(self, restart_record: RestartRecord) -> Self {
+        restart_record.compare_disk(&self.manifest.get_contents(), self.loaded_end);
+        Self { restart_record, ..self }
+    }
+
+    /// Reads the disk again, and returns its contents if they are intact. It blocks.
+    pub fn reload_intact_disk(&self) -> Result<Option<Self>> {
+        let is_intact = |manifest: &LogManifest| manifest.condition() == LogDiskCondition::Intact;
+        let Some(manifest) = read_manifest(&self.directory)?.filter(is_intact) else {
+            return Ok(None);
+        };
+        let loaded = load_storage(self.directory.clone(), manifest)?;
+        Ok(is_intact(&loaded.manifest.get_contents()).then_some(loaded))
+    }
+
+    /// Adopts a result of [`Self::reload_intact_disk`]. Call it only before the first write.
+    pub fn replace_contents(&self, loaded: Self) {
+        let manifest = loaded.manifest.get_contents();
+        // In this order, so that a summary with an intact condition has the whole log.
+        self.is_copy.store(loaded.is_copy.into_inner(), Ordering::SeqCst);
+        *self.table.write() = loaded.table.into_inner();
+        self.restart_record.compare_disk(&manifest, loaded.loaded_end);
+        self.manifest.set_contents(manifest);
+    }
 }
 
 /// Fails if `error` is that of an intact file of another version or database, which recovery would
@@ -80,12 +111,17 @@ pub(super) fn reject_foreign_file(error: &Error, path: &Path) -> Result<()> {
     }
 }
 
-fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Position) -> Result<()> {
-    let mut bytes = Vec::new();
+/// Adds the frames from `start` to `table`, and returns the last segment that had a read error.
+fn load_segments(
+    directory: &Directory,
+    table: &mut EntryTable,
+    mut start: Position,
+) -> Result<Option<u32>> {
+    let (mut bytes, mut unreadable_segment) = (Vec::new(), None);
     loop {
         let path = directory.locate_segment(start.get_segment());
         let mut file = match porthold_net::retry_open(|| File::open(&path)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(unreadable_segment),
             outcome => outcome.map_err(describe_io("open", &path))?,
         };
         if !directory.locate_segment(start.get_segment() + 1).exists() {
@@ -95,15 +131,16 @@ fn load_segments(directory: &Directory, table: &mut EntryTable, mut start: Posit
         // After a read error, the bytes so far are a prefix like any other.
         if let Err(error) = file.read_to_end(&mut bytes) {
             tracing::warn!(%error, path = %path.display(), "cannot read a segment");
+            unreadable_segment = Some(start.get_segment());
         }
         if let Err(error) = SEGMENT_FORMAT.check_header(&bytes, directory.database) {
-            return reject_foreign_file(&error, &path);
+            return reject_foreign_file(&error, &path).map(|()| unreadable_segment);
         }
         let previous_cursor = table.get_cursor();
         load_frames(table, start, &bytes);
         // Only the first segment may contribute nothing: the checkpoint can be at its end.
         if table.get_cursor() == previous_cursor && start != previous_cursor {
-            return Ok(());
+            return Ok(unreadable_segment);
         }
         table.add_segment(start.get_segment(), Arc::new(file));
         start = Position::first_in(start.get_segment() + 1);
@@ -155,6 +192,19 @@ mod tests {
         read_counter().zip(before).map_or(0, |(after, before)| after - before)
     }
 
+    #[test]
+    fn a_read_error_is_no_torn_tail_although_the_marker_is_missing() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = Directory { path: temporary.path().into(), database: DatabaseId(1) };
+        // A directory opens, and then fails every read.
+        fs::create_dir(directory.locate_segment(1)).unwrap();
+        let start_position = Position::first_in(1).0;
+        let mut manifest = LogManifest { start_position, ..LogManifest::default() };
+        manifest.set_condition(LogDiskCondition::Intact);
+        let storage = load_storage(directory, manifest).unwrap();
+        assert_eq!(storage.manifest.get_contents().condition(), LogDiskCondition::Rebuilding);
+    }
+
     /// After a failed fsync, the page cache can hold clean pages that the device does not have.
     #[test]
     fn loads_the_last_segment_from_the_device_although_it_is_cached() {
@@ -180,7 +230,7 @@ mod tests {
         );
         let manifest = LogManifest { start_position: start.0, ..LogManifest::default() };
         let device_bytes = count_device_reads(|| {
-            let storage = load_storage(directory, manifest, RestartRecord::default()).unwrap();
+            let storage = load_storage(directory, manifest).unwrap();
             assert_eq!(storage.table.read().get_last_index(), 1);
         });
         assert!(device_bytes >= PAYLOAD_BYTES, "device_bytes={device_bytes}");

@@ -88,6 +88,11 @@ impl ManifestFile {
         self.current.lock().clone()
     }
 
+    /// Replaces the contents in memory with a later reading of the file.
+    pub(super) fn set_contents(&self, manifest: Arc<LogManifest>) {
+        *self.current.lock() = manifest;
+    }
+
     /// Applies `change` durably.
     pub fn update(&self, change: impl FnOnce(&mut LogManifest) -> Result<()>) -> Result<()> {
         let _update = self.update_lock.lock();

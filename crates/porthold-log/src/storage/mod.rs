@@ -13,6 +13,8 @@ mod synced_marker;
 mod verify;
 mod writer;
 
+use std::sync::atomic::AtomicBool;
+
 use parking_lot::RwLock;
 use porthold_core::{DatabaseId, Result};
 
@@ -36,7 +38,9 @@ pub(crate) use self::writer::{DiskWriter, WriteRequest};
 pub(crate) struct Storage {
     pub directory: Directory,
     /// Whether the node started on a copy of its files, which may be old.
-    pub is_copy: bool,
+    pub is_copy: AtomicBool,
+    /// The end of the valid frames that [`load_storage`] found.
+    loaded_end: Position,
     pub manifest: ManifestFile,
     pub restart_record: RestartRecord,
     pub table: RwLock<EntryTable>,

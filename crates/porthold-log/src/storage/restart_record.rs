@@ -87,8 +87,8 @@ impl RestartRecord {
     }
 
     /// Compares the record with the loaded disk, whose valid frames end at `end`.
-    pub(super) fn compare_disk(&mut self, manifest: &LogManifest, end: Position) {
-        let State { contents, matches_disk, .. } = self.state.get_mut();
+    pub(super) fn compare_disk(&self, manifest: &LogManifest, end: Position) {
+        let State { contents, matches_disk, .. } = &mut *self.state.lock();
         // The disk may be ahead, as it is written first.
         let mut start_ids =
             contents.start_ids.iter().skip_while(|id| **id != contents.disk_start_id);
@@ -219,7 +219,7 @@ mod tests {
         manifest.set_condition(LogDiskCondition::Intact);
         record.advance_to(&manifest, Position(100), 0).unwrap();
         let matches_disk = |start_id, term, end| {
-            let mut record = RestartRecord::open(file.path(), DatabaseId(1));
+            let record = RestartRecord::open(file.path(), DatabaseId(1));
             record.compare_disk(&LogManifest { start_id, term, ..manifest.clone() }, Position(end));
             record.matches_disk()
         };

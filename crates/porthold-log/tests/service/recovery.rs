@@ -240,3 +240,43 @@ async fn creates_no_database_beside_a_disk_that_has_lost_only_its_manifest() {
         assert_refuses_service(&cluster, &[0, 1, 2]).await;
     }
 }
+
+#[tokio::test]
+async fn serves_without_a_restart_once_the_files_of_two_disks_are_readable_again() {
+    let (mut cluster, mut history) = start_with_history().await;
+    // They give a checksum mismatch, a read error and an open error.
+    let [write_garbage, create_directory, create_link_loop]: [fn(&Path); 3] = [
+        |path| std::fs::write(path, [0; 100]).unwrap(),
+        |path| std::os::unix::fs::symlink(".", path).unwrap(),
+        |path| std::os::unix::fs::symlink(path, path).unwrap(),
+    ];
+    for (extension, create_fault) in [
+        (None, write_garbage),
+        (Some("segment"), create_directory),
+        (Some("segment"), create_link_loop),
+        (Some("ids"), create_directory),
+    ] {
+        cluster.wait_until_running().await;
+        cluster.stop_node(0).await;
+        cluster.stop_node(1).await;
+        let list_paths = |index| match extension {
+            Some(extension) => cluster.list_files(index, extension),
+            None => vec![cluster.locate_directory(index).join("manifest")],
+        };
+        let paths = [0, 1].map(list_paths).concat();
+        for path in &paths {
+            std::fs::rename(path, path.with_extension("saved")).unwrap();
+            create_fault(path);
+        }
+        cluster.start_all().await;
+        assert_refuses_service(&cluster, &[0, 1]).await;
+        // Once one disk is readable, the other node may rebuild, and remove files.
+        cluster.stop_node(2).await;
+        for path in &paths {
+            std::fs::rename(path.with_extension("saved"), path).unwrap();
+        }
+        history.write_commits(10).await;
+        cluster.start_node(2).await;
+    }
+    history.check_log(&cluster.connect_to_node(0), Lsn(0)).await;
+}
