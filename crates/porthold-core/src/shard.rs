@@ -9,6 +9,8 @@
 //! | Discard (1) | First page, count |
 //! | Horizon (2) | The horizon of a retention record |
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use prost::encoding::{decode_varint, encode_varint};
 
@@ -78,6 +80,32 @@ impl<'a> ShardEntry<'a> {
     }
 }
 
+/// Visits each entry of `batch`, with the indexes of the shards that need it and its record's LSN.
+fn visit_entries(
+    batch: &LogBatch,
+    shard_count: u32,
+    mut visit: impl FnMut(Range<usize>, Lsn, ShardEntry<'_>) -> Result<()>,
+) -> Result<()> {
+    for record in batch.records() {
+        match record? {
+            (lsn, Record::Commit(commit)) => {
+                for range in commit.discards() {
+                    visit(0..shard_count as usize, lsn, ShardEntry::Discard(range))?;
+                }
+                for (page, patch) in commit.pages() {
+                    let index = locate_shard(page, shard_count) as usize;
+                    visit(index..index + 1, lsn, ShardEntry::Page(page, patch))?;
+                }
+            }
+            (lsn, Record::Retention(retention)) => {
+                visit(0..shard_count as usize, lsn, ShardEntry::Horizon(retention.horizon))?;
+            }
+            (_, Record::Epoch(_)) => {}
+        }
+    }
+    Ok(())
+}
+
 /// Every change to one shard's pages in `(after_lsn, through_lsn]`, with every discard and
 /// retention record (invariant 6). Its entries are valid, and may be none.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,29 +128,12 @@ impl ShardBatch {
         let capacity = batch.bytes.len() / shard_count as usize;
         let mut outputs: Vec<_> =
             (0..shard_count).map(|_| (after_lsn, Vec::with_capacity(capacity))).collect();
-        for record in batch.records() {
-            let (lsn, record) = record?;
-            let append = |outputs: &mut [(Lsn, Vec<u8>)], entry: ShardEntry<'_>| {
-                for (previous_lsn, output) in outputs {
-                    entry.encode(lsn.0 - std::mem::replace(previous_lsn, lsn).0, output);
-                }
-            };
-            match record {
-                Record::Commit(commit) => {
-                    for range in commit.discards() {
-                        append(&mut outputs, ShardEntry::Discard(range));
-                    }
-                    for (page, patch) in commit.pages() {
-                        let index = locate_shard(page, shard_count) as usize;
-                        append(&mut outputs[index..=index], ShardEntry::Page(page, patch));
-                    }
-                }
-                Record::Retention(retention) => {
-                    append(&mut outputs, ShardEntry::Horizon(retention.horizon));
-                }
-                Record::Epoch(_) => {}
+        visit_entries(batch, shard_count, |indexes, lsn, entry| {
+            for (previous_lsn, output) in &mut outputs[indexes] {
+                entry.encode(lsn.0 - std::mem::replace(previous_lsn, lsn).0, output);
             }
-        }
+            Ok(())
+        })?;
         let create_batch = |(_, bytes): (Lsn, Vec<u8>)| Self {
             after_lsn,
             through_lsn,
@@ -130,6 +141,32 @@ impl ShardBatch {
             bytes: bytes.into(),
         };
         Ok(outputs.into_iter().map(create_batch).collect())
+    }
+
+    /// Passes the encoded part of `batch` for `shard` to `write_chunk`, in chunks of about
+    /// `chunk_bytes`. The last may be empty.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::split_log`], and any error of `write_chunk`.
+    pub fn encode_in_chunks(
+        batch: &LogBatch,
+        shard: Shard,
+        chunk_bytes: usize,
+        mut write_chunk: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut previous_lsn, mut chunk) = (batch.start_lsn, Vec::new());
+        visit_entries(batch, shard.count, |indexes, lsn, entry| {
+            if indexes.contains(&(shard.index as usize)) {
+                if chunk.len() >= chunk_bytes {
+                    write_chunk(&chunk)?;
+                    chunk.clear();
+                }
+                entry.encode(lsn.0 - std::mem::replace(&mut previous_lsn, lsn).0, &mut chunk);
+            }
+            Ok(())
+        })?;
+        write_chunk(&chunk)
     }
 
     /// Validates the result of [`Self::into_encoded`].

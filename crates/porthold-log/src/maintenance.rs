@@ -30,6 +30,8 @@ impl Maintenance {
     pub fn run_step(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
         self.step_count += 1;
         self.space.check_space(shared, storage)?;
+        let evicted = storage.table.write().evict_large_payload(shared.options.tail_bytes);
+        drop(evicted);
         let commit_lsn = storage.table.read().find_recent_commit_lsn().unwrap_or_default();
         let Lsn(expired_lsn) = shared.retention_clocks.lock().committed.advance(commit_lsn);
         shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);

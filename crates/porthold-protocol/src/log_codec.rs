@@ -60,16 +60,27 @@ pub fn split_packet<Header: Message>(
     database: Bytes,
     packet: Packet<Header>,
 ) -> impl Iterator<Item = LogFragment> + use<Header> {
-    split_into_chunks(database, packet, MAX_REPLY_CHUNK_BYTES)
+    let payload_bytes = packet.1.len() as u64;
+    split_packet_part(database, packet, payload_bytes)
+}
+
+/// As [`split_packet`], for a packet whose payload is produced in parts. The first part has the
+/// header and the whole length as `payload_bytes`. Each later one has the header `()`, and 0.
+pub fn split_packet_part<Header: Message>(
+    database: Bytes,
+    part: Packet<Header>,
+    payload_bytes: u64,
+) -> impl Iterator<Item = LogFragment> + use<Header> {
+    split_into_chunks(database, part, payload_bytes, MAX_REPLY_CHUNK_BYTES)
 }
 
 fn split_into_chunks<Header: Message>(
     database: Bytes,
     (header, mut payload): Packet<Header>,
+    mut payload_bytes: u64,
     max_chunk_bytes: usize,
 ) -> impl Iterator<Item = LogFragment> + use<Header> {
     let (mut header, mut is_first) = (Bytes::from(header.encode_to_vec()), true);
-    let mut payload_bytes = payload.len() as u64;
     std::iter::from_fn(move || {
         if !std::mem::take(&mut is_first) && header.is_empty() && payload.is_empty() {
             return None;
@@ -96,7 +107,8 @@ pub fn split_packets<Header: Message>(
 ) -> impl Stream<Item = LogFragment> {
     let database = encode_database(database);
     ReceiverStream::new(queue).flat_map(move |packet| {
-        stream::iter(split_into_chunks(database.clone(), packet, MAX_REQUEST_CHUNK_BYTES))
+        let (database, payload_bytes) = (database.clone(), packet.1.len() as u64);
+        stream::iter(split_into_chunks(database, packet, payload_bytes, MAX_REQUEST_CHUNK_BYTES))
     })
 }
 

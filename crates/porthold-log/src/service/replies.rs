@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_protocol::log_codec::{encode_database, split_packet};
+use porthold_protocol::log_codec::{encode_database, split_packet, split_packet_part};
 use porthold_protocol::wire::{LogFragment, encode_status};
 use prost::Message;
 use tokio::sync::mpsc;
@@ -21,6 +21,20 @@ const MAX_QUEUED_FRAGMENTS: usize = 2;
 pub(super) type FragmentStream = ReceiverStream<Result<LogFragment, Status>>;
 pub(super) type StreamResult = Result<Response<FragmentStream>, Status>;
 
+/// A payload, of which only `first_part` may exist yet.
+#[derive(Default)]
+pub(super) struct Payload {
+    pub first_part: Bytes,
+    /// The length of the other parts, and their queue.
+    pub remainder: Option<(usize, mpsc::Receiver<Bytes>)>,
+}
+
+impl From<Bytes> for Payload {
+    fn from(first_part: Bytes) -> Self {
+        Self { first_part, remainder: None }
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Replies {
     database: Bytes,
@@ -30,8 +44,27 @@ pub(super) struct Replies {
 impl Replies {
     /// Sends one packet, waiting for flow control. Not cancel safe.
     pub async fn send(&self, header: impl Message, payload: Bytes) -> Result<()> {
-        for fragment in split_packet(self.database.clone(), (header, payload)) {
+        self.send_parts(header, payload.into()).await
+    }
+
+    /// As [`Self::send`], and it waits for each part of `payload`.
+    pub async fn send_parts(&self, header: impl Message, payload: Payload) -> Result<()> {
+        let Payload { first_part, remainder } = payload;
+        let length = first_part.len() + remainder.as_ref().map_or(0, |(length, _)| *length);
+        for fragment in
+            split_packet_part(self.database.clone(), (header, first_part), length as u64)
+        {
             self.send_fragment(fragment).await?;
+        }
+        let Some((mut missing_bytes, mut parts)) = remainder else { return Ok(()) };
+        while missing_bytes > 0 {
+            let part = parts.recv().await.ok_or_else(|| {
+                Error::Unavailable(format!("a payload ended with missing_bytes={missing_bytes}"))
+            })?;
+            missing_bytes -= part.len();
+            for fragment in split_packet_part(self.database.clone(), ((), part), 0) {
+                self.send_fragment(fragment).await?;
+            }
         }
         Ok(())
     }

@@ -5,17 +5,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use porthold_core::{Error, LogBatch, Lsn, Result, Shard};
+use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch};
 use porthold_net::Timer;
 use porthold_protocol::wire::LogInterval;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::history::SentEpochs;
-use super::replies::{HEARTBEAT_INTERVAL, Replies};
+use super::replies::{HEARTBEAT_INTERVAL, Payload, Replies};
 use super::shard_cache::ShardCache;
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
+use crate::storage::{MIN_SHARED_BYTES, ReadPlan};
 
 const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// The first heartbeat after records comes early, so that a busy subscriber can tell an idle log
@@ -138,13 +139,13 @@ pub(super) async fn serve_subscription(
         }
     };
     let mut sent_epochs = SentEpochs::new(&observation);
-    let mut send_batch = |(Lsn(after_lsn), Lsn(through_lsn), bytes)| {
+    let mut send_batch = |(Lsn(after_lsn), Lsn(through_lsn), payload)| {
         // Read after the records, so that it has their epochs.
         let lineage = sent_epochs.take_update(&shared);
         let leader_id = shared.get_leader_id();
-        replies.send(
+        replies.send_parts(
             LogInterval { after_lsn, through_lsn, lineage, leader_id, ..Default::default() },
-            bytes,
+            payload,
         )
     };
     let mut heartbeat_delay = None;
@@ -155,15 +156,15 @@ pub(super) async fn serve_subscription(
         if is_at_end && !shared.is_current() {
             return Err(describe_behind(&shared));
         }
-        let heartbeat = (position, position, Bytes::new());
+        let create_heartbeat = move || (position, position, Payload::default());
         // The first heartbeat confirms that this node can serve the position.
         if heartbeat_delay.is_none() {
-            send_batch(heartbeat.clone()).await?;
+            send_batch(create_heartbeat()).await?;
         }
         let delay = *heartbeat_delay.get_or_insert(HEARTBEAT_INTERVAL);
         if !is_released {
             if timeout(delay, released_lsn.changed()).await.is_err() {
-                send_batch(heartbeat).await?;
+                send_batch(create_heartbeat()).await?;
                 heartbeat_delay = Some(HEARTBEAT_INTERVAL);
             }
             continue;
@@ -172,7 +173,7 @@ pub(super) async fn serve_subscription(
         let batch = loop {
             match timeout(delay, &mut read).await {
                 Ok(batch) => break batch?,
-                Err(_) => send_batch(heartbeat.clone()).await?,
+                Err(_) => send_batch(create_heartbeat()).await?,
             }
         };
         (position, heartbeat_delay) = (batch.1, Some(first_heartbeat_delay));
@@ -185,9 +186,16 @@ async fn read_batch(
     shared: &Arc<Shared>,
     content: Content,
     position: Lsn,
-) -> Result<(Lsn, Lsn, Bytes)> {
+) -> Result<(Lsn, Lsn, Payload)> {
     if let Content::Shard(shard) = content {
-        return Ok(ShardCache::read_batch(shared, position, shard.index).await?.into_encoded());
+        let first_entry = shared.get_storage()?.plan_committed_read(position, 0)?;
+        if first_entry.payload_bytes >= MIN_SHARED_BYTES {
+            let (after_lsn, through_lsn) = first_entry.get_interval();
+            return Ok((after_lsn, through_lsn, stream_shard(shared, first_entry, shard).await?));
+        }
+        let batch = ShardCache::read_batch(shared, position, shard.index).await?;
+        let (after_lsn, through_lsn, bytes) = batch.into_encoded();
+        return Ok((after_lsn, through_lsn, bytes.into()));
     }
     let plan = shared.get_storage()?.plan_committed_read(position, MAX_BATCH_BYTES)?;
     let batch = if plan.is_in_memory() {
@@ -195,7 +203,32 @@ async fn read_batch(
     } else {
         shared.run_bulk(|_, _| plan.read_batch()).await?
     };
-    Ok((position, batch.end_lsn(), skip_records(batch, position)?))
+    Ok((position, batch.end_lsn(), skip_records(batch, position)?.into()))
+}
+
+/// Encodes the part of a large entry for `shard` while it is sent. Splitting it in advance would
+/// double its memory.
+async fn stream_shard(shared: &Arc<Shared>, plan: ReadPlan, shard: Shard) -> Result<Payload> {
+    const PART_BYTES: usize = MAX_BATCH_BYTES as usize;
+    let measure_payload = shared.run_bulk(move |_, _| {
+        let (batch, mut length) = (plan.read_batch()?, 0);
+        ShardBatch::encode_in_chunks(&batch, shard, PART_BYTES, |chunk| {
+            length += chunk.len();
+            Ok(())
+        })?;
+        Ok((batch, length))
+    });
+    let (batch, length) = measure_payload.await?;
+    let (sender, mut parts) = mpsc::channel(1);
+    // It mostly waits for the subscriber, so it does not count as a bulk thread.
+    tokio::spawn(porthold_net::run_blocking(move || {
+        ShardBatch::encode_in_chunks(&batch, shard, PART_BYTES, |chunk| {
+            let sent = sender.blocking_send(Bytes::copy_from_slice(chunk));
+            sent.map_err(|_| Error::Unavailable("the subscription has ended".into()))
+        })
+    }));
+    let first_part = parts.recv().await.unwrap_or_default();
+    Ok(Payload { remainder: Some((length - first_part.len(), parts)), first_part })
 }
 
 /// Returns the records of `batch` from `start_lsn`, which must be the start of one.

@@ -319,6 +319,20 @@ impl EntryTable {
         evicted
     }
 
+    /// Removes the oldest payload if it alone exceeds `tail_bytes`, and is committed, durable and
+    /// unused. An idle log would otherwise keep it. Returns it, to be freed outside the lock.
+    pub fn evict_large_payload(&mut self, tail_bytes: u64) -> Option<Bytes> {
+        let payload = self.payloads.front()?;
+        if payload.len() as u64 <= tail_bytes
+            || !payload.is_unique()
+            || self.find_synced_commit_lsn() <= self.get_tail_start_lsn()
+        {
+            return None;
+        }
+        self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
+        self.payloads.pop_front()
+    }
+
     /// Records that the entries through `index` are committed.
     pub fn commit_through(&mut self, index: u64) {
         if index > self.committed.index {
@@ -441,4 +455,75 @@ fn drop_unreadable_epochs(
     };
     let readable_count = lineage.keep_from(horizon.min(Lsn(start_lsn))).count_epochs();
     lineage.keep_last(readable_count + KEPT_OLD_EPOCHS)
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_core::{Epoch, Retention, encode_epoch, encode_retention};
+    use porthold_protocol::wire::LogWriterClaim;
+    use porthold_protocol::wire::log_state::Writer;
+
+    use super::*;
+
+    /// Opens `epoch_count` epochs, truncates them all, and returns the checkpoint's encoded length.
+    /// The horizon follows the log's end up to `pinned_lsn`.
+    fn measure_checkpoint(epoch_count: u64, gap: Option<LogGap>, pinned_lsn: u64) -> usize {
+        let mut table = EntryTable::new(LogCheckpoint::default(), Position::first_in(1));
+        table.add_segment(1, Arc::new(tempfile::tempfile().unwrap()));
+        for epoch in 1..=epoch_count {
+            let (previous_end_lsn, gap) = (table.get_end_lsn(epoch - 1), gap.clone());
+            let (mut data, horizon) = (Vec::new(), Lsn(previous_end_lsn.min(pinned_lsn)));
+            let epoch_bytes = encode_epoch(&mut data, Epoch(epoch));
+            encode_retention(&mut data, &Retention { horizon, pins: Vec::new() });
+            let claim = Some(LogWriterClaim { epoch, epoch_id: epoch, gap, ..Default::default() });
+            let writer = Some(Writer { claim, previous_end_lsn, epoch_lsn: 0 });
+            let retention_record = data[epoch_bytes..].to_vec().into();
+            let effects = LogState { writer, retention_record, ..LogState::default() };
+            let (data, context) = (data.into(), effects.encode_to_vec().into());
+            table.append(Entry { index: epoch, term: 1, data, context, ..Entry::default() }, 4096);
+        }
+        table.commit_through(epoch_count);
+        table.plan_truncation(u64::MAX, epoch_count).unwrap().0.encoded_len()
+    }
+
+    fn check_checkpoint_bounded(gap: Option<LogGap>, pinned_lsn: u64) {
+        let lengths =
+            [2000, 20_000].map(|count| measure_checkpoint(count, gap.clone(), pinned_lsn));
+        assert!(lengths[1] < 2 * lengths[0], "the checkpoint keeps growing: lengths={lengths:?}");
+    }
+
+    #[test]
+    fn checkpoint_is_bounded_despite_many_epochs() {
+        check_checkpoint_bounded(None, u64::MAX);
+    }
+
+    /// A known issue: see `journal/checkpoint-lists-are-unbounded.md`.
+    #[test]
+    #[should_panic(expected = "the checkpoint keeps growing")]
+    fn checkpoint_is_bounded_despite_many_gaps() {
+        check_checkpoint_bounded(Some(LogGap::default()), u64::MAX);
+    }
+
+    /// A known issue: see `journal/checkpoint-lists-are-unbounded.md`.
+    #[test]
+    #[should_panic(expected = "the checkpoint keeps growing")]
+    fn checkpoint_is_bounded_despite_a_pin() {
+        check_checkpoint_bounded(None, 0);
+    }
+
+    #[test]
+    fn evicts_a_large_last_payload_only_if_it_is_committed_durable_and_unused() {
+        for mask in 0..8 {
+            let [is_committed, is_durable, is_unused] = [1, 2, 4].map(|bit| mask & bit != 0);
+            let mut table = EntryTable::new(LogCheckpoint::default(), Position::first_in(1));
+            let entry = Entry { index: 1, term: 1, data: vec![7; 101].into(), ..Entry::default() };
+            let _frame = Some(table.append(entry, u32::MAX)).filter(|_| !is_unused);
+            table.commit_through(is_committed.into());
+            if is_durable {
+                assert!(table.mark_synced(table.get_cursor(), 100).is_empty());
+            }
+            assert_eq!(table.evict_large_payload(101), None);
+            assert_eq!(table.evict_large_payload(100).is_some(), mask == 7, "mask={mask}");
+        }
+    }
 }

@@ -20,7 +20,7 @@ const SCAN_BYTES: u64 = 1 << 20;
 
 /// Concurrent reads of the same range share their buffer from this length, which only a single large
 /// entry reaches. Otherwise each subscriber and peer would hold a copy of up to 1 GiB.
-const MIN_SHARED_BYTES: u64 = 8 << 20;
+pub(crate) const MIN_SHARED_BYTES: u64 = 8 << 20;
 
 /// The large buffers that are in use, with their files and ranges. It is locked during their reads.
 static SHARED_BUFFERS: Mutex<Vec<BufferEntry>> = Mutex::new(Vec::new());

@@ -182,6 +182,20 @@ async fn an_old_record_of_the_last_process_waits_if_the_other_node_heard_of_a_la
     assert_refuses_service(&cluster, &[reverted]).await;
 }
 
+/// A known issue: see `journal/memory-snapshot-is-trusted.md`.
+#[tokio::test]
+#[should_panic(expected = "the log serves without its acknowledged commits")]
+async fn an_old_record_of_the_last_process_never_loses_commits() {
+    let OldCopy { mut cluster, disk, restart_record, end_lsn } = OldCopy::create(false).await;
+    cluster.restore_disk(1, &disk);
+    fs::write(cluster.locate_restart_record(1), restart_record).unwrap();
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    if let Ok(status) = cluster.connect("test").read_status(create_deadline()).await {
+        assert!(status.end_lsn >= end_lsn, "the log serves without its acknowledged commits");
+    }
+}
+
 #[tokio::test]
 async fn an_old_disk_stays_untrusted_after_a_recovery_that_was_interrupted() {
     let mut copy = OldCopy::create(true).await;

@@ -123,3 +123,26 @@ async fn refuses_a_shard_of_another_shard_count() {
         assert!(matches!(outcome, Ok(Err(Error::Invalid(_)))), "{outcome:?}");
     }
 }
+
+#[tokio::test]
+async fn large_entry_reaches_each_shard_without_a_copy_in_the_cache() {
+    let cluster = start_cluster().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let list_changes = |index, count| {
+        let pages = (0..).map(PageId).filter(move |page| locate_shard(*page, SHARD_COUNT) == index);
+        pages.take(count).map(|page| (page, create_patch(0, &[page.0 as u8 | 1; 8000])))
+    };
+    // One entry of three records. Shard 0 gets many parts, shard 1 gets one, and shard 2 no bytes.
+    let inner_lsn = history.add_commit(&[], &Vec::from_iter(list_changes(0, 1)));
+    history.add_commit(&[], &Vec::from_iter(list_changes(0, 1100)));
+    history.add_commit(&[], &Vec::from_iter(list_changes(1, 1)));
+    history.commit_batch().await;
+    write_payments(&mut history, 100).await;
+    let log = cluster.connect_to_node(0);
+    for (index, start_lsn) in [(0, Lsn(0)), (0, inner_lsn), (1, Lsn(0)), (2, Lsn(0))] {
+        let mut stream = log.subscribe_shard(start_lsn, Shard { index, count: SHARD_COUNT });
+        check_shard_stream(&history, &mut stream, index, start_lsn).await;
+    }
+    let split_bytes = cluster.get_metric(0, "log_shard_split_bytes_total");
+    assert!(split_bytes < 1 << 20, "split_bytes={split_bytes}");
+}

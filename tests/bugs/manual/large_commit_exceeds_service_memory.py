@@ -1,13 +1,15 @@
 """One SQLite transaction that overwrites 480 MB takes page and log nodes past their documented memory.
 
-With --control the same rows are overwritten in 48 transactions.
+With --control the same rows are overwritten in 48 transactions. With --larger they take 700 MB.
 """
+
+import sys
 
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
 
 import cluster
 
-ROW_COUNT, ROW_BYTES = 4800, 100_000
+ROW_COUNT, ROW_BYTES = 7000 if "--larger" in sys.argv else 4800, 100_000
 # 400 MB plus 4% of a disk of 3 GB, and 500 MB plus the index, each with a margin.
 LIMITS_MIB = {"page": 650, "log": 650}
 
