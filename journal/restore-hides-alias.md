@@ -5,5 +5,5 @@
 - **Symptom:** A process named the nodes both `localhost` and `127.0.0.1`, and kept one reader open across a restore. A new reader then missed 50 of 50 commits of its new primary.
 - **Cause:** The old compute's slot still has the gaps of the lost history, so `reaches_same_log_blocking` takes the alias for a copy, and it gets a second slot.
   The next open by the first name matches the old slot's addresses, and `open_store` starts another compute there without comparing the other slots.
-- **Open.** A fix to try: remove the slot of a stopped compute, and search again.
-- **Test:** `tests/bugs/open/restore_hides_alias.py`.
+- **Fix:** `open_store` removes the slot of a stopped compute, and searches again. It costs nothing.
+- **Test:** `tests/bugs/fixed/restore_hides_alias.py`.

@@ -186,16 +186,14 @@ impl ClusterHandle {
         self.current_cluster.borrow().clone()
     }
 
-    /// Returns whether most of the current log addresses of the two handles are equal, or both were
-    /// created with the same nodes.
+    /// Returns whether most of the current log addresses of the two handles are equal.
     pub fn shares_log_addresses(&self, other: &Self) -> bool {
-        (self.cluster.database == other.cluster.database
-            && self.cluster.nodes == other.cluster.nodes)
-            || shares_log_majority(&self.get_current_cluster(), &other.get_current_cluster())
+        shares_log_majority(&self.get_current_cluster(), &other.get_current_cluster())
     }
 
     /// Returns whether the two handles reach one log, as through an alias or a proxy. The result is
-    /// `false` for a restored copy, and if the admin ports of either side do not answer.
+    /// `false` for a restored copy, and if the admin ports of either side do not answer. Handles that
+    /// were created with the same nodes reach one log unless a copy answers at this one's addresses.
     ///
     /// # Errors
     ///
@@ -204,17 +202,24 @@ impl ClusterHandle {
     pub fn reaches_same_log_blocking(&self, other: &Self, deadline: Deadline) -> Result<bool> {
         let get_remaining_time = || deadline.saturating_duration_since(Deadline::now());
         BackgroundRuntime::new(1)?.handle.block_on(async {
-            let gaps = self.find_gaps(get_remaining_time()).await?;
             // A copy must still open while its original is unreachable.
-            let admin_timeout = (get_remaining_time() / 2).min(REQUEST_TIMEOUT);
+            let get_admin_timeout = || (get_remaining_time() / 2).min(REQUEST_TIMEOUT);
+            let has_same_nodes = self.cluster.database == other.cluster.database
+                && self.cluster.nodes == other.cluster.nodes;
+            if has_same_nodes && self.fetch_advertised_cluster(get_admin_timeout()).await.is_none()
+            {
+                return Ok(true);
+            }
+            let gaps = self.find_gaps(get_remaining_time()).await?;
+            let admin_timeout = get_admin_timeout();
             let (cluster, other_cluster, other_gaps) = tokio::join!(
                 self.fetch_advertised_cluster(admin_timeout),
                 other.fetch_advertised_cluster(admin_timeout),
                 other.find_gaps(admin_timeout)
             );
-            Ok(Some(gaps) == other_gaps.ok()
-                && (cluster.zip(other_cluster))
-                    .is_some_and(|(left, right)| shares_log_majority(&left, &right)))
+            let has_same_members = (cluster.zip(other_cluster))
+                .is_some_and(|(left, right)| shares_log_majority(&left, &right));
+            Ok(Some(gaps) == other_gaps.ok() && (has_same_nodes || has_same_members))
         })
     }
 

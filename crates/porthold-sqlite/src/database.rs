@@ -222,10 +222,17 @@ fn open_store(
             timeout.as_millis()
         ))
     })?;
-    if let Some(store) = open_store.upgrade()
-        && !store.compute().is_stopped()
-    {
-        return Ok(store);
+    match open_store.upgrade() {
+        // An alias may have a new slot for the restored log, whose gaps differ from this one's.
+        Some(store) if store.compute().is_stopped() => {
+            STORES.lock().retain(|other| !Arc::ptr_eq(&slot, other));
+        }
+        Some(store) => return Ok(store),
+        None => {}
+    }
+    if !STORES.lock().iter().any(|other| Arc::ptr_eq(&slot, other)) {
+        drop(open_store);
+        return self::open_store(name, cluster, options, fork_guard);
     }
     *slot.cluster.lock() = cluster.clone();
     cluster.timeout = deadline.saturating_duration_since(Deadline::now());
