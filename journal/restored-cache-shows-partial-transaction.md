@@ -9,3 +9,5 @@
 - **Rejected:** Holding reads until the next publication. A snapshot that was taken meanwhile would still be inside the transaction.
 - **Cost:** That cache no longer reads the LSNs before the restore.
 - **Tests:** `skip_below_the_visible_lsn_keeps_no_page_of_a_lost_history` fails without the fix. `tests/bugs/manual/restored_cache_shows_partial_transaction.py` runs the transfer.
+- **Review,** by a tester who did not write it: the old test was wrong to require a read at an LSN that the new history never published.
+  The new one is as strict: it requires `TooOld` there, and still counts a fetch of every page.

@@ -4,3 +4,5 @@
 - **Cause:** a claim that takes over 100 ms is also sent through the followers, and one of them can answer first. The test then dropped that writer. As `docs/sqlite.md` says, the leader cannot see such a crash, and the role stays taken.
 - **Fix:** the test first waits until no log node forwards a stream. It then passed 104 of 104 runs, on the same cores.
 - **Lead:** by reading, a writer returns to the leader after about 2.5 s, not 0.5 s, because `wait_for_leader` also waits for its probes of the followers to time out.
+- **Review,** by a tester who did not write it: the test was wrong, since the docs exclude that crash, and its assertions are unchanged.
+  Its new wait allows 90 s, so it does not bound how long a writer stays forwarded.
