@@ -8,6 +8,7 @@ use porthold_core::{CommitIdEntry, IdAge, Lsn, Result};
 use porthold_protocol::log_codec::decode_commit_id_entries;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
+use super::rollback::truncate_archive;
 use crate::shared::Shared;
 use crate::storage::{EncodedEntry, Storage, read_commit_id_entries, write_commit_id_file};
 
@@ -24,6 +25,12 @@ pub(super) fn archive_recent_files(
     storage: &Storage,
     snapshot: &mut LogSnapshot,
 ) -> Result<()> {
+    if !snapshot.has_archived_since_ids {
+        // The recent files still have the ids that an earlier release skipped, so archive them again.
+        let start_lsn = snapshot.commit_id_files.first().map_or(u64::MAX, |file| file.after_lsn);
+        let expired_lsn = advance_archive_clock(shared, &snapshot.archive_files);
+        truncate_archive(&storage.directory, snapshot, start_lsn.max(expired_lsn))?;
+    }
     let LogSnapshot { commit_id_files, archive_files, archived_lsn, .. } = snapshot;
     for recent in commit_id_files {
         if recent.through_lsn <= *archived_lsn {
@@ -44,6 +51,7 @@ pub(super) fn archive_recent_files(
             add_file(shared, storage, archive_files, file, entries)?;
         }
     }
+    snapshot.has_archived_since_ids = snapshot.archived_lsn > 0;
     Ok(())
 }
 
@@ -120,8 +128,13 @@ fn add_file(
     Ok(())
 }
 
-pub(super) fn remove_expired_files(shared: &Shared, files: &mut Vec<LogCommitIdFile>) {
+/// Records the end of `files`, and returns an LSN at or below which every id has expired.
+fn advance_archive_clock(shared: &Shared, files: &[LogCommitIdFile]) -> u64 {
     let archived_lsn = Lsn(files.last().map_or(0, |file| file.through_lsn));
-    let Lsn(expired_lsn) = shared.retention_clocks.lock().archived.advance(archived_lsn);
+    shared.retention_clocks.lock().archived.advance(archived_lsn).0
+}
+
+pub(super) fn remove_expired_files(shared: &Shared, files: &mut Vec<LogCommitIdFile>) {
+    let expired_lsn = advance_archive_clock(shared, files);
     files.retain(|file| file.through_lsn > expired_lsn);
 }

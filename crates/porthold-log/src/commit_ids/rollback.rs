@@ -15,9 +15,18 @@ pub(crate) fn remove_outcomes_after(
     snapshot: &mut LogSnapshot,
     Lsn(end_lsn): Lsn,
 ) -> Result<()> {
-    snapshot.archived_lsn = snapshot.archived_lsn.min(end_lsn);
     truncate_files(directory, &mut snapshot.age_files, end_lsn)?;
     truncate_files(directory, &mut snapshot.commit_id_files, end_lsn)?;
+    truncate_archive(directory, snapshot, end_lsn)
+}
+
+/// Removes the archived outcomes above `end_lsn`.
+pub(super) fn truncate_archive(
+    directory: &Directory,
+    snapshot: &mut LogSnapshot,
+    end_lsn: u64,
+) -> Result<()> {
+    snapshot.archived_lsn = snapshot.archived_lsn.min(end_lsn);
     truncate_files(directory, &mut snapshot.archive_files, end_lsn)?;
     snapshot.archive_files.retain(|file| file.entry_count > 0);
     Ok(())

@@ -17,7 +17,10 @@ use crate::storage::{
 
 /// Returns an LSN at or below which every archived id has expired.
 pub(super) fn get_archive_start_lsn(storage: &Storage) -> u64 {
-    storage.manifest.get_contents().snapshot.as_ref().map_or(0, |snapshot| {
+    let manifest = storage.manifest.get_contents();
+    // A writer keeps the highest value, and an earlier release's archive is about to start lower.
+    let snapshot = manifest.snapshot.as_ref().filter(|snapshot| snapshot.has_archived_since_ids);
+    snapshot.map_or(0, |snapshot| {
         snapshot
             .archive_files
             .iter()

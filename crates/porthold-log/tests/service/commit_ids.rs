@@ -5,8 +5,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use porthold_client::LogClient;
-use porthold_core::{CommitId, CommitIdBatch, CommitIdEntry, IdAge, LogService, Lsn};
+use porthold_core::{CommitId, CommitIdBatch, CommitIdEntry, FileFormat, IdAge, LogService, Lsn};
+use porthold_protocol::wire::LogManifest;
 use porthold_protocol::{AdminCommand, NodeState};
+use prost::Message;
 use tokio::time::Instant;
 
 use crate::cluster::{NODE_COUNT, TestCluster, create_deadline, wait_until};
@@ -196,6 +198,55 @@ async fn ids_with_since_use_the_free_budget_and_are_evicted_oldest_first() {
         let entry = history.commits[index];
         let search = log.find_commit_id(entry.outcome.id, entry.lsn, create_deadline()).await;
         assert_eq!(search.unwrap().entry, is_kept.then_some(entry), "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn upgrade_archives_the_since_ids_of_the_recent_files() {
+    // Without a budget, the archive keeps only undated ids, as it did before 0.4.0.
+    let (mut cluster, log, mut history) = start_cluster(|cluster| {
+        cluster.options.remembered_commit_ids = 40_000;
+        cluster.config.settings.commit_id_budget.0 = 0;
+    })
+    .await;
+    for index in 0..100_000 {
+        history.add_outcome(if index % 4 == 0 { IdAge::UNDATED } else { IdAge::SINCE }, None);
+        if index % 1000 == 999 {
+            history.commit_batch().await;
+        }
+    }
+    let has_counted_ids = |cluster: &TestCluster| {
+        let bytes = 25_000 * CommitIdEntry::BYTES as u64;
+        (0..NODE_COUNT).all(|index| cluster.get_metric(index, "log_undated_id_bytes") == bytes)
+    };
+    wait_until("the ids are counted", || has_counted_ids(&cluster)).await;
+    let commits = std::mem::take(&mut history.commits);
+    drop((log, history));
+    cluster.stop_all().await;
+    for index in 0..NODE_COUNT {
+        let (path, database) =
+            (cluster.locate_directory(index).join("manifest"), cluster.config.database);
+        let bytes = std::fs::read(&path).unwrap();
+        let format = FileFormat { magic: *b"PHLOGMAN", version: 4 };
+        let mut manifest =
+            LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
+        let snapshot = manifest.snapshot.as_mut().unwrap();
+        assert!(snapshot.commit_id_files[0].after_lsn > 0, "no recent file was dropped");
+        snapshot.has_archived_since_ids = false;
+        let old_format = FileFormat { version: 3, ..format };
+        std::fs::write(path, old_format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+    }
+    cluster.config.settings.commit_id_budget.0 = 1 << 30;
+    cluster.wipe_disk(0);
+    cluster.start_all().await;
+    wait_until("each undated id is counted once", || has_counted_ids(&cluster)).await;
+    for index in 0..NODE_COUNT {
+        let log = cluster.connect_to_node(index);
+        check_searches(&log, &commits[..80_000]).await;
+        for entry in [commits[50_001], commits[80_001]] {
+            let search = log.find_commit_id(entry.outcome.id, entry.lsn, create_deadline()).await;
+            assert_eq!(search.unwrap().entry, Some(entry), "index={index}");
+        }
     }
 }
 
