@@ -7,5 +7,12 @@
 - **With only the address of `log-0`:** The original's computes stopped, and its page copies failed. Its restarted `log-1` logged `this disk is from before the restore: delete its directory`.
   In another run, a replica that had reached both logs made the original's report lost records, and no commit succeeded afterwards.
 - **Cause:** The copy's node has the same database id and Raft id, and nothing compares its member addresses with the caller's. So the original's processes take it for their own log after a restore.
-- **Open.** A fix to try: let a process accept a restore's gap only once most of the log nodes in its own cluster file have it.
-- **Test:** `tests/bugs/open/copy_at_log_address_serves_original.py`.
+- **Fix:** A node with a marked restore, most of whose log addresses differ from the caller's, counts as down until the restore is confirmed.
+  - A client sends its addresses and the restore that most of its nodes have reported. The node refuses any other before it records the observation. The client then asks its nodes with `READ_IDENTITY`.
+  - A recovering node ignores such a peer, unless it or the third node has joined that restore.
+  - In the other direction, the copy's leader made the original's `log-0` fail once that had its address back. A node now refuses a Raft message whose term is a restore ahead of its own.
+- **Rejected:** Equal addresses as a requirement, since nodes move and sit behind proxies. Confirmation for every client, since one that reaches a single node could never start after a restore.
+- **Tests:** `marked_copy_at_the_address_of_a_stopped_node_counts_as_down`, `node_at_the_address_of_a_marked_copy_refuses_its_raft_messages`, and `tests/bugs/manual/copy_at_log_address_serves_original.py`.
+- **Cost:** Each call's first request has the three addresses. After a marked restore, a process that names most log nodes differently, as through proxies, is refused once, and must reach two of them to start.
+- **Not covered, by reading and not reproduced:** An unmarked copy, and one at two of the three addresses, pass for the original. If the original has had a marked restore of its own since the disks were copied,
+  the terms do not keep their Raft messages apart.

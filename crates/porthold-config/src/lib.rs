@@ -223,6 +223,12 @@ impl ClusterConfig {
     }
 }
 
+/// Returns whether most of the log addresses `left` are in `right`. One node may have moved, and a
+/// restored copy, which has the id of its original, may use the address of one that is stopped.
+pub fn shares_address_majority<T: PartialEq>(left: &[T], right: &[T]) -> bool {
+    left.iter().filter(|address| right.contains(address)).count() > left.len() / 2
+}
+
 /// Compares two results of [`ClusterConfig::format_parameters`]: a cluster file's, and that of `source`.
 ///
 /// # Errors

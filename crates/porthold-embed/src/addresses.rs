@@ -14,13 +14,12 @@ use tokio::sync::watch;
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns whether most log nodes of `left` are in `right`. One node may have moved, and a restored
-/// copy, which has the id of its original, may use the address of one that is stopped.
+/// Returns whether `right` has the database and most log nodes of `left`.
 pub(crate) fn shares_log_majority(left: &ClusterConfig, right: &ClusterConfig) -> bool {
-    let shared_count = (left.list_nodes(Role::Log))
-        .filter(|node| right.list_nodes(Role::Log).any(|other| other.address == node.address))
-        .count();
-    left.database == right.database && shared_count > left.list_nodes(Role::Log).count() / 2
+    let [left_addresses, right_addresses] = [left, right]
+        .map(|cluster| Vec::from_iter(cluster.list_nodes(Role::Log).map(|node| &node.address)));
+    left.database == right.database
+        && porthold_config::shares_address_majority(&left_addresses, &right_addresses)
 }
 
 /// Returns the gaps that `log` has seen, or `None` if it is dropped or has had no reply.

@@ -5,6 +5,7 @@
 
 mod commit_ids;
 mod consensus;
+mod identity;
 mod index;
 mod maintenance;
 mod node;

@@ -217,18 +217,32 @@ fn fit_default_gap(highest_lsn: u64, default_length: u64) -> Option<u64> {
         .then(|| highest_lsn + rand::random_range(free_count / 8..free_count / 4))
 }
 
+/// Returns whether the disk of `summary` has `gap`, or one of its marks.
+pub(crate) fn has_joined_restore(summary: &LogSummary, gap: &LogGap) -> bool {
+    let has_mark = |id| summary.restore_mark.as_ref().is_some_and(|mark| mark.id == id);
+    gap.mark_ids.iter().any(|&id| has_used_mark(summary, id) || has_mark(id))
+}
+
 /// Fails if the disk of `own` took no part in the last restore of `best`. It may have continued the
 /// abandoned history, whose outcomes it would still serve.
 pub(crate) fn check_not_abandoned(own: &LogSummary, best: &LogSummary) -> Result<()> {
     let Some(gap) = best.marked_gaps.last() else { return Ok(()) };
-    let is_known = |id: &u64| {
-        has_used_mark(own, *id) || own.restore_mark.as_ref().is_some_and(|mark| mark.id == *id)
-    };
-    if own.condition() == LogDiskCondition::Intact && !gap.mark_ids.iter().any(is_known) {
+    if own.condition() == LogDiskCondition::Intact && !has_joined_restore(own, gap) {
         return Err(Error::Unavailable(format!(
             "this disk is from before the restore at lsn={}: delete its directory, and the node \
              rebuilds it",
             gap.after_lsn
+        )));
+    }
+    Ok(())
+}
+
+/// Fails if `sender_term` was raised by a mark, and `own_term` was not. The nodes of a restore adopt
+/// its term during recovery, so the sender is of a copy, whose entries would replace this node's.
+pub(crate) fn check_sender_term(own_term: u64, sender_term: u64) -> Result<()> {
+    if sender_term.saturating_sub(own_term) > TERM_INCREMENT / 2 {
+        return Err(Error::Unavailable(format!(
+            "the node with term={own_term} took no part in the restore of term={sender_term}"
         )));
     }
     Ok(())

@@ -192,7 +192,8 @@ impl Transport {
             .map_or(Duration::ZERO, |(_, time)| time.min(CONNECT_TIMEOUT) * HANDSHAKE_ROUND_TRIPS)
     }
 
-    fn apply_redirect(&self, address: &str) -> String {
+    /// Returns the address that a new connection to `address` uses.
+    pub fn apply_redirect(&self, address: &str) -> String {
         self.redirects.lock().get(address).cloned().unwrap_or_else(|| address.into())
     }
 

@@ -51,6 +51,22 @@ pub fn is_database_mismatch(error: &Error) -> bool {
     matches!(error, Error::Invalid(reason) if reason.starts_with(DATABASE_MISMATCH))
 }
 
+const UNCONFIRMED_RESTORE: &str = "the node may belong to a restored copy";
+
+/// Returns the error of a restored node for a client that may have meant another log.
+pub fn describe_unconfirmed_restore(addresses: &[String]) -> Error {
+    Error::Unavailable(format!(
+        "{UNCONFIRMED_RESTORE}: its log nodes are at {}, and most log nodes of the caller's \
+         cluster file have not confirmed its restore",
+        addresses.join(", ")
+    ))
+}
+
+/// Returns whether `error` is from [`describe_unconfirmed_restore`].
+pub fn is_unconfirmed_restore(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(reason) if reason.contains(UNCONFIRMED_RESTORE))
+}
+
 fn compute_fragment_checksum(header: &[u8], chunk: &[u8]) -> u32 {
     compute_checksum(header).rotate_left(1) ^ compute_checksum(chunk)
 }

@@ -10,7 +10,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::TrafficClass;
-use porthold_protocol::log_codec::{FORWARD_HEADER, Packet, PacketReader, split_packets};
+use porthold_protocol::log_codec::{
+    FORWARD_HEADER, Packet, PacketReader, is_unconfirmed_restore, split_packets,
+};
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogMethod, LogRequest, LogStatusReply, decode_status};
 use porthold_routing::{ATTEMPT_TIMEOUT, ErrorClass};
@@ -144,6 +146,7 @@ impl Nodes {
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
         request.0.parameters = Some(self.cluster.format_parameters());
+        request.0.identity = Some(self.get_identity());
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
         let mut fragments = tonic::Request::new(split_packets(self.cluster.database, receiver));
@@ -156,8 +159,11 @@ impl Nodes {
         let response = Box::pin(Stub::new(channel).call(fragments)).await;
         let (latency, response) = (sent_at.elapsed(), response.map_err(decode_status)?);
         let mut replies = PacketReader::new(self.cluster.database, response.into_inner());
-        let reply = replies.wait_for_packet().await?;
-        Ok((Call { route, requests, replies, latency, leader_probe: None }, reply))
+        let reply = replies.wait_for_packet().await;
+        if reply.as_ref().is_err_and(is_unconfirmed_restore) {
+            self.restore_found.notify_one();
+        }
+        Ok((Call { route, requests, replies, latency, leader_probe: None }, reply?))
     }
 
     /// After `delay`, presents the observation to every node directly, until the leader accepts it.

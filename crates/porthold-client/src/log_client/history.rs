@@ -3,11 +3,16 @@
 //! Streams carry only the newest epochs. Older ones are fetched when something needs them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use porthold_core::{EpochId, Error, Lineage, Lsn, Result};
 use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
-use porthold_protocol::wire::{LogLineage, LogMethod};
+use porthold_protocol::wire::{LogIdentity, LogLineage, LogMethod};
+use porthold_routing::ATTEMPT_TIMEOUT;
+use tokio::time::timeout;
 
 use super::call::create_request;
 use super::nodes::{Nodes, count_bytes};
@@ -62,6 +67,31 @@ impl Nodes {
         Ok(LineagePart { epochs, ..part })
     }
 
+    pub fn get_identity(&self) -> LogIdentity {
+        let addresses = self.addresses.iter().map(|address| self.transport.apply_redirect(address));
+        let restore_id = self.restore_id.load(Ordering::Relaxed);
+        LogIdentity { addresses: addresses.collect(), restore_id }
+    }
+
+    /// Returns the id of the last marked restore, if most nodes report the same.
+    async fn fetch_restore_id(&self) -> Option<u64> {
+        let mut answers = FuturesUnordered::new();
+        for (index, address) in self.addresses.iter().enumerate() {
+            let request = create_request(LogMethod::ReadIdentity, Lsn(0), Lsn(0));
+            let limit = ATTEMPT_TIMEOUT + self.transport.estimate_connect_time(address);
+            answers.push(timeout(limit, self.send_request::<LogIdentity>(index, None, request)));
+        }
+        let mut ids = Vec::new();
+        loop {
+            if let Ok(Ok((_, (LogIdentity { restore_id, .. }, _)))) = answers.next().await? {
+                ids.push(restore_id);
+                if ids.iter().filter(|id| **id == restore_id).count() > self.addresses.len() / 2 {
+                    return Some(restore_id);
+                }
+            }
+        }
+    }
+
     fn decode_lineage(&self, message: &LogLineage) -> LineagePart {
         count_bytes(&self.counters.lineage_bytes_total, &message.epochs);
         let forgotten_lsn = Lsn(message.forgotten_lsn);
@@ -84,5 +114,16 @@ pub(super) async fn report_divergence(nodes: Arc<Nodes>) {
     loop {
         nodes.divergence_found.notified().await;
         nodes.clone().wait_for_leader(Duration::ZERO).await;
+    }
+}
+
+/// A restored node with other addresses may be of a copy. It serves this client only once most nodes
+/// have reported its restore.
+pub(super) async fn confirm_restores(nodes: Arc<Nodes>) {
+    loop {
+        nodes.restore_found.notified().await;
+        if let Some(restore_id) = nodes.fetch_restore_id().await {
+            nodes.restore_id.store(restore_id, Ordering::Relaxed);
+        }
     }
 }

@@ -31,6 +31,10 @@ pub(super) struct Nodes {
     pub observation: Arc<Observation>,
     /// Notified when a node refuses this client's history.
     pub divergence_found: Notify,
+    /// Notified when a restored node cannot tell that this client means its log.
+    pub restore_found: Notify,
+    /// The marked restore that most nodes last reported, or 0.
+    pub restore_id: AtomicU64,
     pub statuses: Rounds<(), Result<LogStatus>>,
     pub last_status: Mutex<LogStatusReply>,
     /// When a status last showed that appends queue.
@@ -78,6 +82,8 @@ impl Nodes {
             spread,
             observation: Arc::new(Observation::new(client)),
             divergence_found: Notify::new(),
+            restore_found: Notify::new(),
+            restore_id: AtomicU64::new(0),
             statuses: Rounds::default(),
             last_status: Mutex::default(),
             congested_at: Mutex::default(),

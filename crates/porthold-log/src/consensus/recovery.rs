@@ -37,6 +37,7 @@ use tonic::{Response, Status};
 
 use super::messages::{check_node_id, decode_entries};
 use super::snapshot::fetch_snapshot;
+use crate::identity::check_peer_identity;
 use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
 use crate::restore::{check_not_abandoned, find_pending_gap};
@@ -69,6 +70,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let table = storage.table.read();
     Ok(LogSummary {
         node_id: shared.id,
+        addresses: shared.list_log_addresses(),
         start_id,
         peer_start_ids,
         retention_samples,
@@ -157,12 +159,13 @@ struct PeerAnswer<'a> {
 }
 
 /// Asks every other node for its summary. Returns the answers, and the error of a node that gave none.
-/// The node `stalled_id` is not asked.
-async fn fetch_summaries(
-    shared: &Shared,
+/// The node `stalled_id` is not asked, and a node of a marked copy counts as down.
+async fn fetch_summaries<'a>(
+    shared: &'a Shared,
+    own: &LogSummary,
     stalled_id: Option<u64>,
-) -> (Vec<PeerAnswer<'_>>, Option<Error>) {
-    let outcomes = join_all(shared.peers.iter().map(|(&id, peer)| async move {
+) -> (Vec<PeerAnswer<'a>>, Option<Error>) {
+    let mut outcomes = join_all(shared.peers.iter().map(|(&id, peer)| async move {
         if stalled_id == Some(id) {
             return Err(Error::Unavailable(format!("waiting for {} to send its log", peer.name)));
         }
@@ -174,6 +177,15 @@ async fn fetch_summaries(
         Ok(PeerAnswer { id, name: &peer.name, stub, summary: summary.map_err(describe)? })
     }))
     .await;
+    for index in 0..outcomes.len() {
+        let peers = outcomes.iter().flatten().map(|answer| &answer.summary);
+        if let Ok(answer) = &outcomes[index]
+            && let Err(error) = check_peer_identity(own, &answer.summary, peers)
+        {
+            outcomes[index] =
+                Err(Error::Unavailable(format!("waiting for {}: {error}", answer.name)));
+        }
+    }
     let error = outcomes.iter().find_map(|outcome| outcome.as_ref().err()).cloned();
     (outcomes.into_iter().flatten().collect(), error)
 }
@@ -189,7 +201,7 @@ async fn try_recover(
     // In this order, so that `own` includes the observation of every node that has reported.
     let reports = shared.list_reports();
     let own = summarize_log(shared)?;
-    let (mut answers, peer_error) = fetch_summaries(shared, stalled_id.take()).await;
+    let (mut answers, peer_error) = fetch_summaries(shared, &own, stalled_id.take()).await;
     let peers = answers.iter().map(|answer| (answer.name, &answer.summary));
     let nodes = Vec::from_iter(peers.chain([(&*shared.name, &own)]));
     let summaries = Vec::from_iter(nodes.iter().map(|(_, summary)| *summary));

@@ -81,6 +81,7 @@ impl LogService {
     ) -> Result<()> {
         let (is_trusted, is_forwarded) = (forward::is_trusted(&call), forward::is_forwarded(&call));
         let mut requests = PacketReader::new(self.shared.cluster.database, call.into_inner());
+        let mut identity = None;
         loop {
             let (mut request, payload) = read_request(&mut requests).await?;
             let (method, shared, replies) =
@@ -89,6 +90,11 @@ impl LogService {
                 let expected = shared.cluster.format_parameters();
                 porthold_config::compare_parameters(&parameters, &expected, "the log service")?;
             }
+            if method == LogMethod::ReadIdentity {
+                return replies.send(shared.get_identity()?, Bytes::new()).await;
+            }
+            identity = request.identity.take().or(identity);
+            shared.check_identity(identity.as_ref())?;
             if !is_trusted
                 && matches!(
                     method,
@@ -97,7 +103,7 @@ impl LogService {
             {
                 return Err(Error::Unauthorized("the call requires the read-write token".into()));
             } else if method == LogMethod::ReportDurableLsns {
-                self.record_report(request).await?;
+                self.record_report(LogRequest { identity: identity.clone(), ..request }).await?;
                 replies.send((), Bytes::new()).await?;
                 continue;
             }
@@ -107,6 +113,7 @@ impl LogService {
                 observation.check_history(&shared).await?;
             }
             shared.get_consensus()?;
+            shared.check_final_identity(identity.as_ref())?;
             // The leader verifies its own calls against a view that a majority has confirmed.
             if !matches!(method, LogMethod::ReadStatus | LogMethod::Write) {
                 verify_client(&shared, &observation).await?;
@@ -136,7 +143,9 @@ impl LogService {
                     serve_page_set(shared, after, through, replies).await
                 }
                 LogMethod::ReadLineage => serve_lineage(shared, after, through, replies).await,
-                LogMethod::ReportDurableLsns => unreachable!("it was answered above"),
+                LogMethod::ReportDurableLsns | LogMethod::ReadIdentity => {
+                    unreachable!("it was answered above")
+                }
             }?;
         }
     }

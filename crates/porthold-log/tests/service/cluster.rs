@@ -359,6 +359,13 @@ impl TestCluster {
         self.proxy_addresses[source][intended] = self.start_proxy(source, actual);
     }
 
+    /// Makes new clients and restarted nodes reach node `index` of `other` at that node's address.
+    pub fn reassign_address(&mut self, index: usize, other: &Self) {
+        for addresses in &mut self.proxy_addresses {
+            addresses[index].clone_from(&other.proxy_addresses[index][index]);
+        }
+    }
+
     /// Stalls the connections that `source` opens to `destination`.
     pub fn cut_link(&self, source: usize, destination: usize) {
         self.cuts.send_modify(|cuts| _ = cuts.insert((source, destination)));

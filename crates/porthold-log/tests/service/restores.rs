@@ -10,14 +10,17 @@ use porthold_core::{
     MAX_ABOVE_LSN, PageId, Record, Shard, encode_commit,
 };
 use porthold_log::RestoredDisk;
+use porthold_net::Transport;
 use porthold_protocol::NodeState;
-use porthold_protocol::wire::LogManifest;
+use porthold_protocol::log_codec::{PacketReader, split_packets};
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
+use porthold_protocol::wire::{LogManifest, RaftMessage};
 use prost::Message;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{
-    NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
+    CLIENT, NODE_COUNT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until,
 };
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
 use crate::history::{create_identity, create_patch, read_commit_ids};
@@ -100,6 +103,59 @@ async fn check_reads(log: &LogClient, commits: &[(PageId, Lsn)]) {
         let changes = log.read_page_changes(create_request(page, Lsn(0), end_lsn)).await.unwrap();
         assert_eq!(Vec::from_iter(changes.records.iter().map(|record| record.lsn)), [lsn]);
     }
+}
+
+#[tokio::test]
+async fn marked_copy_at_the_address_of_a_stopped_node_counts_as_down() {
+    let (mut original, mut copy) = (TestCluster::start().await, TestCluster::new());
+    write_commits(&original, 1).await;
+    original.stop_all().await;
+    copy.config.database = original.config.database;
+    for index in 0..NODE_COUNT {
+        std::fs::create_dir(copy.locate_directory(index)).unwrap();
+        copy.restore_disk(index, &original.save_disk(index));
+    }
+    restart_with_marks(&mut copy, 1 << 45).await;
+    assert_eq!(list_gaps(&copy).await.len(), 1);
+    original.start_all().await;
+    original.wait_until_running().await;
+    let (_, end_lsn) = write_commits(&original, 1).await[0];
+    let [reused, restarted, third] = copy.list_roles().await;
+    original.stop_node(reused).await;
+    original.reassign_address(reused, &copy);
+
+    original.cut_link(CLIENT, restarted);
+    original.cut_link(CLIENT, third);
+    let log = original.connect("reader");
+    let status = timeout(REFUSAL_PERIOD, log.read_status(create_deadline())).await;
+    assert!(status.is_err(), "{status:?}");
+    original.heal_links();
+    assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, end_lsn);
+
+    original.stop_node(restarted).await;
+    original.start_node(restarted).await;
+    original.wait_until_running().await;
+    assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, end_lsn);
+}
+
+#[tokio::test]
+async fn node_at_the_address_of_a_marked_copy_refuses_its_raft_messages() {
+    let cluster = TestCluster::start().await;
+    let (database, address) = (cluster.config.database, &cluster.create_config(1).nodes[0].address);
+    let mut stub = LogPeerClient::new(Transport::default().connect(address).unwrap());
+    let kind = raft::eraftpb::MessageType::MsgHeartbeat as i32;
+    let message = RaftMessage { kind, from: 2, to: 1, term: 1 << 32, ..RaftMessage::default() };
+    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+    sender.try_send((message, bytes::Bytes::new())).unwrap();
+    let response = stub.replicate(split_packets(database, receiver)).await.unwrap();
+    let mut replies = PacketReader::<()>::new(database, response.into_inner());
+    let error = loop {
+        assert!(cluster.get_metric(0, "log_term") < 1 << 32);
+        if let Err(error) = replies.wait_for_packet().await {
+            break error;
+        }
+    };
+    assert!(error.to_string().contains("took no part in the restore"), "{error}");
 }
 
 #[tokio::test]
