@@ -1,0 +1,34 @@
+"""A process that has followed two moved log nodes opens no connection while the third is isolated.
+
+The application keeps its copy of the cluster file. With --control, each node keeps its address.
+"""
+
+import shutil
+import sqlite3
+import time
+
+from sqlite_support import connect_database, replace_node, run_main, start_services
+
+QUERY = "SELECT count(*) FROM accounts"
+
+
+def main():
+    with start_services() as nodes:
+        path = shutil.copy(nodes.file, f"{nodes.directory}/application.toml")
+        primary = connect_database(path, "role=primary&timeout_ms=30000")
+        for name in nodes.logs[:2]:
+            replace_node(nodes, name)
+        # An embedded compute polls for addresses every 5 s.
+        time.sleep(6)
+        assert nodes.run_command("fault", "isolate", nodes.logs[2])[0] == 0
+        # This commit shows that the process has the new addresses.
+        primary.execute("CREATE TABLE accounts (id)")
+        try:
+            result = connect_database(path, "timeout_ms=5000").execute(QUERY).fetchall()
+        except sqlite3.Error as error:
+            result = str(error)[:100]
+    print(f"expected: [(0,)]; actual: {result}")
+    return int(result != [(0,)])
+
+
+run_main(main)
