@@ -164,8 +164,9 @@ impl CacheWriter {
     /// there. `lsn` must be at or above every applied change.
     ///
     /// Cached pages are kept if the log's page sets prove them unchanged, or else rolled forward.
-    /// The visible LSN never decreases: if a restored log ends below it, replay continues from the
-    /// visible LSN, and reads fail with [`Error::TooOld`] until a higher one is published.
+    /// After a [lineage](Self::set_lineage) that omitted the visible LSN, reads at or below that LSN
+    /// fail with [`Error::TooOld`]. It never decreases: if a restored log ends below it, replay
+    /// continues from the visible LSN.
     ///
     /// # Panics
     ///
@@ -175,8 +176,9 @@ impl CacheWriter {
             return;
         }
         let visible_lsn = self.cache.visible_lsn();
-        if lsn < visible_lsn {
-            // It was published in the lost history, and may be inside a transaction of the new one.
+        if self.has_diverged {
+            // Open snapshots have read the lost history, and `visible_lsn` may be inside a
+            // transaction of the new one.
             self.cache.0.horizon.set(self.cache.horizon().0.max(visible_lsn.0 + 1));
         }
         let lsn = lsn.max(visible_lsn);

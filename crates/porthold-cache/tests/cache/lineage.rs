@@ -112,6 +112,7 @@ async fn running_cache_keeps_no_page_once_the_lineage_omits_its_position() {
         count_fetches_to_read_all(&fixture).await;
         fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), epoch_id), (lsn, 3)]));
         fixture.writer.lock().skip_to(fixture.log.commit_writes(&[(1000, 0, &[2])]));
+        assert_eq!(fixture.read_value(1000, lsn).await.is_ok(), epoch_id == 1);
         assert_eq!(count_fetches_to_read_all(&fixture).await, expected_count);
     }
 }
@@ -127,7 +128,7 @@ async fn skip_below_the_visible_lsn_keeps_no_page_of_a_lost_history() {
             fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), epoch_id)]));
             fixture.writer.lock().skip_to(Lsn(lsn.0 - distance));
             // In the new history, `lsn` may be inside a transaction.
-            if distance > 0 && epoch_id == 2 {
+            if epoch_id == 2 {
                 let result = fixture.read_value(3, lsn).await;
                 assert!(matches!(result, Err(porthold_core::Error::TooOld { .. })), "{result:?}");
                 fixture.write_value(3, 2);
@@ -152,6 +153,7 @@ async fn fetch_that_began_in_a_lost_history_is_not_cached() {
             replies.open();
             reply.release();
         });
+        fixture.write_value(1000, 1);
         assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT - u64::from(is_kept));
         assert_eq!(result.is_ok(), is_kept);
     }
