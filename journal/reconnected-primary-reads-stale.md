@@ -13,7 +13,7 @@
 - **Fix.** With each acknowledgement, the log says whether the replaced writer was open when the new one connected. A leader that the old writer never reached
   says so for its first 2 s. The successor then waits for the lease, whatever its earlier status showed. So does one whose claim was interrupted.
 - **Rejected.** Waiting after every embedded writer would delay each ordinary reopening by 0.8 s.
-- **Cost.** A field in protocol 5, and 0.8 s for the successor of an embedded writer in the first 2 s of a log leader.
+- **Cost.** A field in protocol 5, and 0.8 s for the successor of an embedded writer that did not close itself, in the first 2 s of a log leader.
   That a returned writer can be fenced without `takeover=1` remains `proxy_reset_frees_primary_role`.
 - **Tests.** `successor_waits_for_a_writer_that_reconnected_before_the_claim` fails without the fix. `next_writer_learns_whether_an_absent_writer_has_returned`
   covers the log's part, and `tests/bugs/manual/reconnected_primary_reads_stale.py` real processes.

@@ -6,5 +6,6 @@
 - **Cause:** A starting node checks `Condition::VacantOrLastWriter` once, and stays a replica if another writer is active.
   For its first second, a log leader reports any writer as active, even one that is recorded as closed (`get_writer_state`).
 - **The same mistake,** by the code: a `primary` node that starts within a second of another writer's last heartbeat.
-- **Open.** A fix to try: repeat the check for `WRITER_EXPIRY`, as `promote_if_vacant` does.
-- **Test:** `tests/bugs/manual/restart_leaves_no_primary.py`. It needs the node's first status within that second.
+- **Fix:** The log [remembers a writer's own close](short-open-fails-after-log-election.md). For an embedded writer that only exited, the starting node repeats its check for 1.5 s.
+- **Cost:** Beside an active embedded writer, a `primary` node becomes ready 1.5 s later.
+- **Tests:** `starting_primary_waits_for_the_expiry_of_an_embedded_writer` fails without the fix. `tests/bugs/manual/restart_leaves_no_primary.py` uses real processes.

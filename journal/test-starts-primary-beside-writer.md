@@ -5,3 +5,5 @@
 - **Fix:** the test waits until the log reports the writer as inactive. The failure was not reproduced.
 - **Review,** by a tester who did not write it: its checks of old epochs are as strict, but the failure was the product's, and the wait hides it.
   See [restart-leaves-no-primary.md](restart-leaves-no-primary.md), and remove the wait with that fix.
+
+The wait was removed again: the test was right, and [restart-leaves-no-primary.md](restart-leaves-no-primary.md) has the fix.

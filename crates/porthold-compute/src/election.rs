@@ -168,6 +168,7 @@ impl Elector {
     /// Resolves once this compute has opened a writer and replayed to it. Replay must be running.
     pub async fn wait_for_promotion(&mut self) -> Promotion {
         let shared = self.shared.clone();
+        let mut first_refused_at = None;
         loop {
             let retry_condition = self.retry_condition.take();
             let (condition, request) = match retry_condition {
@@ -191,6 +192,16 @@ impl Elector {
                 Err(error) => error,
             };
             shared.is_promoting.store(false, Ordering::Relaxed);
+            // An embedded writer that has exited is not restarted, and looks active for a while.
+            if matches!(condition, Condition::VacantOrLastWriter)
+                && matches!(error, Error::ReadOnly { primary: None })
+                && first_refused_at.get_or_insert_with(Instant::now).elapsed() < WRITER_EXPIRY
+            {
+                self.retry_condition = Some(condition);
+                sleep(RETRY_DELAY).await;
+                let _ = shared.confirm_status(Deadline::now() + POLL_TIMEOUT, |_| ()).await;
+                continue;
+            }
             if !shared.is_candidate.load(Ordering::Relaxed)
                 && matches!(error, Error::ReadOnly { .. })
             {

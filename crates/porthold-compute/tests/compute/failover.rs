@@ -328,3 +328,19 @@ async fn promotion_finishes_if_its_claim_arrives_after_the_timeout() {
     cluster.log.open_epoch(Epoch(1), identity.unwrap()).unwrap();
     wait_until(|| successor.get_status().is_primary).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn starting_primary_waits_for_the_expiry_of_an_embedded_writer() {
+    for has_exited in [false, true] {
+        let cluster = Cluster::new();
+        let _embedded = cluster.start_primary_with(|config| config.identity.address = None).await;
+        let start = cluster.start_node("next", |config| {
+            config.start_role = porthold_compute::StartRole::PrimaryIfVacant;
+        });
+        let (next, ()) = tokio::join!(start, async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.log.set_writer_active(!has_exited);
+        });
+        assert_eq!(next.get_status().is_primary, has_exited);
+    }
+}

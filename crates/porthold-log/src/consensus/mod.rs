@@ -36,6 +36,8 @@ pub(crate) enum Event {
     OpenEpoch(LogWriterClaim),
     /// Records whether the writer is open. Ignored unless `term` and `epoch` are current.
     SetWriterOpen { term: u64, epoch: u64, is_open: bool },
+    /// Records that the writer of `epoch` has closed itself, if this node still leads in `term`.
+    CloseWriter { term: u64, epoch: u64 },
     /// Validated records. Ignored unless `term` and `epoch` are current.
     Append { term: u64, epoch: u64, batch: LogBatch, retention_record: Bytes },
 }
@@ -66,6 +68,10 @@ impl View {
 
     pub fn is_writer_open(&self) -> bool {
         self.committed.state.as_ref().is_some_and(|state| state.is_writer_open())
+    }
+
+    pub fn get_closed_epoch(&self) -> u64 {
+        self.committed.state.as_ref().map_or(0, |state| state.closed_epoch)
     }
 
     pub fn get_epoch(&self) -> u64 {

@@ -17,6 +17,7 @@ pub(super) struct Sequencer {
     epoch: u64,
     end_lsn: u64,
     is_writer_open: bool,
+    closed_epoch: u64,
 }
 
 fn create_entry(data: Bytes, effects: &LogState) -> Entry {
@@ -30,6 +31,7 @@ impl Sequencer {
             epoch: view.get_epoch(),
             end_lsn: view.committed.end_lsn,
             is_writer_open: view.is_writer_open(),
+            closed_epoch: view.get_closed_epoch(),
         }
     }
 
@@ -71,11 +73,22 @@ impl Sequencer {
 
     /// Returns an entry with no record, if `epoch` is current and `is_open` is a change.
     pub fn set_writer_open(&mut self, epoch: u64, is_open: bool) -> Option<Entry> {
-        if epoch != self.epoch || is_open == self.is_writer_open {
+        if epoch != self.epoch || epoch == self.closed_epoch || is_open == self.is_writer_open {
             return None;
         }
         self.is_writer_open = is_open;
         let effects = LogState { is_writer_open: Some(is_open), ..LogState::default() };
+        Some(create_entry(Bytes::new(), &effects))
+    }
+
+    /// Returns the entry that closes the writer of `epoch` for good, once, if `epoch` is current.
+    pub fn close_writer(&mut self, epoch: u64) -> Option<Entry> {
+        if epoch != self.epoch || epoch == self.closed_epoch {
+            return None;
+        }
+        (self.is_writer_open, self.closed_epoch) = (false, epoch);
+        let effects =
+            LogState { is_writer_open: Some(false), closed_epoch: epoch, ..LogState::default() };
         Some(create_entry(Bytes::new(), &effects))
     }
 

@@ -105,7 +105,9 @@ impl WriterPresence {
         let is_restore = || view.get_writer().is_some_and(|writer| writer.get_gap().is_some());
         Ok(if streams.key == (leadership.term, view.get_epoch()) {
             streams.get_state()
-        } else if view.get_epoch() > 0 && leadership.changed_at.elapsed() < WRITER_TIMEOUT {
+        } else if view.get_epoch() > view.get_closed_epoch()
+            && leadership.changed_at.elapsed() < WRITER_TIMEOUT
+        {
             WriterState::Active
         } else if view.is_writer_open() && !is_restore() {
             WriterState::Silent
@@ -156,7 +158,8 @@ impl StreamGuard<'_> {
     pub fn was_previous_writer_open(&self, view: &View) -> bool {
         match self.lock_streams().and_then(|streams| streams.previous_state) {
             Some(state) => state != WriterState::Absent,
-            // A new leader reports any writer as active for `WRITER_TIMEOUT`, and a lease is shorter.
+            None if view.get_closed_epoch() == self.key.1 - 1 => false,
+            // A new leader reports any other writer as active for `WRITER_TIMEOUT`, and a lease is shorter.
             None => (view.leadership)
                 .is_none_or(|leadership| leadership.started_at.elapsed() < 2 * WRITER_TIMEOUT),
         }

@@ -106,8 +106,7 @@ async fn receive_appends(
         let Some((header, bytes)) = packet else { continue };
         if header.is_closing {
             guard.record_close();
-            let event = Event::SetWriterOpen { term, epoch, is_open: false };
-            shared.get_consensus()?.send_event(event).await?;
+            shared.get_consensus()?.send_event(Event::CloseWriter { term, epoch }).await?;
         }
         if bytes.is_empty() {
             continue;
@@ -182,7 +181,7 @@ async fn send_acknowledgements(
         let acknowledgement = LogAcknowledgement {
             epoch_lsn: session.epoch_lsn,
             durable_lsn,
-            is_closed: !view.is_writer_open() && guard.get_writer_state() == WriterState::Absent,
+            is_closed: view.get_closed_epoch() == session.epoch,
             is_overloaded: view.is_overloaded,
             unix_seconds: shared.options.wall_clock.get_unix_ms() / 1000,
             archive_start_lsn: get_archive_start_lsn(shared.get_storage()?),

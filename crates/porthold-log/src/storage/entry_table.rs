@@ -433,6 +433,7 @@ impl EntryTable {
                 state.writer = Some(writer);
             }
             state.is_writer_open = effects.is_writer_open.or(state.is_writer_open);
+            state.closed_epoch = effects.closed_epoch.max(state.closed_epoch);
             if !effects.retention_record.is_empty() {
                 state.retention_record = effects.retention_record;
             }

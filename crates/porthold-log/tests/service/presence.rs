@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_client::LogClient;
-use porthold_core::LogService;
+use porthold_core::{Epoch, LogService};
 use porthold_net::Transport;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline, wait_until};
-use crate::history::History;
+use crate::cluster::{
+    CLIENT, NODE_COUNT, TestCluster, create_deadline, create_small_options, wait_until,
+};
+use crate::history::{History, create_identity};
 
 /// Longer than the second that a writer has to reconnect.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(2);
@@ -110,4 +112,18 @@ async fn dropped_writer_closes_through_a_follower_although_the_leader_is_reachab
     sleep(Duration::from_millis(2520)).await;
     drop(history);
     wait_until_closed(&cluster.connect("observer")).await;
+}
+
+#[tokio::test]
+async fn writer_that_closed_itself_is_not_active_after_a_restart() {
+    let mut cluster = TestCluster::start_with_stable_leader().await;
+    let history = open_writer(&cluster).await;
+    history.writer.close().await;
+    cluster.stop_all().await;
+    cluster.options = create_small_options();
+    cluster.start_all().await;
+    let log = cluster.connect("observer");
+    assert!(is_writer_closed(&log).await);
+    let next = log.open_writer(Epoch(1), create_identity("next"), create_deadline()).await;
+    assert!(!next.unwrap().was_previous_writer_open());
 }

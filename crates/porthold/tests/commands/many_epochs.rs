@@ -27,12 +27,6 @@ fn open_epochs(workspace: &Workspace, epoch_count: usize) {
             let writer = log.open_writer(epoch, WriterIdentity::default(), create_deadline());
             epoch = writer.await.unwrap().epoch();
         }
-        // A primary that finds another writer active stays a replica.
-        let deadline = create_deadline();
-        while log.read_status(deadline).await.unwrap().is_writer_active {
-            assert!(Deadline::now() < deadline, "the last writer is still active");
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
     });
     workspace.run("fault start primary");
 }

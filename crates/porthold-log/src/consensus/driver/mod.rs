@@ -329,6 +329,11 @@ impl Driver<'_> {
             {
                 leader.sequencer.set_writer_open(epoch, is_open)
             }
+            (Event::CloseWriter { term: writer_term, epoch }, Some(leader))
+                if writer_term == term =>
+            {
+                leader.sequencer.close_writer(epoch)
+            }
             (Event::Append { term: writer_term, epoch, batch, retention_record }, Some(leader))
                 if writer_term == term =>
             {
