@@ -6,7 +6,11 @@ the third goes down. Open connections still commit, but a new one with the same 
 **Cause.** `get_store_slot` now requires a majority of the file's log addresses among the store's current ones, and does not compare those that the
 store was opened with. Its fallback needs a log node at an address of the file.
 
-**Fix.** A file with exactly the nodes that the compute was opened with finds it, wherever they have moved. That caused
-[copy-at-old-addresses-commits-to-original.md](copy-at-old-addresses-commits-to-original.md).
+**Failed attempts.** Accepting any file with exactly the nodes that the compute was opened with caused
+[copy-at-old-addresses-commits-to-original.md](copy-at-old-addresses-commits-to-original.md). Accepting it while none of its log nodes answers caused
+[starting-copy-commits-to-original.md](starting-copy-commits-to-original.md).
 
-**Test.** `tests/bugs/fixed/old_file_misses_open_compute.py`.
+**Open.** While no log node of the file answers, it cannot be distinguished from the equal file of a restored copy that has yet to start at most of those addresses.
+A commit to the wrong database is worse than a failed open, so the open times out, as in a new process. An updated cluster file avoids it.
+
+**Test.** `tests/bugs/open/old_file_misses_open_compute.py`.

@@ -5,5 +5,6 @@
 - **Symptom:** A SQLite process followed two log nodes to new addresses. While the third was isolated or `loading`, its open connections committed, but a new one by the same file timed out.
   While the third was paused, an open with `timeout_ms=5000` took 2.6 s. Before [this fix](copy-at-old-addresses-commits-to-original.md), each took under 0.1 s.
 - **Cause:** The third node's admin port answers, so `reaches_same_log_blocking` asks for the gaps at the file's old addresses, and returns the error.
-- **Open.** A fix to try: accept the open compute if the addresses that the node advertises share a majority with its current ones.
-- **Test:** `tests/bugs/manual/old_file_waits_for_isolated_node.py`.
+- **Fix:** The file finds the open compute if a log node at an address that both still use advertises most of the compute's current log addresses.
+- **Cost:** None. A paused or stopped third node gives no answer: see [old-file-misses-open-compute.md](old-file-misses-open-compute.md).
+- **Test:** `tests/bugs/fixed/old_file_waits_for_isolated_node.py`.

@@ -192,8 +192,8 @@ impl ClusterHandle {
     }
 
     /// Returns whether the two handles reach one log, as through an alias or a proxy. The result is
-    /// `false` for a restored copy, and if the admin ports of either side do not answer. Handles that
-    /// were created with the same nodes reach one log unless a copy answers at this one's addresses.
+    /// `false` for a restored copy, and if the admin ports of either side do not answer. Equal
+    /// cluster files are not sufficient, because a copy can start at the addresses that a log has left.
     ///
     /// # Errors
     ///
@@ -206,33 +206,47 @@ impl ClusterHandle {
             let get_admin_timeout = || (get_remaining_time() / 2).min(REQUEST_TIMEOUT);
             let has_same_nodes = self.cluster.database == other.cluster.database
                 && self.cluster.nodes == other.cluster.nodes;
-            if has_same_nodes && self.fetch_advertised_cluster(get_admin_timeout()).await.is_none()
-            {
+            if has_same_nodes && self.reaches_unmoved_member(other, get_admin_timeout()).await {
                 return Ok(true);
             }
-            let gaps = self.find_gaps(get_remaining_time()).await?;
-            let admin_timeout = get_admin_timeout();
-            let (cluster, other_cluster, other_gaps) = tokio::join!(
-                self.fetch_advertised_cluster(admin_timeout),
-                other.fetch_advertised_cluster(admin_timeout),
-                other.find_gaps(admin_timeout)
-            );
-            let has_same_members = (cluster.zip(other_cluster))
-                .is_some_and(|(left, right)| shares_log_majority(&left, &right));
-            Ok(Some(gaps) == other_gaps.ok() && (has_same_nodes || has_same_members))
+            let gaps = self.fetch_current_gaps(get_remaining_time()).await?;
+            if !has_same_nodes && !self.has_same_members(other, get_admin_timeout()).await {
+                return Ok(false);
+            }
+            // A compute's own gaps lack a restore until it has reconnected.
+            let other_gaps = other.fetch_current_gaps(get_admin_timeout()).await.ok();
+            Ok(Some(gaps) == other_gaps.or_else(|| get_gaps(&other.open_log.borrow())))
         })
     }
 
-    async fn find_gaps(&self, timeout: Duration) -> Result<LsnGaps> {
-        if let Some(gaps) = get_gaps(&self.open_log.borrow()) {
-            return Ok(gaps);
-        }
+    async fn fetch_current_gaps(&self, timeout: Duration) -> Result<LsnGaps> {
         fetch_gaps(self.get_current_cluster(), &self.credentials, timeout).await
     }
 
-    /// Returns a log node's own description, which has none of this handle's aliases or proxies.
-    async fn fetch_advertised_cluster(&self, timeout: Duration) -> Option<ClusterConfig> {
-        let cluster = self.get_current_cluster();
+    /// Returns whether a log node at an address that both handles use advertises the log of `other`.
+    async fn reaches_unmoved_member(&self, other: &Self, timeout: Duration) -> bool {
+        let (mut cluster, other_cluster) =
+            (self.get_current_cluster(), other.get_current_cluster());
+        cluster.nodes.retain(|node| other_cluster.nodes.contains(node));
+        let advertised = self.fetch_advertised_cluster(cluster, timeout).await;
+        advertised.is_some_and(|advertised| shares_log_majority(&advertised, &other_cluster))
+    }
+
+    /// Returns whether log nodes of both handles answer, and advertise mostly equal log addresses.
+    async fn has_same_members(&self, other: &Self, timeout: Duration) -> bool {
+        let (left, right) = tokio::join!(
+            self.fetch_advertised_cluster(self.get_current_cluster(), timeout),
+            other.fetch_advertised_cluster(other.get_current_cluster(), timeout)
+        );
+        left.zip(right).is_some_and(|(left, right)| shares_log_majority(&left, &right))
+    }
+
+    /// Returns the description that a log node of `cluster` has, which is free of aliases and proxies.
+    async fn fetch_advertised_cluster(
+        &self,
+        cluster: ClusterConfig,
+        timeout: Duration,
+    ) -> Option<ClusterConfig> {
         let mut requests = JoinSet::new();
         for node in cluster.list_nodes(Role::Log) {
             let (address, credentials) = (node.admin_address.clone(), self.credentials.clone());
