@@ -14,7 +14,7 @@ use super::reserve::find_collection_step;
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_RUNS, Store, join_lineages};
+use super::{MAX_RUNS, MEMTABLE_BYTES, Store, join_lineages};
 
 /// For this long after a merge fails, only smaller ones start.
 const MERGE_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -65,6 +65,9 @@ impl Store {
     /// Frees a disk that has no space for a whole collection: folds groups of expired runs for as
     /// long as one fits and shrinks. Returns whether any did.
     pub fn collect_in_steps(&self) -> Result<bool> {
+        if !self.is_short_of_space()? {
+            return Ok(false);
+        }
         // A flush would take the space that each step frees for the next.
         let _flush = self.flush_lock.lock();
         let (horizon, mut has_collected) = (Lsn(self.horizon.load(Relaxed)), false);
@@ -76,6 +79,18 @@ impl Store {
             *self.failed_merge.lock() = None;
         }
         Ok(has_collected)
+    }
+
+    /// Returns whether a lack of space can explain a write failure. Any other cause needs only a retry.
+    fn is_short_of_space(&self) -> Result<bool> {
+        let layers = self.layers.read().clone();
+        let input_bytes = match self.is_blocked_by_failed_merge() {
+            true => layers.count_bytes(),
+            false => layers.count_memtable_bytes() as u64,
+        };
+        // The margins are for a run's checkpoints and index, and for the file system's own needs.
+        Ok(self.get_flush_delay().is_some()
+            || self.directory.measure_free_bytes()? < 2 * input_bytes + MEMTABLE_BYTES as u64)
     }
 
     fn claim_collection_step(&self, horizon: Lsn) -> Result<Option<Vec<Arc<Run>>>> {

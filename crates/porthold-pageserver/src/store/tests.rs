@@ -731,6 +731,8 @@ fn a_disk_with_less_free_space_than_data_folds_the_runs_that_fit() {
             (0..rounds_per_run).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, 8 * round));
             fixture.store.flush().unwrap();
         }
+        *fixture.store.directory.capacity_bytes.lock() =
+            Some(measure_directory(fixture.directory.path()) + (16 << 20));
         assert_eq!(fixture.store.collect_in_steps(), Ok(false));
         assert!(can_free_full_disk(&mut fixture, 200 << 10), "run_count={run_count}");
         fixture.reopen();
@@ -750,4 +752,18 @@ fn a_disk_with_less_free_space_than_any_run_frees_itself() {
         can_free_full_disk(&mut fixture, 512 << 10),
         "the disk stays full with 4 MiB of expired versions"
     );
+}
+
+#[test]
+fn a_disk_with_space_for_flushes_is_not_collected_in_steps() {
+    let mut fixture = Fixture::new();
+    for _ in 0..5 {
+        OVERWRITING_WORKLOADS[0](&mut fixture, 0);
+        fixture.store.flush().unwrap();
+    }
+    fixture.store.raise_horizon(fixture.log.end_lsn());
+    for (capacity_bytes, is_collected) in [(1 << 30, false), (1 << 20, true)] {
+        *fixture.store.directory.capacity_bytes.lock() = Some(capacity_bytes);
+        assert_eq!(fixture.store.collect_in_steps(), Ok(is_collected));
+    }
 }
