@@ -7,4 +7,8 @@
   `docs/page-service.md` promises that such a copy changes nothing.
 - **Cause:** `load_chain` ends before the damaged run, and `verify_history` compares only that chain with the log.
   The first flush ends above the restore's gap, so `retire_superseded` removes every run outside the chain.
-- **Test:** `tests/bugs/open/damaged_run_hides_other_history.py`.
+- **Fix:** `load_chain` also returns the end of the last intact run beyond the chain. `verify_history` compares that position,
+  and such a store starts ingest or a rebuild only after the comparison.
+- **Cost:** a copy with runs beyond its chain ingests nothing until it has read the log's status.
+- **Limit:** if every run of the other history is unreadable, nothing shows that history, and the node replaces them.
+- **Tests:** `a_copy_of_another_history_keeps_the_runs_after_a_damaged_one`, and `tests/bugs/manual/damaged_run_hides_other_history.py`.

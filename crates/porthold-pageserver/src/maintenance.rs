@@ -92,7 +92,7 @@ async fn flush_memtables(shared: &Shared, store: &Arc<Store>) -> Infallible {
 }
 
 /// Waits until the runs are known to be of the log's history. Those of another one must not change.
-async fn wait_for_verified_history(store: &Store) {
+pub(crate) async fn wait_for_verified_history(store: &Store) {
     let opened_lsn = store.get_progress().durable_lsn;
     // Ingest compares the histories too, and can precede the log's first status.
     while *store.history_state.lock() != HistoryState::Verified

@@ -19,7 +19,7 @@ use porthold_routing::{EndpointSet, Failover};
 use tokio::time::{Instant, sleep};
 
 use crate::follower::{Follower, PendingHorizons};
-use crate::maintenance::maintain_store;
+use crate::maintenance::{maintain_store, wait_for_verified_history};
 use crate::rebuild::{CopyError, copy_runs};
 use crate::state::{Shared, run_blocking};
 use crate::store::{HistoryState, Store};
@@ -37,8 +37,15 @@ const DIVERGENCE_ADVICE: &str = "If the log was restored on purpose, stop this p
 pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
     loop {
         let store = shared.store.get();
+        let follow_log = async {
+            // Ingest compares only the opened runs with the log, and would replace the later ones.
+            if store.detached_end.is_some() {
+                wait_for_verified_history(&store).await;
+            }
+            Follower::new(shared.clone(), store.clone()).follow_log().await
+        };
         let log_start_lsn = tokio::select! {
-            log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log() => log_start_lsn.map(Some),
+            log_start_lsn = follow_log => log_start_lsn.map(Some),
             error = wait_for_divergence(&shared, &store) => Err(error),
             () = serve_until_damaged(&shared, &store) => Ok(None),
             never = maintain_store(&shared, &store) => match never {},
@@ -68,9 +75,10 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
     }
 }
 
-/// Compares the opened runs with the log, which an idle log's subscription does not (invariant 12).
+/// Compares the intact runs with the log, which an idle log's subscription does not (invariant 12).
 async fn verify_history(shared: &Shared, store: &Store) -> Result<LogStatus> {
     let position = store.get_durable_position();
+    let position = store.detached_end.filter(|end| end.lsn > position.lsn).unwrap_or(position);
     let outcome = read_status(shared).await.and_then(|status| {
         if status.end_lsn < position.lsn || shared.log.get_lineage().contradicts(position) {
             return Err(Error::Diverged(format!(

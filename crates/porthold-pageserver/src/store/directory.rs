@@ -64,13 +64,14 @@ impl Directory {
         }
     }
 
-    /// Returns the longest intact chain of runs, oldest first, and sets damaged runs aside.
+    /// Returns the longest intact chain of runs, oldest first, and sets damaged runs aside. Also
+    /// returns the end of the last intact run, if the chain does not reach it.
     ///
     /// Fails with `Invalid`, and changes nothing, if any run is of another database or shard.
-    pub fn load_chain(&self) -> Result<Vec<Arc<Run>>> {
+    pub fn load_chain(&self) -> Result<(Vec<Arc<Run>>, Option<LogPosition>)> {
         // Maps each reachable LSN to the shortest chain that ends there.
         let mut chains = BTreeMap::from([(Lsn(0), Vec::new())]);
-        let mut damaged_paths = Vec::new();
+        let (mut damaged_paths, mut run_ends) = (Vec::new(), Vec::new());
         for listed in self.list_files(RUN_EXTENSION)? {
             let file = File::open(&listed.path).map_err(|error| self.describe_io_error(error))?;
             let run = match self.load_run(file, &listed) {
@@ -86,6 +87,7 @@ impl Directory {
                 }
                 Err(error) => return Err(error),
             };
+            run_ends.extend(run.index.lineage.locate(listed.end_lsn));
             if let Some(prefix) = chains.get(&listed.start_lsn)
                 && chains.get(&listed.end_lsn).is_none_or(|known| known.len() > prefix.len() + 1)
             {
@@ -97,7 +99,8 @@ impl Directory {
         }
         // A process killed between a rename and its sync left a name that is not yet durable.
         self.sync_names()?;
-        let chain = chains.pop_last().unwrap_or_default().1;
+        let (chain_end_lsn, chain) = chains.pop_last().unwrap_or_default();
+        let last_end = run_ends.into_iter().max_by_key(|end| end.lsn);
         if self.path.join(IMPORT_MARKER_NAME).exists() {
             let imported_chains = chains.values().filter_map(|runs| {
                 let last =
@@ -112,7 +115,7 @@ impl Directory {
         for path in self.list_paths(PARTIAL_EXTENSION)? {
             fs::remove_file(path).ok();
         }
-        Ok(chain)
+        Ok((chain, last_end.filter(|end| end.lsn > chain_end_lsn)))
     }
 
     /// Sets whether [`Self::load_chain`] keeps the runs that its chain covers. A failure costs only

@@ -147,6 +147,8 @@ pub(crate) struct Store {
     failed_merge: Mutex<Option<(Instant, u64)>>,
     reserve: Mutex<Reserve>,
     pub history_state: Mutex<HistoryState>,
+    /// The end of the intact runs that followed a damaged or missing one when the store was opened.
+    pub detached_end: Option<LogPosition>,
 }
 
 impl Store {
@@ -154,7 +156,7 @@ impl Store {
     pub fn open(path: &Path, cluster: Arc<ClusterConfig>, shard: u32) -> Result<Self> {
         let ClusterConfig { database, shard_count, .. } = *cluster;
         let directory = Directory::new(path, ShardIdentity { database, shard, shard_count });
-        let runs = directory.load_chain()?;
+        let (runs, detached_end) = directory.load_chain()?;
         let durable_lsn = runs.last().map_or(Lsn(0), |run| run.index.end_lsn);
         let horizon = runs.iter().map(|run| run.index.horizon.0).max().unwrap_or(0);
         let lineage = join_lineages(&runs).map_err(|lsn| {
@@ -178,6 +180,7 @@ impl Store {
             failed_merge: Mutex::default(),
             reserve: Mutex::default(),
             history_state: Mutex::new(HistoryState::Unverified),
+            detached_end,
         })
     }
 

@@ -287,3 +287,26 @@ async fn a_copy_of_another_history_neither_merges_nor_renames_its_runs() {
         assert_eq!(list_runs(&directory), paths, "is_damaged={is_damaged}");
     }
 }
+
+#[tokio::test]
+async fn a_copy_of_another_history_keeps_the_runs_after_a_damaged_one() {
+    let mut service = Service::start(|spec| spec.copy_count = 1).await;
+    service.write_pages(PAGE_COUNT);
+    service.stop_node(0).await;
+    service.start_node(0).await;
+    service.write_pages(1);
+    service.stop_node(0).await;
+    let paths = list_runs(&service.locate_directory(0));
+    change_file(&paths[0], |bytes| bytes.truncate(100));
+    service.log = Default::default();
+    service.write_pages(10);
+    let connection = service.log.connect();
+    let requests = &connection.gates().status.requests;
+    requests.fail_all(Error::Unavailable("the log has no leader".into()));
+    service.start_node_with_connection(0, connection.clone()).await;
+    wait_until(|| requests.get_count() >= 10).await;
+    assert_eq!(service.get_node(0).get_status().lsn, Lsn(0));
+    requests.open();
+    service.wait_for_state(0, NodeState::Failed).await;
+    assert_eq!(list_runs(&service.locate_directory(0)), paths[1..]);
+}
