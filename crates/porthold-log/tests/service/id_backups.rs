@@ -31,8 +31,18 @@ fn assert_export(batches: &[CommitIdBatch], outcomes: &[CommitIdEntry]) {
     let index = batches.windows(2).rposition(|pair| pair[0].through_lsn != pair[1].after_lsn);
     let CommitIdBatch { after_lsn, forgotten_age, .. } =
         batches[index.map_or(0, |index| index + 1)];
-    let (expected, forgotten): (Vec<&CommitIdEntry>, Vec<_>) = (outcomes.iter())
-        .partition(|entry| entry.lsn > after_lsn || entry.outcome.age == IdAge::UNDATED);
+    // A resumed export may have sent a whole interval before the log forgot the next one.
+    let is_undated = |entry: &CommitIdEntry| entry.outcome.age == IdAge::UNDATED;
+    let expected = outcomes.iter().filter(|entry| {
+        is_undated(entry)
+            || entry.lsn > after_lsn
+            || batches
+                .iter()
+                .any(|batch| batch.after_lsn < entry.lsn && entry.lsn <= batch.through_lsn)
+    });
+    let forgotten = Vec::from_iter(
+        outcomes.iter().filter(|entry| entry.lsn <= after_lsn && !is_undated(entry)),
+    );
     assert!(batches.iter().flat_map(|batch| &batch.entries).eq(expected));
     assert!(forgotten.iter().map(|entry| entry.outcome.age).max().unwrap() <= forgotten_age);
     let times = &batches[index.map_or(0, |index| index + 1)].forgotten_times;
@@ -70,6 +80,26 @@ async fn an_export_has_every_kept_outcome_through_its_lsn_despite_restarts() {
         let outcomes = &history.commits[..count];
         assert_export(&export_batches(&log, outcomes[count - 1].lsn).await, outcomes);
     }
+}
+
+#[tokio::test]
+async fn an_export_resumes_after_its_next_recent_file_is_forgotten() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    write_outcomes(&mut history, 200_000).await;
+    for rate in &cluster.client_link.nanoseconds_per_byte {
+        rate.store(300, std::sync::atomic::Ordering::Relaxed);
+    }
+    let end_lsn = history.get_end_lsn();
+    let mut stream = pin!(log.export_commit_ids(end_lsn, TIMEOUT));
+    let mut batches: Vec<CommitIdBatch> = Vec::new();
+    while batches.last().is_none_or(|batch| batch.after_lsn == batch.through_lsn) {
+        batches.push(stream.try_next().await.unwrap().unwrap());
+    }
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    write_outcomes(&mut history, 200_000).await;
+    batches.extend(stream.try_collect::<Vec<_>>().await.unwrap());
+    assert_export(&batches, &history.commits[..200_000]);
 }
 
 #[tokio::test]

@@ -278,13 +278,17 @@ async fn a_node_that_is_short_of_disk_stops_growing_while_the_others_commit() {
             history.write_commits(50).await;
         }
         history.write_commits(1).await;
-        let segment_count = cluster.get_metric(low_index, "log_segments");
+        // Node 2 has written every entry that the low node has accepted and may still be writing.
+        let segment_count = cluster.get_metric(2, "log_segments");
         while cluster.get_metric(2, "log_segments") < segment_count + 20 {
             history.write_commits(100).await;
         }
         wait_until("the writer may continue", || !history.writer.is_overloaded()).await;
-        // It may still have been writing the entries that it had accepted.
-        assert!(cluster.get_metric(low_index, "log_segments") < segment_count + 10);
+        let low_count = cluster.get_metric(low_index, "log_segments");
+        assert!(
+            low_count < segment_count + 5,
+            "low_count={low_count} segment_count={segment_count}"
+        );
         set_disk_low(&mut cluster, low_index, false).await;
         history.check_log(&cluster.connect_to_node(low_index), Lsn(0)).await;
     }
