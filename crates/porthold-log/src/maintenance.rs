@@ -131,16 +131,23 @@ fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
 /// loss, so that the next start can tell if either was lost. It also saves the retention clocks.
 /// Call it only after recovery.
 pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
-    let synced = storage.table.read().get_synced().0;
+    let (synced, committed_lsn) = {
+        let table = storage.table.read();
+        let lsn = table.find_synced_commit_lsn();
+        // Until an installed checkpoint is durable, the disk has the entries that it replaces.
+        (table.get_synced().0, if lsn > table.get_checkpoint().end_lsn { lsn } else { 0 })
+    };
     let observed_lsn = shared.observations.replicated_lsn.load(Ordering::SeqCst);
     let samples = Some(shared.retention_clocks.lock().encode());
     let saved = storage.manifest.get_contents();
     if synced > saved.synced_position
+        || committed_lsn > saved.committed_lsn
         || observed_lsn > saved.observed_lsn
         || samples != saved.retention_samples
     {
         storage.manifest.update(|manifest| {
             manifest.synced_position = manifest.synced_position.max(synced);
+            manifest.committed_lsn = manifest.committed_lsn.max(committed_lsn);
             (manifest.observed_lsn, manifest.retention_samples) = (observed_lsn, samples);
             Ok(())
         })?;

@@ -123,14 +123,18 @@ fn describe_tail(manifest: &LogManifest, table: &EntryTable) -> LogMarkedTail {
         return tail.clone();
     }
     let last_index = table.get_last_index();
-    // In a later term, the node may have heard of commits that replace its own entries.
+    // A manifest from before version 4 has only `observed_lsn`. In a later term, that may be of
+    // commits that replace the node's own entries.
     let is_term_current = table.find_term(last_index) == Some(manifest.term);
-    let observed_lsn = if is_term_current { manifest.observed_lsn } else { 0 };
+    let committed_lsn = match manifest.committed_lsn {
+        0 if is_term_current => manifest.observed_lsn,
+        lsn => lsn,
+    };
     let term_ends = table.list_term_ends().into_iter().rev().take(MAX_MARKED_TERMS);
     LogMarkedTail {
         start_id: manifest.start_id,
         term_end_lsns: term_ends.map(|end| (end.term, table.get_end_lsn(end.last_index))).collect(),
-        committed_lsn: observed_lsn
+        committed_lsn: committed_lsn
             .clamp(table.get_checkpoint().end_lsn, table.get_end_lsn(last_index)),
     }
 }

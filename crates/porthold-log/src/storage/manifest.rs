@@ -16,6 +16,7 @@ use super::directory::describe_io;
 use super::{Directory, list_files};
 
 /// Version 4 added `is_randomized` and `tail` to the restore mark, which an earlier release would ignore.
+/// It also added `committed_lsn`.
 const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 4 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {

@@ -37,6 +37,16 @@ pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
     cluster.start_all().await;
 }
 
+fn edit_manifest(cluster: &TestCluster, index: usize, change: impl FnOnce(&mut LogManifest)) {
+    let (path, database) =
+        (cluster.locate_directory(index).join("manifest"), cluster.config.database);
+    let (format, bytes) =
+        (FileFormat { magic: *b"PHLOGMAN", version: 4 }, std::fs::read(&path).unwrap());
+    let mut manifest = LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
+    change(&mut manifest);
+    std::fs::write(path, format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+}
+
 /// Returns the bounds of each gap, as a new client learns them.
 pub async fn list_gaps(cluster: &TestCluster) -> Vec<(u64, u64)> {
     let log = cluster.connect("reader");
@@ -367,13 +377,9 @@ async fn restore_keeps_a_tail_that_one_disk_has_but_refuses_its_lsns() {
 
     // As if no other node had received the tail.
     copies.iter().for_each(|(index, copy)| cluster.restore_disk(*index, copy));
-    let (path, database) =
-        (cluster.locate_directory(leader).join("manifest"), cluster.config.database);
-    let (format, bytes) =
-        (FileFormat { magic: *b"PHLOGMAN", version: 4 }, std::fs::read(&path).unwrap());
-    let mut manifest = LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
-    manifest.observed_lsn = 0;
-    std::fs::write(path, format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+    edit_manifest(&cluster, leader, |manifest| {
+        (manifest.observed_lsn, manifest.committed_lsn) = (0, 0)
+    });
 
     restart_with_marks(&mut cluster, 1 << 40).await;
     commits.extend(write_commits(&cluster, 1).await);
@@ -384,4 +390,40 @@ async fn restore_keeps_a_tail_that_one_disk_has_but_refuses_its_lsns() {
         let results = [gaps.check_readable(lsn), gaps.check_restored(lsn)];
         assert_eq!(results.map(|result| result.is_ok()), [expected; 2], "lsn={lsn} {gaps:?}");
     }
+}
+
+/// Restores one disk with two commits to every node, after `change` has edited its manifest.
+/// `change` also gets the first commit's LSN. Returns whether each commit's LSN is readable.
+async fn restore_edited_disk(change: impl FnOnce(&mut LogManifest, Lsn)) -> [bool; 2] {
+    let mut cluster = TestCluster::start().await;
+    let commits = write_commits(&cluster, 2).await;
+    // The restart makes the entries durable on this disk, which their commit does not imply.
+    for _ in 0..2 {
+        cluster.start_all().await;
+        cluster.wait_until_running().await;
+        wait_until("the node has the commits", || cluster.get_status(0).lsn == commits[1].1).await;
+        cluster.stop_all().await;
+    }
+    edit_manifest(&cluster, 0, |manifest| change(manifest, commits[0].1));
+    let copy = cluster.save_disk(0);
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &copy));
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    let log = cluster.connect("reader");
+    log.read_status(create_deadline()).await.unwrap();
+    [0, 1].map(|index| log.get_lineage().gaps().check_readable(commits[index].1).is_ok())
+}
+
+#[tokio::test]
+async fn restore_keeps_the_committed_lsns_of_a_disk_that_has_voted_since() {
+    assert_eq!(restore_edited_disk(|manifest, _| manifest.term += 1).await, [true, true]);
+}
+
+#[tokio::test]
+async fn restore_refuses_lsns_that_a_disk_has_only_observed() {
+    let results = restore_edited_disk(|manifest, Lsn(lsn)| manifest.committed_lsn = lsn).await;
+    assert_eq!(results, [true, false]);
+    let results = restore_edited_disk(|manifest, _| {
+        (manifest.committed_lsn, manifest.term) = (0, manifest.term + 1);
+    });
+    assert_eq!(results.await, [false, false]);
 }
