@@ -11,7 +11,6 @@ This covers `f4b14ba`, `2d86b5a`, `f88d1eb` and `a4172c7`.
 
 ## Leads
 
-- The resend of a commit in an unconfirmed tail returns its old LSN, which `MIN` refuses. A new session that adopts it may then get only `TOOOLD`.
 - A permanent error from opening a segment, such as `ELOOP`, now leaves a log node `loading` instead of `failed`.
 - By the code, a log node that waits on a lost disk can adopt a directory that is still being copied back.
 - Not run: gaps near 2^53, disks copied at different times under load, marks of 0.3.0, and the memory of log nodes.

@@ -56,15 +56,21 @@ pub(crate) fn parse_commit(
     Ok((transaction, timeout, token.unwrap_or_default()))
 }
 
-/// Returns the `result` of a commit, unless its LSN would raise `token` past a gap that `compute` has
-/// replayed since the commit arrived.
+/// Returns the `result` of a commit, unless its LSN would raise `token` past a gap.
 pub(crate) fn check_commit_token(
     compute: &Compute,
     token: Lsn,
     result: Result<Lsn>,
 ) -> Result<Lsn> {
-    if let Ok(_) | Err(Error::Conflict { .. }) = result {
-        compute.check_token(token).map_err(|error| Error::Unknown(error.to_string()))?;
+    if let Ok(lsn) | Err(Error::Conflict { lsn, .. }) = result
+        && let Err(error) = compute.check_token(token)
+    {
+        if !compute.is_token_unconfirmed(token) {
+            return Err(Error::Unknown(error.to_string()));
+        } else if compute.check_token(lsn).is_ok() {
+            // An attempt with `token` has its outcome in the unconfirmed tail, so this is another's.
+            return Err(error);
+        }
     }
     result
 }

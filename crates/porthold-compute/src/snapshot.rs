@@ -41,6 +41,15 @@ impl Compute {
         Ok(())
     }
 
+    /// Returns whether [`Self::check_token`] refuses `token` although the restore has kept the records
+    /// through it. A commit that was sent with `token` may have been kept too.
+    #[inline]
+    pub fn is_token_unconfirmed(&self, token: Lsn) -> bool {
+        self.check_token(token).is_err()
+            && (self.shared.gaps.lock().as_slice().iter())
+                .any(|gap| gap.restored_lsn < token && token <= gap.after_lsn)
+    }
+
     /// As [`Self::check_token`], for the whole log. Only a `token` above the visible LSN takes a
     /// round trip to the log. Cancel safe.
     ///

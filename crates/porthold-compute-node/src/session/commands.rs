@@ -55,7 +55,10 @@ impl<'a> Session<'a> {
         }
         if let (Position::Min(lsn), None) = (&mut request.position, tag) {
             self.port.compute.check_token(*lsn)?;
-            *lsn = self.state.session_lsn.max(*lsn);
+            // A resend can return an unconfirmed LSN, which every new snapshot exceeds.
+            if !self.port.compute.is_token_unconfirmed(self.state.session_lsn) {
+                *lsn = self.state.session_lsn.max(*lsn);
+            }
         }
         let started_at = started_at.unwrap_or_else(|| self.get_arrival_time());
         // A read that has no memory to wait with fetches nothing.
@@ -125,7 +128,10 @@ impl<'a> Session<'a> {
             parse_commit(arguments, compute.config().page_count, |timeout| {
                 self.admit_new_work(timeout, COMMIT_DELAY_FACTOR)
             })?;
-        compute.check_token(token)?;
+        // The sequencer checks an unconfirmed token, once it has found no outcome of the id.
+        if !compute.is_token_unconfirmed(token) {
+            compute.check_token(token)?;
+        }
         let deadline = self.get_arrival_time() + timeout;
         // A bulk load waits for its earlier commits instead of being refused for their queue. For
         // other clients the wait would only turn a refusal into a late reply.

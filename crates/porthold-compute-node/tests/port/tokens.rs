@@ -103,3 +103,50 @@ async fn a_repeated_min_read_is_not_too_old() {
     assert_eq!(client.receive().await.into_slice(), "old");
     client.receive().await.into_read();
 }
+
+/// Restores a log whose unconfirmed tail has the commits `a` and `b`, and the conflict `c`. Returns
+/// its primary, and the LSNs of the commits.
+async fn restore_unconfirmed_tail() -> (Server, [u64; 2]) {
+    let server = Server::start_primary().await;
+    let (mut client, confirmed_lsn) = (server.connect().await, server.log.end_lsn());
+    let first = client.call("TXN.COMMIT a TIMEOUT 60000 ADD 1 0 1").await.into_integer();
+    let second = client.call("TXN.COMMIT b TIMEOUT 60000 ADD 1 0 1").await.into_integer();
+    client.call("TXN.COMMIT c TIMEOUT 60000 CHECKMIN 1 0 9").await.expect_error("CONFLICT ");
+    let log = server.log.restore_unconfirmed(confirmed_lsn, server.log.end_lsn(), Lsn(1 << 40));
+    (ServerOptions { log, ..ServerOptions::default() }.start().await, [first, second])
+}
+
+#[tokio::test]
+async fn settles_a_restored_commit_whose_token_is_unconfirmed() {
+    let (server, [token, lsn]) = restore_unconfirmed_tail().await;
+    let (mut client, options) = (server.connect().await, format!("SESSION {token} TIMEOUT 60000"));
+    let [restored, new] = ["b", "d"].map(|id| format!("TXN.COMMIT {id} {options} ADD 1 0 1"));
+    assert_eq!(client.call(&restored).await.into_integer(), lsn);
+    client.call(&format!("TXN.COMMIT c {options} CHECKMIN 1 0 9")).await.expect_error("CONFLICT ");
+    client.call(&new).await.expect_error("TOOOLD ");
+    assert_eq!(client.call("PAGE.READ TIMEOUT 60000 FORMAT I64 1 0 8").await.into_slice(), "2");
+    // An outcome above the gap would raise the token past it.
+    client.call("TXN.COMMIT d TIMEOUT 60000 ADD 1 0 1").await.into_integer();
+    client.call(&new).await.expect_error("TOOOLD ");
+}
+
+#[tokio::test]
+async fn min_0_is_accepted_after_a_resend_has_returned_an_unconfirmed_lsn() {
+    let (server, _) = restore_unconfirmed_tail().await;
+    for commit in ["b TIMEOUT 60000 ADD 1 0 1", "c TIMEOUT 60000 CHECKMIN 1 0 9"] {
+        let mut client = server.connect().await;
+        client.call(&format!("TXN.COMMIT {commit}")).await;
+        let reply = client.call("PAGE.READ MIN 0 TIMEOUT 60000 FORMAT I64 1 0 8").await;
+        assert_eq!(reply.into_slice(), "2");
+    }
+}
+
+/// A known issue: see `journal/resend-returns-refused-lsn.md`.
+#[tokio::test]
+#[should_panic(expected = "TOOOLD")]
+async fn min_accepts_the_lsn_of_a_resend_after_a_restore() {
+    let (server, _) = restore_unconfirmed_tail().await;
+    let mut client = server.connect().await;
+    let lsn = client.call("TXN.COMMIT b TIMEOUT 60000 ADD 1 0 1").await.into_integer();
+    client.call(&format!("PAGE.READ MIN {lsn} TIMEOUT 60000 1 0 8")).await.into_read();
+}
