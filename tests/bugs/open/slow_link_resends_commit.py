@@ -1,4 +1,4 @@
-"""A commit of 1 MiB does not cross a link of 75 kB/s in 60 s, which is four times what it needs.
+"""A commit of 1 MiB does not cross a link of 50 kB/s in 60 s, which is almost three times what it needs.
 
 The limit is on what the primary sends or, with FOLLOWER=1, on what a log follower receives.
 
@@ -12,7 +12,7 @@ import sys
 from cluster import Cluster, wait_until
 
 os.environ["STRESS_DIRECTORY"] = "/dev/shm"
-RATE = "1200kbit" if "--control" in sys.argv else "600kbit"
+RATE = "1200kbit" if "--control" in sys.argv else "400kbit"
 QUEUE = ["root", "tbf", "rate", RATE, "burst", "16kb", "latency", "200ms"]
 IS_FOLLOWER = "FOLLOWER" in os.environ
 
