@@ -51,8 +51,6 @@ pub(super) struct OpenFile {
     is_commit_allowed: Option<bool>,
     /// Whether a pragma, such as `incremental_vacuum`, began the current write transaction.
     pub is_locked_by_pragma: bool,
-    /// Whether the current statement began behind a write that got `SQLITE_BUSY` and was not reset.
-    pub has_busy_write: bool,
     /// Whether the current write transaction returns rows before its commit.
     returns_rows_early: bool,
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
@@ -123,7 +121,6 @@ impl OpenFile {
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
             is_locked_by_pragma: false,
-            has_busy_write: false,
             returns_rows_early: false,
             unreported_failure: None,
             has_listed_tables: false,
@@ -388,12 +385,7 @@ impl OpenFile {
             return Err(VfsError::UnreportedRollback(reason));
         }
         let connection = self.get_connection();
-        // The retry of a busy write has no start event, and is the only write.
-        if connection.is_commit_deferred()
-            || self.has_busy_write
-                && connection.is_autocommit()
-                && connection.list_writes_without_row().count() > 1
-        {
+        if connection.is_commit_deferred() {
             return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
         }
         self.is_locked_by_pragma = connection.is_autocommit() && connection.is_pragma_writing();

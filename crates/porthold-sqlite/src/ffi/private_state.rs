@@ -1,13 +1,14 @@
 //! Reads the settings of a connection that SQLite's interface can replace but not return.
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
-//! scratch connection and finding the change. Only the result code of a halted statement is ever
-//! written. See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
+//! scratch connection and finding the change. Only the result code of a halted statement and each
+//! [`Flag`] are ever written. See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use rusqlite::ffi::{
     SQLITE_MISMATCH, SQLITE_OK, SQLITE_OPEN_READWRITE, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_UTF8,
@@ -22,6 +23,8 @@ use super::statement::Statement;
 const UNVERIFIED_VERSION_NUMBER: c_int = 3_056_000;
 /// A prepared statement's structure is larger than this, and has its result code within it.
 const STATEMENT_PREFIX_BYTES: usize = 96;
+
+static LAYOUT: OnceLock<Layout> = OnceLock::new();
 
 /// SQLite's `Hash`.
 #[repr(C)]
@@ -82,6 +85,55 @@ pub(super) struct TraceLayout {
     parser: usize,
     /// In a prepared statement.
     result_code: usize,
+    /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
+    pub interrupt: Option<Flag>,
+    /// Set by `PRAGMA query_only`, which an authorizer or an interrupt could keep from clearing it.
+    pub query_only: Option<Flag>,
+}
+
+/// One bit of a word in `struct sqlite3`.
+#[derive(Clone, Copy)]
+pub(super) struct Flag {
+    offset: usize,
+    mask: u32,
+}
+
+impl Flag {
+    /// Returns the only bit that follows `set_flag`, and leaves it clear.
+    fn locate_bit(
+        scratch: RawConnection,
+        set_flag: impl Fn(bool) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<Option<Self>> {
+        // SAFETY: SQLite allocates a connection with its own allocator.
+        let length = unsafe { (get_api().msize)(scratch.as_ptr().cast()) } as usize;
+        let mut candidates: Vec<_> = (0..length - length % size_of::<u32>())
+            .step_by(size_of::<u32>())
+            .flat_map(|offset| (0..u32::BITS).map(move |bit| Self { offset, mask: 1 << bit }))
+            .collect();
+        for value in [true, false, false, true, true, false] {
+            set_flag(value)?;
+            candidates.retain(|flag| flag.is_set(scratch) == value);
+        }
+        Ok(get_only_offset(&candidates))
+    }
+
+    fn get_word(self, connection: &RawConnection) -> &AtomicU32 {
+        // SAFETY: the word is aligned and within the structure. Only `sqlite3_interrupt` accesses it
+        // from another thread, with an atomic store.
+        unsafe { AtomicU32::from_ptr(connection.as_ptr().byte_add(self.offset).cast()) }
+    }
+
+    pub fn is_set(self, connection: RawConnection) -> bool {
+        self.get_word(&connection).load(Ordering::Relaxed) & self.mask != 0
+    }
+
+    pub fn set_bit(self, connection: RawConnection) {
+        self.get_word(&connection).fetch_or(self.mask, Ordering::Relaxed);
+    }
+
+    pub fn clear_bit(self, connection: RawConnection) {
+        self.get_word(&connection).fetch_and(!self.mask, Ordering::Relaxed);
+    }
 }
 
 /// Only its address is used, and no connection calls it.
@@ -90,7 +142,6 @@ extern "C" fn mark_field() {}
 impl Layout {
     /// Fails only if the scratch connection does, as it can for lack of memory.
     pub fn get() -> rusqlite::Result<&'static Self> {
-        static LAYOUT: OnceLock<Layout> = OnceLock::new();
         if let Some(layout) = LAYOUT.get() {
             return Ok(layout);
         }
@@ -207,11 +258,16 @@ impl Layout {
     }
 }
 
-fn get_only_offset(candidates: &[usize]) -> Option<usize> {
+fn get_only_offset<T: Copy>(candidates: &[T]) -> Option<T> {
     <[_; 1]>::try_from(candidates).ok().map(|[offset]| offset)
 }
 
 impl TraceLayout {
+    /// Returns the layout if an earlier [`Layout::get`] has located it.
+    pub fn find() -> Option<&'static Self> {
+        LAYOUT.get()?.trace.as_ref()
+    }
+
     /// `length` is the offset of the commit hook, which only the parser follows.
     fn locate_fields(scratch: RawConnection, length: usize) -> rusqlite::Result<Option<Self>> {
         let Some(setter) = get_trace_setter() else { return Ok(None) };
@@ -265,6 +321,17 @@ impl TraceLayout {
             }
         }
         let parser = Self::locate_parser(scratch, length)?;
+        let interrupt = Flag::locate_bit(scratch, |is_set| {
+            scratch.query_rows(c"SELECT 1", |_| {})?;
+            if is_set {
+                scratch.interrupt_statements();
+            }
+            Ok(())
+        })?;
+        let query_only = Flag::locate_bit(scratch, |is_set| {
+            let sql = if is_set { c"PRAGMA query_only=1" } else { c"PRAGMA query_only=0" };
+            scratch.query_rows(sql, |_| {})
+        })?;
         let create_layout = || {
             Some(Self {
                 setter,
@@ -275,6 +342,8 @@ impl TraceLayout {
                 reader_count: get_only_offset(&reader_count)?,
                 parser: parser?,
                 result_code: get_only_offset(&result_code)?,
+                interrupt,
+                query_only,
             })
         };
         Ok(create_layout())
@@ -361,6 +430,14 @@ impl TraceLayout {
         unsafe { connection.read_field::<c_int>(self.reader_count) != 0 }
     }
 
+    /// # Safety
+    ///
+    /// As for [`Self::replace_result_code`].
+    pub unsafe fn get_result_code(&self, statement: *mut sqlite3_stmt) -> c_int {
+        // SAFETY: the offset is that of an integer.
+        unsafe { statement.byte_add(self.result_code).cast::<c_int>().read() }
+    }
+
     /// Returns whether `statement` has failed with `old_code`, and makes it return `new_code` if so.
     ///
     /// # Safety
@@ -397,5 +474,6 @@ fn locates_every_field_in_the_linked_sqlite() {
     super::register_vfs().unwrap();
     let layout = Layout::get().unwrap();
     assert!(layout.hooks.is_some() && layout.locking_mode.is_some() && layout.collations.is_some());
-    assert!(layout.trace.is_some());
+    let trace = layout.trace.as_ref().unwrap();
+    assert!(trace.interrupt.is_some() && trace.query_only.is_some());
 }

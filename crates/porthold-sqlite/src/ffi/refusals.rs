@@ -5,10 +5,13 @@
 
 use std::ffi::{CStr, c_int};
 
-use rusqlite::ffi::{SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file};
+use rusqlite::ffi::{
+    SQLITE_BUSY, SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt,
+};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
+use super::private_state::TraceLayout;
 use super::script::split_keyword;
 use crate::error::{VfsError, VfsResult};
 
@@ -97,19 +100,31 @@ impl RawConnection {
     }
 
     /// Returns whether an autocommit write is running while another statement that SQLite
-    /// counts as a write is between two rows. Only the last of them to end commits.
+    /// counts as a write is between two rows, or awaits a retry. Only the last of them to end commits.
     pub fn is_commit_deferred(self) -> bool {
         // SQLite itself fails the `COMMIT` that follows a `BEGIN IMMEDIATE`.
-        let needs_commit =
-            |write: RunningWrite| !write.may_defer_commit() && !write.has_keyword("BEGIN");
+        let has_write_behind = |is_suspended: fn(&RunningWrite) -> bool| {
+            self.list_running_writes().any(|write| is_suspended(&write))
+                && (self.list_running_writes()).any(|write| {
+                    !is_suspended(&write) && !write.is_busy && !write.has_keyword("BEGIN")
+                })
+        };
+        // An `incremental_vacuum` that is executing cannot be told from one between two rows.
         self.is_autocommit()
-            && self.list_running_writes().any(|write| write.may_defer_commit())
-            && self.list_running_writes().any(needs_commit)
+            && (has_write_behind(|write| write.may_defer_commit())
+                || has_write_behind(|write| write.is_busy || write.has_row))
     }
 
-    /// Returns the text of each write that is executing, or that got `SQLITE_BUSY` and was not reset.
-    pub fn list_writes_without_row<'a>(self) -> impl Iterator<Item = &'a CStr> {
-        self.list_running_writes().filter(|write| !write.has_row).filter_map(|write| write.sql)
+    /// Returns the writes with `RETURNING` or `count_changes` that are at a row.
+    pub fn list_returning_writes(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        let is_returning = |write: &RunningWrite| {
+            write.has_row && DML_KEYWORDS.iter().any(|keyword| write.has_keyword(keyword))
+        };
+        self.list_running_writes().filter(is_returning).map(|write| write.statement)
+    }
+
+    pub fn has_running_write(self) -> bool {
+        self.list_running_writes().next().is_some()
     }
 
     pub fn is_pragma_writing(self) -> bool {
@@ -152,18 +167,24 @@ impl RawConnection {
         // SAFETY: see `RawConnection::new`. Statements are only inspected.
         self.list_running_statements().filter_map(|statement| unsafe {
             ((api.stmt_readonly)(statement) == 0).then(|| RunningWrite {
+                statement,
                 sql: borrow_text((api.sql)(statement)),
                 returns_rows: (api.column_count)(statement) > 0,
                 has_row: (api.data_count)(statement) > 0,
+                is_busy: TraceLayout::find()
+                    .is_some_and(|layout| layout.get_result_code(statement) & 0xff == SQLITE_BUSY),
             })
         })
     }
 }
 
 struct RunningWrite<'a> {
+    statement: *mut sqlite3_stmt,
     sql: Option<&'a CStr>,
     returns_rows: bool,
     has_row: bool,
+    /// Whether it got `SQLITE_BUSY`, and was neither reset nor stepped again.
+    is_busy: bool,
 }
 
 impl RunningWrite<'_> {

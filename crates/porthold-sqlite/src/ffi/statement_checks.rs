@@ -32,6 +32,8 @@ pub(super) struct StatementStart {
     pub is_outermost_autocommit: bool,
     /// Whether no other statement is executing or between two rows.
     pub is_only_statement: bool,
+    /// Whether a virtual table may be running it, in the `sqlite3_reset` that commits a `RETURNING`.
+    pub may_be_in_reset: bool,
 }
 
 impl StatementStart {
@@ -68,18 +70,10 @@ impl StatementStart {
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;
         let may_serialize = is_locked && state.may_serialize;
-        if self.is_outermost_autocommit {
-            // No other statement is executing.
-            state.has_busy_write = !self.is_only_statement
-                && connection
-                    .list_writes_without_row()
-                    .any(|sql| sql.as_ptr() != get_sql().as_ptr())
-                && split_keyword(get_sql().to_bytes()).0 != "BEGIN";
-        }
         // Any other write is checked as it takes the write lock.
         let may_share_write_lock = state.session.has_write_lock()
             && !self.is_only_statement
-            && (self.is_outermost_autocommit || state.is_locked_by_pragma);
+            && (self.is_outermost_autocommit && !self.may_be_in_reset || state.is_locked_by_pragma);
         if is_locked
             && (state.has_inherited_lock || state.session.store.compute().is_stopped())
             && connection.may_open_transaction(file, get_sql(), false)

@@ -11,15 +11,16 @@ use std::rc::Rc;
 
 use porthold_core::Lsn;
 use rusqlite::ffi::{
-    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_SCHEMA,
-    SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_STMT, sqlite3_file, sqlite3_stmt,
+    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_READONLY,
+    SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_STMT, sqlite3_file,
+    sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::find_file;
 use super::fork::is_forked;
-use super::private_state::{Trace, TraceLayout};
+use super::private_state::{Flag, Trace, TraceLayout};
 use super::report::report_error;
 use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
 use crate::error::VfsError;
@@ -44,10 +45,23 @@ pub(super) struct Tracer {
     application_trace: Cell<Trace>,
     /// Whether the running statements are the library's own.
     is_suspended: Cell<bool>,
-    /// The statement that was interrupted as it started, and the result code that it must return.
-    refused_statement: Cell<Option<(*mut sqlite3_stmt, c_int)>>,
+    refusal: Cell<Option<Refusal>>,
+    /// Whether a `RETURNING` that is at a row has had its end event, or may not get one.
+    may_be_resetting: Cell<bool>,
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
+}
+
+/// A statement that failed a check as it started.
+#[derive(Clone, Copy)]
+struct Refusal {
+    statement: *mut sqlite3_stmt,
+    /// The result code that it must return.
+    code: c_int,
+    /// The result code that SQLite gives it.
+    sqlite_code: c_int,
+    /// The flag that causes `sqlite_code`, if it is set for this statement alone.
+    flag: Option<Flag>,
 }
 
 /// Keeps a file among those that a tracer checks.
@@ -79,7 +93,8 @@ impl TraceRegistration {
                 files: RefCell::default(),
                 application_trace: Cell::new(layout.get_trace(connection)),
                 is_suspended: Cell::new(false),
-                refused_statement: Cell::new(None),
+                refusal: Cell::new(None),
+                may_be_resetting: Cell::new(false),
                 committed_statements: RefCell::default(),
             })
         });
@@ -118,6 +133,7 @@ impl Tracer {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
+            self.may_be_resetting.set(true);
         } else if current.mask & OBSERVED_EVENTS == OBSERVED_EVENTS {
             return;
         }
@@ -188,26 +204,82 @@ impl Tracer {
         // SAFETY: guaranteed by the caller.
         let sql = unsafe { (get_api().sql)(statement) };
         // A run that began before the callback was installed has had no event at its end.
-        self.refused_statement.update(|refused| refused.filter(|&(handle, _)| handle != statement));
+        self.refusal.update(|refusal| refusal.filter(|refusal| refusal.statement != statement));
         self.committed_statements.borrow_mut().retain(|&(handle, _)| {
             // SAFETY: guaranteed by the caller. Only a write has triggers.
             handle != statement || text != sql && unsafe { (get_api().stmt_readonly)(handle) } == 0
         });
         // The events of a trigger and of a nested statement have another text.
         let is_outermost = text == sql;
+        if self.may_be_resetting.get() && is_outermost {
+            self.may_be_resetting.set(connection.list_returning_writes().next().is_some());
+        }
         let start = StatementStart {
             statement,
             may_use_database: layout.has_running_reader(connection),
             is_outermost_autocommit: is_outermost && connection.is_autocommit(),
             is_only_statement: layout.count_running_statements(connection) == 1,
+            may_be_in_reset: self.may_be_resetting.get(),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
         if let Err(error) = result {
-            let code =
-                if matches!(error, VfsError::Refused(_)) { SQLITE_PERM } else { SQLITE_IOERR_READ };
-            self.refused_statement.set(Some((statement, report_error(&error, code))));
-            // SQLite ignores the callback's result, and checks for an interrupt before the first read.
+            self.refuse_statement(statement, &error, is_outermost);
+        }
+    }
+
+    /// Makes a statement fail before its first read. SQLite ignores the callback's result.
+    #[cold]
+    fn refuse_statement(&self, statement: *mut sqlite3_stmt, error: &VfsError, is_outermost: bool) {
+        let Self { connection, layout, .. } = *self;
+        // The application's callback can run a statement at the end event of a refused one.
+        if let Some(Refusal { flag: Some(flag), .. }) = self.refusal.take() {
+            flag.clear_bit(connection);
+        }
+        let is_refused_write = matches!(error, VfsError::Refused(_));
+        let code =
+            report_error(error, if is_refused_write { SQLITE_PERM } else { SQLITE_IOERR_READ });
+        // A nested statement's caller could ignore its error. Clearing a flag needs the end event.
+        let fails_alone = is_outermost && !self.is_compiling() && !self.is_replaced();
+        // An interrupt would roll back the changes of the unfinished statement too.
+        let query_only = layout.query_only.filter(|_| fails_alone && is_refused_write);
+        let flag =
+            query_only.or(layout.interrupt).filter(|flag| fails_alone && !flag.is_set(connection));
+        let sqlite_code = if let Some(query_only) = query_only {
+            query_only.set_bit(connection);
+            SQLITE_READONLY
+        } else {
+            connection.interrupt_statements();
+            SQLITE_INTERRUPT
+        };
+        self.refusal.set(Some(Refusal { statement, code, sqlite_code, flag }));
+    }
+
+    /// # Safety
+    ///
+    /// As for [`Self::handle_end`], with the refused statement.
+    #[cold]
+    unsafe fn complete_refusal(&self, Refusal { statement, code, sqlite_code, flag }: Refusal) {
+        let Self { connection, layout, .. } = *self;
+        // SAFETY: as in `handle_start`.
+        let has_failed = unsafe {
+            // After `SQLITE_SCHEMA`, the statement would run again with no flag and no event.
+            [sqlite_code, SQLITE_SCHEMA]
+                .into_iter()
+                .any(|old_code| layout.replace_result_code(statement, old_code, code))
+        };
+        if has_failed {
+            // SAFETY: as in `handle_start`.
+            self.list_files().for_each(|file| unsafe { record_reported_error(file) });
+        }
+        // A write must not continue in a transaction that the interrupt may have rolled back.
+        if let Some(flag) = flag
+            && (sqlite_code == SQLITE_READONLY || !connection.has_running_write())
+        {
+            flag.clear_bit(connection);
+        }
+        // Another database may have been busy, and a retry has no event.
+        if !has_failed {
             connection.interrupt_statements();
         }
     }
@@ -222,17 +294,18 @@ impl Tracer {
             .next();
         // SAFETY: as in `handle_start`.
         unsafe {
-            if let Some((handle, code)) = self.refused_statement.get()
-                && handle == statement
+            if let Some(refusal) = self.refusal.get()
+                && refusal.statement == statement
             {
-                self.refused_statement.set(None);
-                // After `SQLITE_SCHEMA`, the statement would run again with no interrupt and no event.
-                if [SQLITE_INTERRUPT, SQLITE_SCHEMA]
-                    .into_iter()
-                    .any(|old_code| layout.replace_result_code(statement, old_code, code))
-                {
-                    self.list_files().for_each(|file| record_reported_error(file));
-                }
+                self.refusal.set(None);
+                self.complete_refusal(refusal);
+            }
+            // SQLite keeps the row until after the commit, whose statements look like outermost ones.
+            if (get_api().stmt_readonly)(statement) == 0
+                && (get_api().stmt_busy)(statement) != 0
+                && connection.list_returning_writes().eq([statement])
+            {
+                self.may_be_resetting.set(true);
             }
             if let Some((_, token)) = commit
                 && layout.replace_result_code(statement, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC)

@@ -350,3 +350,57 @@ fn explicit_transaction_begins_behind_an_unfinished_pragma() {
     connection.execute_batch("COMMIT").unwrap();
     assert_eq!(get_total(&primary.connect()), 1_001);
 }
+
+#[test]
+fn reset_of_returning_commits_the_writes_of_a_virtual_table() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let schema = "CREATE VIRTUAL TABLE notes USING fts5(text);
+        CREATE TRIGGER add_note AFTER UPDATE ON accounts BEGIN INSERT INTO notes VALUES ('paid'); END";
+    reader.execute_batch(schema).unwrap();
+    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
+    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+    for (replaces_trace, row_count) in [false, true, false].into_iter().zip(1..) {
+        if replaces_trace {
+            set_trace(&connection, false);
+        }
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        drop(rows);
+        assert_eq!(query_value::<i64>(&reader, "SELECT count(*) FROM notes('paid')"), row_count);
+    }
+}
+
+#[test]
+fn refused_write_keeps_the_changes_of_an_unfinished_returning() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
+    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+    for total in [1_001, 1_002] {
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        for sql in [DEPOSIT, "INSERT OR ROLLBACK INTO accounts (balance) VALUES (5)"] {
+            assert_fails(&connection, sql, SQLITE_PERM);
+        }
+        drop(rows);
+        assert_eq!(get_total(&reader), total);
+    }
+}
+
+#[test]
+fn failed_check_interrupts_no_other_statement() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    connection.execute_batch(&format!("BEGIN; {SUM}")).unwrap();
+    let mut statement = connection.prepare("VALUES (1), (2), (3)").unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    primary.block_on(primary.database.compute().shut_down(Deadline::now() + TIMEOUT));
+    assert_fails(&connection, SUM, SQLITE_IOERR_READ);
+    connection.execute_batch("SELECT porthold_last_error(); ROLLBACK").unwrap();
+    rows.next().unwrap().unwrap();
+}
