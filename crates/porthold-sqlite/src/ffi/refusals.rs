@@ -194,7 +194,8 @@ impl RunningWrite<'_> {
             |sql: &CStr| sql.to_string_lossy().to_ascii_lowercase().contains("incremental_vacuum");
         match self.has_keyword("PRAGMA") {
             true => self.has_row || self.sql.is_some_and(is_incremental_vacuum),
-            false => self.has_row,
+            // A blob's statement has no text, and no column.
+            false => self.has_row || self.sql.is_none(),
         }
     }
 
@@ -212,7 +213,7 @@ pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes sever
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
     PRAGMA or EXPLAIN, or a write that has rows left or got SQLITE_BUSY, is reset, where drivers \
-    ignore a failure; first close that statement's cursor";
+    ignore a failure; first close that statement's cursor, and any writable blob";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
