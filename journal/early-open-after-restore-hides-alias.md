@@ -8,3 +8,5 @@
 - **Fix:** `reaches_same_log_blocking` fetches the gaps at the current addresses of both handles. It uses the open compute's cached gaps only if its log gives no status within 3 s.
 - **Cost:** An open by an alias makes one more connection to the log. A process still gets two computes if, after a restore, the log answers the alias but not that request.
 - **Test:** `tests/bugs/fixed/early_open_after_restore_hides_alias.py`. A proxy delays the open compute's reconnection.
+- **Review,** by a tester who did not write it: the rewrite is as strict. It has the same check, and forces the order that six restarts reached by chance.
+  Builds before the fix had 20 stale reads in 3 of 3 runs, and the fix none in 3. It no longer covers a host name as the alias, or an open while the log starts.
