@@ -5,7 +5,6 @@
 - After one and two marked restores, with a log node marked twice, down, paused or wiped: 15 SQLite opens by an alias took under 0.1 s each, and commits continued.
 - An alias that opened beside a compute that had seen lost commits read the restored data in 4 of 4 runs, as a replica and as a primary.
 - A running SQLite primary kept its role in 5 of 5 starts of the log together with a `primary` node.
-- A running copy and its original stayed apart when the original's `log-0` returned, also over 3 cold starts of the copy's primary.
 - One run of `history_load.py` (`mixed`, seed 1) had no violation, and 11 scripts of these and related fixes passed.
 
 ## Leads

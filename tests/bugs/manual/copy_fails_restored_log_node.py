@@ -1,7 +1,7 @@
-"""The leader of a marked copy fails a log node of its original, if that was restored too.
+"""A running marked copy fails a log node of its original, if that was restored too.
 
 The copy uses the address of the original's log-0 until that node returns.
-With --control, the original is not restored.
+With --control, the copy reuses no address.
 """
 
 import shutil
@@ -28,7 +28,7 @@ def send_payment(nodes, commit_id, amount, timeout=60):
 
 def start_copy(original, copy):
     text = Path(copy.file).read_text().replace(copy.config["database"], original.config["database"])
-    for name in REUSED_NAMES:
+    for name in [] if IS_CONTROL else REUSED_NAMES:
         for key in ("address", "admin_address"):
             text = text.replace(copy.nodes[name][key], original.nodes[name][key])
         copy.nodes[name] = original.nodes[name]
@@ -42,8 +42,7 @@ with Cluster(*OPTIONS).create() as original, Cluster(*OPTIONS) as copy:
     kill_nodes(original, original.nodes)
     for name in copy.nodes:
         shutil.copytree(f"{original.directory}/{name}", f"{copy.directory}/{name}")
-    if not IS_CONTROL:
-        mark_restored(original)
+    mark_restored(original)
     start_cluster(original, original.nodes)
     kill_nodes(original, REUSED_NAMES)
     start_copy(original, copy)
