@@ -1,0 +1,8 @@
+# A write by an SQL function succeeds behind an unfinished `RETURNING`
+
+- **Found by:** the tester of refusals. It predates `f67a3c5`.
+- **Promise:** A write transaction is acknowledged when it is durable.
+- **Symptom:** With `autocommit_returning=1` and an unfinished `RETURNING`, a `SELECT` called an application's function that ran an `INSERT`. Both succeeded, and a later `ROLLBACK` removed the row. An open writable blob defers the commit too.
+- **Cause, from the source:** `check_file` checks only an outermost statement here, and that one is a read.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/open/nested_write_defers_commit.py`.
