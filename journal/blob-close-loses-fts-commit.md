@@ -6,3 +6,4 @@
 - **Cause, from the source:** Nothing refuses a blob behind a `RETURNING`, so the commit moves to `sqlite3_blob_close`, with no index too. The index then flushes with statements that look like outermost ones. A blob has no end event that sets `may_be_resetting`, so they are refused behind the closing blob.
 - **Fix:** None yet.
 - **Test:** `tests/bugs/open/blob_close_loses_fts_commit.py`.
+- **The earlier fix stays:** its bug needs only an open blob and a plain write.

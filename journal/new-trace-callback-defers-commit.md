@@ -6,3 +6,4 @@
 - **Cause, from the source:** `install_callback` sets `may_be_resetting` as the `RETURNING` takes its lock. It stays set while that statement is at a row, so `check_file` refuses no write.
 - **Fix:** None yet.
 - **Test:** `tests/bugs/open/new_trace_callback_defers_commit.py`.
+- **The earlier fix stays:** its bugs lose rows with no trace callback.

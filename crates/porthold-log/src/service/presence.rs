@@ -103,9 +103,12 @@ impl WriterPresence {
         let (leadership, streams) = (view.get_leadership()?, self.0.lock());
         // The epoch of an import or a restore has no application that could return.
         let is_restore = || view.get_writer().is_some_and(|writer| writer.get_gap().is_some());
+        // A node that restarts together with the log takes its role again before any other does.
+        let claim = view.get_writer().and_then(|writer| writer.claim.as_ref());
+        let is_node = claim.is_some_and(|claim| claim.address.is_some());
         Ok(if streams.key == (leadership.term, view.get_epoch()) {
             streams.get_state()
-        } else if view.get_epoch() > view.get_closed_epoch()
+        } else if (view.get_epoch() > view.get_closed_epoch() || is_node)
             && leadership.changed_at.elapsed() < WRITER_TIMEOUT
         {
             WriterState::Active
@@ -202,9 +205,12 @@ impl Drop for StreamGuard<'_> {
 
 #[cfg(test)]
 mod tests {
+    use porthold_protocol::wire::log_state::Writer;
+    use porthold_protocol::wire::{LogState, LogWriterClaim};
     use tokio::time::advance;
 
     use super::*;
+    use crate::consensus::Leadership;
 
     fn add_direct_stream(presence: &WriterPresence) -> StreamGuard<'_> {
         presence.add_stream((1, 1), false, &|| ())
@@ -255,6 +261,21 @@ mod tests {
             let _stream = has_returned.then(|| add_direct_stream(&presence));
             let next = presence.add_stream((1, 2), false, &|| ());
             assert_eq!(next.was_previous_writer_open(&View::default()), has_returned);
+        }
+    }
+
+    #[test]
+    fn new_leader_gives_a_closed_node_time_to_take_its_role_again() {
+        for (address, expected) in
+            [(None, WriterState::Absent), (Some("replica:6379".into()), WriterState::Active)]
+        {
+            let claim = Some(LogWriterClaim { epoch: 1, address, ..LogWriterClaim::default() });
+            let writer = Some(Writer { claim, ..Writer::default() });
+            let (mut view, now) = (View::default(), std::time::Instant::now());
+            view.committed.state =
+                Some(LogState { writer, closed_epoch: 1, ..LogState::default() });
+            view.leadership = Some(Leadership { term: 2, started_at: now, changed_at: now });
+            assert_eq!(WriterPresence::default().get_writer_state(&view), Ok(expected));
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_client::LogClient;
-use porthold_core::{Epoch, LogService};
+use porthold_core::{Epoch, LogService, WriterIdentity};
 use porthold_net::Transport;
 use tokio::time::{Instant, sleep};
 
@@ -117,8 +117,9 @@ async fn dropped_writer_closes_through_a_follower_although_the_leader_is_reachab
 #[tokio::test]
 async fn writer_that_closed_itself_is_not_active_after_a_restart() {
     let mut cluster = TestCluster::start_with_stable_leader().await;
-    let history = open_writer(&cluster).await;
-    history.writer.close().await;
+    let log = cluster.connect("writer");
+    let writer = log.open_writer(Epoch(0), WriterIdentity::default(), create_deadline()).await;
+    writer.unwrap().close().await;
     cluster.stop_all().await;
     cluster.options = create_small_options();
     cluster.start_all().await;
