@@ -6,5 +6,5 @@
   Without the 64 MiB, it failed after 1 s and kept them.
 - **Cause:** By the code, a new client gets only the last 1,024 epochs, and `contradicts` is false for an older position. So `verify_history` accepts `detached_end`,
   and a flush can precede its next comparison.
-- **Open.** A fix to try: fetch the epoch of `detached_end` first, or test it against the gaps.
-- **Test:** `tests/bugs/manual/old_epoch_hides_other_history.py`. It needs a flush within that second.
+- **Fix:** A position that is older than the known epochs is tested against the gaps. It costs nothing.
+- **Test:** `tests/bugs/fixed/old_epoch_hides_other_history.py`.

@@ -80,7 +80,11 @@ async fn verify_history(shared: &Shared, store: &Store) -> Result<LogStatus> {
     let position = store.get_durable_position();
     let position = store.detached_end.filter(|end| end.lsn > position.lsn).unwrap_or(position);
     let outcome = read_status(shared).await.and_then(|status| {
-        if status.end_lsn < position.lsn || shared.log.get_lineage().contradicts(position) {
+        let lineage = shared.log.get_lineage();
+        // The lineage omits old epochs, and has every gap.
+        let is_lost = lineage.locate(position.lsn).is_none()
+            && lineage.gaps().check_restored(position.lsn).is_err();
+        if status.end_lsn < position.lsn || lineage.contradicts(position) || is_lost {
             return Err(Error::Diverged(format!(
                 "this node has other records at or below lsn={}",
                 position.lsn
