@@ -17,7 +17,7 @@ The design was compared with the sources of SQLite 3.39 and 3.55, and tested on 
 
 The callback cannot fail a statement, so it interrupts the connection, and replaces the statement's result code at the end event.
 That is the library's only write to SQLite's private state. The field is located by failing two statements with different codes, and
-is written only while it holds the expected code. If any field is not found, there is no tracer.
+is written only while it holds the expected code. If any field is not found, the [open fails](omit-trace-skips-statement-checks.md).
 
 **Tests:** `tests/vfs/statement_trace.rs`, where all but the test of forwarding fail without the change. Four older tests changed:
 two now expect the right rows instead of `SQLITE_BUSY_SNAPSHOT`, and two get their refusal at the lock, as `SQLITE_PERM`.
@@ -31,8 +31,8 @@ two now expect the right rows instead of `SQLITE_BUSY_SNAPSHOT`, and two get the
 
 **Still open**
 
-- Between the application's `sqlite3_trace_v2` and the next call to the library, no statement is seen (`new_trace_callback_hides_rollback`).
-  SQLite tells nobody of that call. The older checks in the file methods stay for that interval, and for `SQLITE_OMIT_TRACE`.
+- Between the application's `sqlite3_trace_v2` and the next call to the library, no statement is seen (`new_trace_callback_keeps_attached_snapshot`).
+  SQLite tells nobody of that call. The older checks in the file methods stay for that interval.
 
 | Rejected | Why |
 |---|---|

@@ -7,14 +7,17 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::OnceLock;
 
 use rusqlite::ffi::{
-    sqlite3, sqlite3_api_routines, sqlite3_backup, sqlite3_context, sqlite3_stmt, sqlite3_value,
-    sqlite3_vfs,
+    sqlite3, sqlite3_api_routines, sqlite3_backup, sqlite3_context, sqlite3_module, sqlite3_stmt,
+    sqlite3_value, sqlite3_vfs,
 };
 
 /// The first version whose table has `sqlite3_db_name`.
 const MIN_VERSION_NUMBER: c_int = 3_039_000;
 const LIBVERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
+const CREATE_MODULE_INDEX: usize = 47;
+const DECLARE_VTAB_INDEX: usize = 50;
+const SET_AUTHORIZER_INDEX: usize = 91;
 const TRACE_V2_INDEX: usize = 214;
 
 pub(super) type EntryPoint =
@@ -23,6 +26,10 @@ pub(super) type SqlFunction =
     unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 pub(super) type TraceSetter =
     unsafe extern "C" fn(*mut sqlite3, c_uint, *const c_void, *mut c_void) -> c_int;
+type AuthorizerSetter = unsafe extern "C" fn(*mut sqlite3, *const c_void, *mut c_void) -> c_int;
+type ModuleCreator =
+    unsafe extern "C" fn(*mut sqlite3, *const c_char, *const sqlite3_module, *mut c_void) -> c_int;
+pub(super) type TableDeclarer = unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int;
 
 /// Declares functions by their index in `sqlite3_api_routines`, which only ever grows at its end.
 macro_rules! declare_api {
@@ -177,6 +184,20 @@ pub(super) unsafe fn allocate_message(
 pub(super) fn get_trace_setter() -> Option<TraceSetter> {
     // SAFETY: every supported version's table has this entry.
     unsafe { read_entry(get_table(), TRACE_V2_INDEX) }
+}
+
+/// Returns `sqlite3_set_authorizer`, unless SQLite was built with `SQLITE_OMIT_AUTHORIZATION`.
+pub(super) fn get_authorizer_setter() -> Option<AuthorizerSetter> {
+    // SAFETY: every supported version's table has this entry.
+    unsafe { read_entry(get_table(), SET_AUTHORIZER_INDEX) }
+}
+
+/// Returns `sqlite3_create_module` and `sqlite3_declare_vtab`, unless SQLite was built with
+/// `SQLITE_OMIT_VIRTUALTABLE`.
+pub(super) fn get_module_functions() -> Option<(ModuleCreator, TableDeclarer)> {
+    let table = get_table();
+    // SAFETY: every supported version's table has these entries.
+    unsafe { read_entry(table, CREATE_MODULE_INDEX).zip(read_entry(table, DECLARE_VTAB_INDEX)) }
 }
 
 /// Returns the table that [`load_api`] accepted.

@@ -302,6 +302,13 @@ unsafe extern "C" fn control_file(
                     file.verified_scripts.record_pragma(name);
                 }
                 if let Ok(file) = get_state(file) {
+                    // SQLite reads and sets this pragma as it compiles it.
+                    if borrow_text(*name)
+                        .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"query_only"))
+                        && let Some(tracer) = file.get_tracer()
+                    {
+                        tracer.restore_query_only();
+                    }
                     file.may_serialize |= borrow_text(*name) == Some(c"page_count");
                     if borrow_text(*name)
                         .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"table_list"))

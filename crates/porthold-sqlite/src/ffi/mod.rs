@@ -18,6 +18,7 @@ mod private_state;
 mod queue_connection;
 mod refusals;
 mod report;
+mod rtree;
 mod script;
 mod statement;
 mod statement_checks;

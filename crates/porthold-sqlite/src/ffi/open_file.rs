@@ -6,17 +6,20 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
-use rusqlite::ffi::{SQLITE_ABORT, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, sqlite3, sqlite3_file};
+use rusqlite::ffi::{
+    SQLITE_ABORT, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_WRITE, sqlite3, sqlite3_file,
+};
 
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
 use super::private_state::Layout;
 use super::refusals::{
-    DEFERRED_COMMIT_REASON, EXCLUSIVE_LOCKING_REASON, is_exclusive_locking_compiled_in,
+    DEFERRED_COMMIT_REASON, EXCLUSIVE_LOCKING_REASON, NO_TRACE_REASON,
+    is_exclusive_locking_compiled_in,
 };
+use super::rtree::wrap_rtree_modules;
 use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
-use super::transaction::is_interruption;
 use super::vfs::{set_contended_lock, take_retry_ticket};
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
@@ -31,6 +34,8 @@ const VERSION_FIELDS: (u64, usize) = (24, 16);
 const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
 /// SQLite allocates no more than this, so it cannot serialize a larger file.
 const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
+const UNTRACED_ROLLBACK_REASON: &str = "it was rolled back after a change of the trace callback, \
+    which keeps virtual tables from writing until the statement has finished";
 
 /// The fields are dropped in order, and the first two borrow from `database`.
 pub(super) struct OpenFile {
@@ -49,8 +54,9 @@ pub(super) struct OpenFile {
     must_invalidate_page_cache: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
-    /// Whether a pragma, such as `incremental_vacuum`, began the current write transaction.
-    pub is_locked_by_pragma: bool,
+    /// Whether the autocommit write that has the lock can return before its commit: with a row, or
+    /// with `SQLITE_BUSY` from an attached database.
+    pub may_suspend_write: bool,
     /// Whether the current write transaction returns rows before its commit.
     returns_rows_early: bool,
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
@@ -86,7 +92,7 @@ pub(super) struct OpenFile {
     pub must_enable_fetch: bool,
     /// Whether the connection has compiled `PRAGMA page_count`, as `sqlite3_serialize` does.
     pub may_serialize: bool,
-    /// Present once the open is complete, if SQLite can trace statements.
+    /// Present once the open is complete.
     trace_registration: Option<TraceRegistration>,
 }
 
@@ -120,7 +126,7 @@ impl OpenFile {
             mmap_size: 0,
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
-            is_locked_by_pragma: false,
+            may_suspend_write: false,
             returns_rows_early: false,
             unreported_failure: None,
             has_listed_tables: false,
@@ -153,13 +159,9 @@ impl OpenFile {
         let is_attached = connection.get_file(c"main") != self.object;
         let describe =
             |error| VfsError::Refused(format!("cannot open a scratch connection: {error}"));
-        let layout = match Layout::get() {
-            Err(error) if is_interruption(&error) || options.allows_attach => {
-                return Err(describe(error));
-            }
-            // The host's automatic extensions can restrict the scratch connection.
-            result => result.ok(),
-        };
+        let layout = Layout::get().map_err(describe)?;
+        let trace_layout =
+            layout.trace.as_ref().ok_or_else(|| VfsError::Refused(NO_TRACE_REASON.into()))?;
         // A database at a fixed LSN cannot become stale.
         if !matches!(options.position, Position::At(_)) {
             if is_attached && !options.allows_attach {
@@ -167,15 +169,14 @@ impl OpenFile {
             }
             self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
             if is_attached && options.allows_attach {
-                (self.layout, self.must_enable_fetch) = (layout, true);
+                (self.layout, self.must_enable_fetch) = (Some(layout), true);
             }
         }
-        if let (None, Some(layout)) =
-            (&self.trace_registration, layout.and_then(|layout| layout.trace.as_ref()))
-        {
+        if self.trace_registration.is_none() {
+            wrap_rtree_modules(connection, trace_layout);
             // SAFETY: this state is dropped as the file closes, and no other file's method is running.
             self.trace_registration =
-                Some(unsafe { TraceRegistration::new(connection, self.object, layout) });
+                Some(unsafe { TraceRegistration::new(connection, self.object, trace_layout) });
         }
         self.check_locking_mode()?;
         self.database.acquire_role(mode, options.timeout)?;
@@ -274,7 +275,7 @@ impl OpenFile {
         self.unreported_rollback.get_or_insert_with(|| reason.to_string());
         // Any other compilation reports a virtual table's error, which keeps its code.
         let is_ignored = self.get_connection().is_loading_statistics() || self.may_list_tables();
-        if is_ignored && self.get_tracer().is_some() { SQLITE_ABORT } else { code }
+        if is_ignored { SQLITE_ABORT } else { code }
     }
 
     fn may_list_tables(&self) -> bool {
@@ -291,11 +292,9 @@ impl OpenFile {
         {
             return false;
         }
-        match self.get_tracer() {
-            _ if self.get_connection().is_loading_statistics() => true,
-            Some(tracer) => tracer.is_compiling() && self.get_connection().has_unchecked_query(),
-            None => self.may_list_tables(),
-        }
+        self.get_connection().is_loading_statistics()
+            || self.get_tracer().is_some_and(|tracer| tracer.is_compiling())
+                && self.get_connection().has_unchecked_query()
     }
 
     /// Returns the error for such a rollback, unless SQLite might ignore this one too.
@@ -359,9 +358,7 @@ impl OpenFile {
         self.complete_open()?;
         self.restore_tracer()?;
         // A statement that SQLite has compiled again starts with no trace event.
-        if self.get_tracer().is_some() {
-            self.check_unreported_rollback()?;
-        }
+        self.check_unreported_rollback()?;
         self.session.begin_read()?;
         self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
         // The lock is the last request whose failure `sqlite3_serialize` reports.
@@ -388,7 +385,6 @@ impl OpenFile {
         if connection.is_commit_deferred() {
             return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
         }
-        self.is_locked_by_pragma = connection.is_autocommit() && connection.is_pragma_writing();
         let refusal = connection.find_early_result_refusal();
         if let Some(reason) = refusal
             && !self.session.options.allows_autocommit_returning
@@ -404,12 +400,27 @@ impl OpenFile {
             }
         })?;
         (self.returns_rows_early, self.may_have_leaked_lock) = (refusal.is_some(), false);
+        self.may_suspend_write = false;
+        if connection.is_autocommit() {
+            let statement = connection.find_write_with_rows();
+            self.may_suspend_write = statement.is_some() || connection.list_schemas().count() > 2;
+            if let Some((tracer, statement)) = self.get_tracer().zip(statement) {
+                tracer.begin_pending_commit(self.object, statement);
+            }
+        }
         Ok(())
     }
 
     /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
+        if self.get_tracer().is_some_and(|tracer| tracer.end_pending_commit(self.object))
+            && self.session.has_write_lock()
+            && self.get_connection().is_autocommit()
+        {
+            let (code, reason) = (SQLITE_IOERR_WRITE, UNTRACED_ROLLBACK_REASON.into());
+            self.unreported_failure.get_or_insert(VfsError::EarlierCommit { code, reason });
+        }
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
         self.has_inherited_lock &= keeps_snapshot;

@@ -1,8 +1,9 @@
 //! Reads the settings of a connection that SQLite's interface can replace but not return.
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
-//! scratch connection and finding the change. Only the result code of a halted statement and each
-//! [`Flag`] are ever written. See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
+//! scratch connection and finding the change. Only the result code of a halted statement, each
+//! [`Flag`] and the methods of the R-tree modules are ever written.
+//! See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
@@ -12,10 +13,13 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use rusqlite::ffi::{
     SQLITE_MISMATCH, SQLITE_OK, SQLITE_OPEN_READWRITE, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_UTF8,
-    sqlite3, sqlite3_stmt,
+    sqlite3, sqlite3_module, sqlite3_stmt, sqlite3_value, sqlite3_vtab,
 };
 
-use super::api::{TraceSetter, get_api, get_trace_setter};
+use super::api::{
+    TableDeclarer, TraceSetter, get_api, get_authorizer_setter, get_module_functions,
+    get_trace_setter,
+};
 use super::connection::{OwnedConnection, RawConnection};
 use super::statement::Statement;
 
@@ -35,13 +39,60 @@ struct HashTable {
     buckets: *const c_void,
 }
 
-/// The start of SQLite's `HashElem`, in the table of collations.
+impl HashTable {
+    /// # Safety
+    ///
+    /// The table does not change while the result is in use.
+    unsafe fn list_values(self) -> impl Iterator<Item = *mut c_void> {
+        // SAFETY: guaranteed by the caller.
+        unsafe { std::iter::successors(self.first.as_ref(), |element| element.next.as_ref()) }
+            .map(|element| element.value)
+    }
+}
+
+/// The start of SQLite's `HashElem`.
 #[repr(C)]
 struct HashElement {
     next: *const HashElement,
     previous: *const HashElement,
-    /// One for each text encoding.
-    collations: *const [Collation; 3],
+    /// A [`Module`], or a [`Collation`] for each of the three text encodings.
+    value: *mut c_void,
+}
+
+/// The start of SQLite's `Module`.
+#[repr(C)]
+struct Module {
+    methods: *const sqlite3_module,
+    name: *const c_char,
+}
+
+/// The fields of `struct sqlite3` from `nVTrans` to `aVTrans`.
+struct VirtualTableState {
+    transaction_count: c_int,
+    modules: HashTable,
+    /// Null while the tables commit or roll back.
+    transactions: *const c_void,
+}
+
+impl VirtualTableState {
+    /// One more pointer follows `modules`.
+    const MAX_BYTES: usize = size_of::<HashTable>() + 3 * size_of::<usize>();
+
+    /// # Safety
+    ///
+    /// `offset` is aligned for an integer, and the connection's structure has `MAX_BYTES` from there.
+    unsafe fn read_fields(connection: RawConnection, offset: usize) -> Self {
+        let modules = (offset + size_of::<c_int>()).next_multiple_of(align_of::<HashTable>());
+        let transactions = modules + size_of::<HashTable>() + size_of::<usize>();
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            Self {
+                transaction_count: connection.read_field(offset),
+                modules: connection.read_field(modules),
+                transactions: connection.read_field(transactions),
+            }
+        }
+    }
 }
 
 /// SQLite's `CollSeq`.
@@ -85,10 +136,12 @@ pub(super) struct TraceLayout {
     parser: usize,
     /// In a prepared statement.
     result_code: usize,
+    /// A [`VirtualTableState`], unless SQLite was built without virtual tables.
+    virtual_tables: Option<usize>,
     /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
     pub interrupt: Option<Flag>,
     /// Set by `PRAGMA query_only`, which an authorizer or an interrupt could keep from clearing it.
-    pub query_only: Option<Flag>,
+    pub query_only: Flag,
 }
 
 /// One bit of a word in `struct sqlite3`.
@@ -155,6 +208,10 @@ impl Layout {
         // SAFETY: SQLite allocates a connection with its own allocator, and zeroes it. Each read is
         // within that allocation. No statement runs while a hook is set, and none uses the collation.
         unsafe {
+            // An automatic extension of the host may have set one that denies the statements below.
+            if let Some(set_authorizer) = get_authorizer_setter() {
+                set_authorizer(handle, null(), null_mut());
+            }
             let offsets = (0..(api.msize)(handle.cast()) as usize / size_of::<usize>())
                 .map(|index| index * size_of::<usize>());
             let locate_callback = |set_callback: &dyn Fn(*const c_void)| {
@@ -246,9 +303,8 @@ impl Layout {
     ) -> Option<BTreeSet<(usize, usize)>> {
         // SAFETY: the structures are those of this version of SQLite, and this thread has the connection.
         unsafe {
-            let first = connection.read_field::<HashTable>(self.collations?).first.as_ref();
-            let collations = std::iter::successors(first, |element| element.next.as_ref())
-                .map(|element| &*element.collations)
+            let collations = (connection.read_field::<HashTable>(self.collations?).list_values())
+                .map(|value| &*value.cast::<[Collation; 3]>())
                 .find(|[first, ..]| {
                     CStr::from_ptr(first.name).to_bytes().eq_ignore_ascii_case(name)
                 })?;
@@ -332,6 +388,7 @@ impl TraceLayout {
             let sql = if is_set { c"PRAGMA query_only=1" } else { c"PRAGMA query_only=0" };
             scratch.query_rows(sql, |_| {})
         })?;
+        let virtual_tables = Self::locate_virtual_tables(scratch)?;
         let create_layout = || {
             Some(Self {
                 setter,
@@ -342,8 +399,12 @@ impl TraceLayout {
                 reader_count: get_only_offset(&reader_count)?,
                 parser: parser?,
                 result_code: get_only_offset(&result_code)?,
+                virtual_tables: match &virtual_tables {
+                    Some(candidates) => Some(get_only_offset(candidates)?),
+                    None => None,
+                },
                 interrupt,
-                query_only,
+                query_only: query_only?,
             })
         };
         Ok(create_layout())
@@ -388,6 +449,58 @@ impl TraceLayout {
             .map(|(offset, _)| offset)
             .collect();
         Ok(get_only_offset(&candidates))
+    }
+
+    /// Returns the offsets at which a [`VirtualTableState`] follows a write to a virtual table, or
+    /// `None` if SQLite has no virtual tables.
+    fn locate_virtual_tables(scratch: RawConnection) -> rusqlite::Result<Option<Vec<usize>>> {
+        let Some((create_module, declare_table)) = get_module_functions() else { return Ok(None) };
+        // SAFETY: SQLite allocates a connection with its own allocator. The table is never freed, and
+        // zero is valid for the fields of its base.
+        unsafe {
+            let length = (get_api().msize)(scratch.as_ptr().cast()) as usize;
+            let candidates = (0..length.saturating_sub(VirtualTableState::MAX_BYTES))
+                .step_by(size_of::<c_int>())
+                .collect();
+            let table = ProbeTable { base: std::mem::zeroed(), scratch, declare_table, candidates };
+            let (table, name) = (Box::into_raw(Box::new(table)), c"porthold_probe".as_ptr());
+            if create_module(scratch.as_ptr(), name, &PROBE_MODULE, table.cast()) != SQLITE_OK {
+                return Err(scratch.get_error());
+            }
+            scratch.query_rows(c"INSERT INTO porthold_probe VALUES (1)", |_| {})?;
+            ProbeTable::match_state(table.cast(), 0, false);
+            Ok(Some(std::mem::take(&mut (*table).candidates)))
+        }
+    }
+
+    fn get_virtual_table_state(&self, connection: RawConnection) -> Option<VirtualTableState> {
+        // SAFETY: the offset is that of these fields.
+        self.virtual_tables
+            .map(|offset| unsafe { VirtualTableState::read_fields(connection, offset) })
+    }
+
+    /// Returns whether virtual tables are committing or rolling back, as `sqlite3VtabInSync` does.
+    pub fn is_ending_transaction(&self, connection: RawConnection) -> bool {
+        self.get_virtual_table_state(connection)
+            .is_some_and(|state| state.transaction_count > 0 && state.transactions.is_null())
+    }
+
+    /// Returns the field that points to the methods of the module `name`, if it can be read.
+    pub fn find_module_methods(
+        &self,
+        connection: RawConnection,
+        name: &CStr,
+    ) -> Option<*mut *const sqlite3_module> {
+        // SAFETY: the structures are those of this version of SQLite, and this thread has the connection.
+        unsafe {
+            if (get_api().libversion_number)() >= UNVERIFIED_VERSION_NUMBER {
+                return None;
+            }
+            (self.get_virtual_table_state(connection)?.modules.list_values())
+                .map(|value| value.cast::<Module>())
+                .find(|&module| CStr::from_ptr((*module).name) == name)
+                .map(|module| &raw mut (*module).methods)
+        }
     }
 
     pub fn is_compiling(&self, connection: RawConnection) -> bool {
@@ -459,6 +572,79 @@ impl TraceLayout {
     }
 }
 
+/// A virtual table that compares its connection with a [`VirtualTableState`] at each step of a write.
+#[repr(C)]
+struct ProbeTable {
+    base: sqlite3_vtab,
+    scratch: RawConnection,
+    declare_table: TableDeclarer,
+    /// The offsets that have matched so far.
+    candidates: Vec<usize>,
+}
+
+static PROBE_MODULE: sqlite3_module = sqlite3_module {
+    iVersion: 1,
+    xConnect: Some(ProbeTable::connect_table),
+    xDisconnect: Some(ProbeTable::ignore_request),
+    xBegin: Some(ProbeTable::ignore_request),
+    xUpdate: Some(ProbeTable::update_row),
+    xSync: Some(ProbeTable::sync_table),
+    // SAFETY: each method may be null, and an `INSERT` calls no other.
+    ..unsafe { std::mem::zeroed() }
+};
+
+impl ProbeTable {
+    /// # Safety
+    ///
+    /// `table` is a `ProbeTable` that is not borrowed.
+    unsafe fn match_state(table: *mut sqlite3_vtab, count: c_int, has_array: bool) -> c_int {
+        // SAFETY: guaranteed by the caller. Each candidate is aligned and within the connection.
+        unsafe {
+            let Self { scratch, candidates, .. } = &mut *table.cast();
+            candidates.retain(|&offset| {
+                let state = VirtualTableState::read_fields(*scratch, offset);
+                (state.transaction_count, !state.transactions.is_null()) == (count, has_array)
+                    && state.modules.element_count > 0
+            });
+        }
+        SQLITE_OK
+    }
+
+    unsafe extern "C" fn connect_table(
+        handle: *mut sqlite3,
+        table: *mut c_void,
+        _: c_int,
+        _: *const *const c_char,
+        output: *mut *mut sqlite3_vtab,
+        _: *mut *mut c_char,
+    ) -> c_int {
+        // SAFETY: SQLite passes an open connection, the module's argument and a writable result.
+        unsafe {
+            *output = table.cast();
+            ((*table.cast::<Self>()).declare_table)(handle, c"CREATE TABLE probe (value)".as_ptr())
+        }
+    }
+
+    extern "C" fn ignore_request(_: *mut sqlite3_vtab) -> c_int {
+        SQLITE_OK
+    }
+
+    unsafe extern "C" fn update_row(
+        table: *mut sqlite3_vtab,
+        _: c_int,
+        _: *mut *mut sqlite3_value,
+        _: *mut i64,
+    ) -> c_int {
+        // SAFETY: SQLite passes the result of `connect_table`.
+        unsafe { Self::match_state(table, 1, true) }
+    }
+
+    unsafe extern "C" fn sync_table(table: *mut sqlite3_vtab) -> c_int {
+        // SAFETY: SQLite passes the result of `connect_table`.
+        unsafe { Self::match_state(table, 1, false) }
+    }
+}
+
 impl RawConnection {
     /// # Safety
     ///
@@ -475,5 +661,5 @@ fn locates_every_field_in_the_linked_sqlite() {
     let layout = Layout::get().unwrap();
     assert!(layout.hooks.is_some() && layout.locking_mode.is_some() && layout.collations.is_some());
     let trace = layout.trace.as_ref().unwrap();
-    assert!(trace.interrupt.is_some() && trace.query_only.is_some());
+    assert!(trace.interrupt.is_some() && trace.virtual_tables.is_some());
 }

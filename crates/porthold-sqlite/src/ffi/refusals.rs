@@ -115,20 +115,15 @@ impl RawConnection {
                 || has_write_behind(|write| write.is_busy || write.has_row))
     }
 
-    /// Returns the writes with `RETURNING` or `count_changes` that are at a row.
-    pub fn list_returning_writes(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
-        let is_returning = |write: &RunningWrite| {
-            write.has_row && DML_KEYWORDS.iter().any(|keyword| write.has_keyword(keyword))
-        };
-        self.list_running_writes().filter(is_returning).map(|write| write.statement)
+    /// Returns a running write that can return rows, and so control, before it ends. A blob is at a row.
+    pub fn find_write_with_rows(self) -> Option<*mut sqlite3_stmt> {
+        self.list_running_writes()
+            .find(|write| write.returns_rows || write.may_defer_commit())
+            .map(|write| write.statement)
     }
 
     pub fn has_running_write(self) -> bool {
         self.list_running_writes().next().is_some()
-    }
-
-    pub fn is_pragma_writing(self) -> bool {
-        self.list_running_writes().any(|write| write.has_keyword("PRAGMA"))
     }
 
     /// Returns whether a query is running whose error the compiler may ignore. It reports that of the
@@ -220,6 +215,9 @@ const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows befo
     which can still fail; put the statement between BEGIN and COMMIT, or add autocommit_returning=1";
 pub(super) const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
+pub(super) const NO_TRACE_REASON: &str = "this SQLite cannot trace statements, so a transaction \
+    could read an old snapshot or end with no error; it was built with SQLITE_OMIT_TRACE, or its \
+    connections have an unknown layout";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 
 /// Returns whether `sql` is the statement of a `sqlite3_serialize` that ignores read errors.

@@ -32,8 +32,8 @@ pub(super) struct StatementStart {
     pub is_outermost_autocommit: bool,
     /// Whether no other statement is executing or between two rows.
     pub is_only_statement: bool,
-    /// Whether a virtual table may be running it, in the `sqlite3_reset` that commits a `RETURNING`.
-    pub may_be_in_reset: bool,
+    /// Whether a virtual table is running it as the transaction ends.
+    pub is_part_of_commit: bool,
 }
 
 impl StatementStart {
@@ -73,7 +73,8 @@ impl StatementStart {
         // Any other write is checked as it takes the write lock.
         let may_share_write_lock = state.session.has_write_lock()
             && !self.is_only_statement
-            && (self.is_outermost_autocommit && !self.may_be_in_reset || state.is_locked_by_pragma);
+            && !self.is_part_of_commit
+            && (self.is_outermost_autocommit || state.may_suspend_write);
         if is_locked
             && (state.has_inherited_lock || state.session.store.compute().is_stopped())
             && connection.may_open_transaction(file, get_sql(), false)

@@ -12,8 +12,8 @@ use std::rc::Rc;
 use porthold_core::Lsn;
 use rusqlite::ffi::{
     SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_READONLY,
-    SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_STMT, sqlite3_file,
-    sqlite3_stmt,
+    SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW, SQLITE_TRACE_STMT,
+    sqlite3_file, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
@@ -46,10 +46,20 @@ pub(super) struct Tracer {
     /// Whether the running statements are the library's own.
     is_suspended: Cell<bool>,
     refusal: Cell<Option<Refusal>>,
-    /// Whether a `RETURNING` that is at a row has had its end event, or may not get one.
-    may_be_resetting: Cell<bool>,
+    pending_commit: Cell<Option<PendingCommit>>,
+    /// Whether the tracer has set `query_only` for `pending_commit`. SQLite then refuses each write that
+    /// has no start event: a blob's, and any after the application has replaced the callback.
+    is_blocking_writes: Cell<bool>,
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
+}
+
+/// An autocommit write that has a file's write lock, and can return to the application before its commit.
+#[derive(Clone, Copy)]
+struct PendingCommit {
+    statement: *mut sqlite3_stmt,
+    file: *mut sqlite3_file,
+    has_returned_row: bool,
 }
 
 /// A statement that failed a check as it started.
@@ -94,7 +104,8 @@ impl TraceRegistration {
                 application_trace: Cell::new(layout.get_trace(connection)),
                 is_suspended: Cell::new(false),
                 refusal: Cell::new(None),
-                may_be_resetting: Cell::new(false),
+                pending_commit: Cell::new(None),
+                is_blocking_writes: Cell::new(false),
                 committed_statements: RefCell::default(),
             })
         });
@@ -129,12 +140,15 @@ impl Tracer {
     #[inline]
     pub fn install_callback(self: &Rc<Self>) {
         let current = self.layout.get_trace(self.connection);
+        let row_event = self.pending_commit.get().map_or(0, |_| SQLITE_TRACE_ROW);
+        let observed_events = OBSERVED_EVENTS | row_event;
         if !self.owns_trace(current) {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
-            self.may_be_resetting.set(true);
-        } else if current.mask & OBSERVED_EVENTS == OBSERVED_EVENTS {
+        } else if current.mask & !LEGACY_PROFILE
+            == observed_events | self.application_trace.get().mask & SQLITE_TRACE_ROW
+        {
             return;
         }
         let application = self.application_trace.get();
@@ -142,7 +156,7 @@ impl Tracer {
         if current.mask == 0 && !application.callback.is_null() {
             return;
         }
-        let events = application.mask & !(LEGACY_TRACE | LEGACY_PROFILE) | OBSERVED_EVENTS;
+        let events = application.mask & !(LEGACY_TRACE | LEGACY_PROFILE) | observed_events;
         let trace = Trace {
             mask: events | current.mask & LEGACY_PROFILE,
             callback: CALLBACK as *const c_void,
@@ -191,6 +205,66 @@ impl Tracer {
         }
     }
 
+    /// Records that `statement` has taken the write lock of `file`, and returns rows before its commit.
+    pub fn begin_pending_commit(
+        self: &Rc<Self>,
+        file: *mut sqlite3_file,
+        statement: *mut sqlite3_stmt,
+    ) {
+        self.pending_commit.set(Some(PendingCommit { statement, file, has_returned_row: false }));
+        self.install_callback();
+    }
+
+    /// Records that `file` has released its write lock. Returns whether a virtual table may have been
+    /// unable to write its part of the commit.
+    pub fn end_pending_commit(&self, file: *mut sqlite3_file) -> bool {
+        if self.pending_commit.get().is_none_or(|commit| commit.file != file) {
+            return false;
+        }
+        let was_blocked = self.is_blocking_writes.get() && self.is_replaced();
+        self.pending_commit.set(None);
+        self.unblock_writes();
+        was_blocked
+    }
+
+    /// Blocks writes, if control is returning to the application ahead of a pending commit.
+    #[inline]
+    fn update_write_block(&self) {
+        let Self { connection, layout, .. } = *self;
+        if !self.pending_commit.get().is_some_and(|commit| commit.has_returned_row) {
+            return;
+        }
+        if !connection.is_autocommit() || layout.is_ending_transaction(connection) {
+            self.unblock_writes();
+        } else if !layout.query_only.is_set(connection) {
+            layout.query_only.set_bit(connection);
+            self.is_blocking_writes.set(true);
+        }
+    }
+
+    /// Restores the application's own value, until the next event.
+    pub fn restore_query_only(self: &Rc<Self>) {
+        if self.is_blocking_writes.get() {
+            self.install_callback();
+            self.unblock_writes();
+        }
+    }
+
+    #[inline]
+    fn unblock_writes(&self) {
+        if self.is_blocking_writes.take() {
+            self.layout.query_only.clear_bit(self.connection);
+        }
+    }
+
+    fn handle_row(&self, statement: *mut sqlite3_stmt) {
+        if let Some(mut commit) = self.pending_commit.get() {
+            commit.has_returned_row |= commit.statement == statement;
+            self.pending_commit.set(Some(commit));
+            self.update_write_block();
+        }
+    }
+
     /// The list is not borrowed between two items.
     fn list_files(&self) -> impl Iterator<Item = *mut sqlite3_file> {
         (0..).map_while(|index| self.files.borrow().get(index).copied())
@@ -211,15 +285,13 @@ impl Tracer {
         });
         // The events of a trigger and of a nested statement have another text.
         let is_outermost = text == sql;
-        if self.may_be_resetting.get() && is_outermost {
-            self.may_be_resetting.set(connection.list_returning_writes().next().is_some());
-        }
+        self.unblock_writes();
         let start = StatementStart {
             statement,
             may_use_database: layout.has_running_reader(connection),
             is_outermost_autocommit: is_outermost && connection.is_autocommit(),
             is_only_statement: layout.count_running_statements(connection) == 1,
-            may_be_in_reset: self.may_be_resetting.get(),
+            is_part_of_commit: layout.is_ending_transaction(connection),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
@@ -239,10 +311,11 @@ impl Tracer {
         let is_refused_write = matches!(error, VfsError::Refused(_));
         let code =
             report_error(error, if is_refused_write { SQLITE_PERM } else { SQLITE_IOERR_READ });
-        // A nested statement's caller could ignore its error. Clearing a flag needs the end event.
-        let fails_alone = is_outermost && !self.is_compiling() && !self.is_replaced();
+        // The caller of a nested read could ignore its error. Clearing a flag needs the end event.
+        let fails_alone =
+            (is_outermost || is_refused_write) && !self.is_compiling() && !self.is_replaced();
         // An interrupt would roll back the changes of the unfinished statement too.
-        let query_only = layout.query_only.filter(|_| fails_alone && is_refused_write);
+        let query_only = (fails_alone && is_refused_write).then_some(layout.query_only);
         let flag =
             query_only.or(layout.interrupt).filter(|flag| fails_alone && !flag.is_set(connection));
         let sqlite_code = if let Some(query_only) = query_only {
@@ -300,12 +373,15 @@ impl Tracer {
                 self.refusal.set(None);
                 self.complete_refusal(refusal);
             }
-            // SQLite keeps the row until after the commit, whose statements look like outermost ones.
-            if (get_api().stmt_readonly)(statement) == 0
-                && (get_api().stmt_busy)(statement) != 0
-                && connection.list_returning_writes().eq([statement])
+            if let Some(commit) = self.pending_commit.get()
+                && commit.statement == statement
             {
-                self.may_be_resetting.set(true);
+                self.pending_commit.set(Some(PendingCommit { has_returned_row: false, ..commit }));
+                self.unblock_writes();
+            }
+            // After `SQLITE_SCHEMA`, the statement runs again with no start event.
+            if layout.get_result_code(statement) != SQLITE_SCHEMA {
+                self.update_write_block();
             }
             if let Some((_, token)) = commit
                 && layout.replace_result_code(statement, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC)
@@ -374,6 +450,7 @@ unsafe extern "C" fn receive_event(
             _ if is_forked() => {}
             SQLITE_TRACE_STMT => tracer.handle_start(subject.cast(), detail.cast()),
             SQLITE_TRACE_PROFILE => tracer.handle_end(subject.cast()),
+            SQLITE_TRACE_ROW => tracer.handle_row(subject.cast()),
             _ => {}
         });
     }

@@ -82,19 +82,27 @@ class ExtensionTest(unittest.TestCase):
         self.assertIn("locking_mode=EXCLUSIVE would keep one snapshot", output)
         self.assertIn("no such table: t", output)
 
-    def test_compiled_in_exclusive_locking_is_refused_until_it_is_unset(self):
+    def run_compiled_host(self, source_name, option):
+        """Compiles a C program with a SQLite that has `option`, and runs it on a replica's URI."""
         metadata = json.loads(subprocess.check_output(["cargo", "metadata", "--format-version", "1"]))
         package = next(item for item in metadata["packages"] if item["name"] == "libsqlite3-sys")
         source_directory = Path(package["manifest_path"]).parent / "sqlite3"
         host = self.scratch_directory / "host"
         subprocess.check_call([
-            "cc", "-DSQLITE_DEFAULT_LOCKING_MODE=1", "-I", source_directory, "-o", host,
-            Path(__file__).with_name("exclusive_default.c"), source_directory / "sqlite3.c",
+            "cc", f"-D{option}", "-I", source_directory, "-o", host,
+            Path(__file__).with_name(source_name), source_directory / "sqlite3.c",
         ])
-        result = subprocess.run(
+        return subprocess.run(
             [host, LIBRARY, self.get_uri("replica")],
             check=True, capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
         )
+
+    def test_sqlite_that_cannot_trace_is_refused(self):
+        result = self.run_compiled_host("omit_trace.c", "SQLITE_OMIT_TRACE")
+        self.assertRegex(result.stdout, f"^{sqlite3.SQLITE_CANTOPEN} .*SQLITE_OMIT_TRACE")
+
+    def test_compiled_in_exclusive_locking_is_refused_until_it_is_unset(self):
+        result = self.run_compiled_host("exclusive_default.c", "SQLITE_DEFAULT_LOCKING_MODE=1")
         self.assertEqual(result.stdout, f"{sqlite3.SQLITE_PERM} {sqlite3.SQLITE_OK}")
         self.assertIn("locking_mode=EXCLUSIVE would keep one snapshot", result.stderr)
 

@@ -102,6 +102,22 @@ impl Node {
     }
 }
 
+/// Makes the R-tree `places` keep its blob open, as one that the library has not wrapped does.
+#[allow(unsafe_code)]
+pub fn unwrap_rtree(connection: &Connection) {
+    let get_table = |connection: &Connection| -> *mut rusqlite::ffi::sqlite3_vtab {
+        let mut statement = connection.prepare("EXPLAIN SELECT * FROM places").unwrap();
+        let mut operands = statement.query_map([], |row| row.get::<_, String>("p4")).unwrap();
+        let address = operands
+            .find_map(|text| usize::from_str_radix(text.ok()?.strip_prefix("vtab:")?, 16).ok());
+        std::ptr::with_exposed_provenance_mut(address.unwrap())
+    };
+    let local = Connection::open_in_memory().unwrap();
+    local.execute_batch("CREATE VIRTUAL TABLE places USING rtree(id, low, high)").unwrap();
+    // SAFETY: both tables are connected, and the module is static.
+    unsafe { (*get_table(connection)).pModule = (*get_table(&local)).pModule };
+}
+
 /// Tells the appends of a SQLite commit, which rewrites the superblock, from the compute's own.
 pub fn is_commit(batch: &LogBatch) -> bool {
     batch.bytes.len() > 100

@@ -73,6 +73,7 @@ fn transaction_after_a_rollback_under_an_r_tree_has_a_new_snapshot() {
         set_trace(&connection, false);
         let sql = format!("PRAGMA mmap_size={mmap_size}; {}", CREATE_RTREE.replace("temp", schema));
         connection.execute_batch(&sql).unwrap();
+        unwrap_rtree(&connection);
         assert_contains(connection.execute_batch(CONFLICT).unwrap_err(), "UNIQUE constraint");
         writer.execute_batch(&format!("{DEPOSIT}; PRAGMA user_version=1")).unwrap();
         connection.execute_batch("BEGIN").unwrap();
@@ -87,6 +88,7 @@ fn lock_that_cannot_be_released_fails_only_a_stale_read() {
     let primary = cluster.start_primary();
     let (writer, mut connection) = (primary.create_accounts(10), primary.connect());
     connection.execute_batch(CREATE_RTREE).unwrap();
+    unwrap_rtree(&connection);
     let deny_pragmas = |context: AuthContext<'_>| match context.action {
         AuthAction::Pragma { .. } => Authorization::Deny,
         _ => Authorization::Allow,
@@ -298,6 +300,7 @@ fn file_methods_refuse_a_lock_that_was_kept_with_no_event() {
     for schema in ["temp", "main"] {
         let mut connection = primary.connect();
         connection.execute_batch(&CREATE_RTREE.replace("temp", schema)).unwrap();
+        unwrap_rtree(&connection);
         // SAFETY: the connection owns the hook, and so is open while it runs.
         let handle = std::sync::atomic::AtomicPtr::new(unsafe { connection.handle() });
         // SAFETY: as above.
@@ -355,11 +358,7 @@ fn explicit_transaction_begins_behind_an_unfinished_pragma() {
 fn reset_of_returning_commits_the_writes_of_a_virtual_table() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
-    let reader = primary.create_accounts(10);
-    let schema = "CREATE VIRTUAL TABLE notes USING fts5(text);
-        CREATE TRIGGER add_note AFTER UPDATE ON accounts BEGIN INSERT INTO notes VALUES ('paid'); END";
-    reader.execute_batch(schema).unwrap();
-    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
+    let (reader, connection) = create_indexed_accounts(&primary);
     let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
     for (replaces_trace, row_count) in [false, true, false].into_iter().zip(1..) {
         if replaces_trace {
@@ -403,4 +402,149 @@ fn failed_check_interrupts_no_other_statement() {
     assert_fails(&connection, SUM, SQLITE_IOERR_READ);
     connection.execute_batch("SELECT porthold_last_error(); ROLLBACK").unwrap();
     rows.next().unwrap().unwrap();
+}
+
+#[test]
+fn untraced_rollback_under_an_r_tree_keeps_no_snapshot() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let writer = primary.create_accounts(10);
+    let mut version = 0;
+    for (schema, module) in [("temp", "rtree"), ("temp", "rtree_i32"), ("main", "rtree")] {
+        let connection = primary.connect();
+        let sql = CREATE_RTREE.replace("temp", schema).replace("rtree", module);
+        connection.execute_batch(&format!("{sql}; CREATE TEMP TABLE ids (id UNIQUE)")).unwrap();
+        for conflict in [
+            "INSERT OR ROLLBACK INTO places VALUES (1, 1, 2)",
+            "SELECT * FROM places; INSERT OR ROLLBACK INTO ids VALUES (1)",
+        ] {
+            let begin = "BEGIN; INSERT INTO ids VALUES (1); INSERT INTO places VALUES (1, 1, 2)";
+            connection.execute_batch(&format!("PRAGMA mmap_size=0; {begin}; {SUM}")).unwrap();
+            set_trace(&connection, false);
+            assert_contains(connection.execute_batch(conflict).unwrap_err(), "UNIQUE constraint");
+            version += 1;
+            writer.pragma_update(None, "user_version", version).unwrap();
+            assert_eq!(query_value::<i64>(&connection, "PRAGMA user_version"), version);
+        }
+    }
+}
+
+const COUNT_NOTES: &str = "SELECT count(*) FROM notes('paid')";
+
+/// Returns a plain connection and one with `autocommit_returning=1`. Each deposit writes an FTS5 table.
+fn create_indexed_accounts(primary: &Node) -> (Connection, Connection) {
+    let reader = primary.create_accounts(10);
+    let schema = "CREATE VIRTUAL TABLE notes USING fts5(text);
+        CREATE TRIGGER add_note AFTER UPDATE ON accounts BEGIN INSERT INTO notes VALUES ('paid'); END";
+    reader.execute_batch(schema).unwrap();
+    (reader, primary.try_connect("&autocommit_returning=1").unwrap())
+}
+
+#[test]
+fn refuses_a_writable_blob_behind_an_unfinished_returning() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = create_indexed_accounts(&primary);
+    let open_blob =
+        |is_read_only| connection.blob_open("main", "accounts", "padding", 1, is_read_only);
+    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    for _ in 0..2 {
+        let code = open_blob(false).err().and_then(|error| error.sqlite_extended_error_code());
+        assert_eq!(code, Some(SQLITE_READONLY));
+        assert!(!query_value::<bool>(&connection, "PRAGMA query_only"));
+    }
+    let blob = open_blob(true).unwrap();
+    assert!(rows.next().unwrap().is_none());
+    assert_eq!(query_value::<i64>(&reader, COUNT_NOTES), 1);
+    drop(blob);
+    open_blob(false).unwrap().write_at(b"scan", 0).unwrap();
+    let sql = "SELECT substr(padding, 1, 4) FROM accounts WHERE id = 1";
+    assert_eq!(query_value::<Vec<u8>>(&reader, sql), b"scan");
+    connection.execute_batch(DEPOSIT).unwrap();
+}
+
+#[test]
+fn new_trace_callback_allows_no_write_behind_an_unfinished_returning() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
+    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+    for (is_set_at_row, code, total) in
+        [(false, SQLITE_PERM, 1_002), (true, SQLITE_READONLY, 1_004)]
+    {
+        set_trace(&connection, false);
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        if is_set_at_row {
+            set_trace(&connection, false);
+        }
+        assert_fails(&connection, DEPOSIT, code);
+        drop(rows);
+        connection.execute_batch(DEPOSIT).unwrap();
+        assert_eq!(get_total(&reader), total);
+    }
+}
+
+#[test]
+fn commit_that_a_new_trace_callback_prevents_fails_the_next_statement() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = create_indexed_accounts(&primary);
+    let replace_trace = |_: &rusqlite::Row<'_>| {
+        set_trace(&connection, false);
+        Ok(())
+    };
+    connection.query_row(&format!("{DEPOSIT} RETURNING id"), [], replace_trace).unwrap();
+    assert_fails(&connection, SUM, SQLITE_IOERR_WRITE);
+    assert_last_error("change of the trace callback");
+    connection.execute_batch(DEPOSIT).unwrap();
+    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_001, 1));
+}
+
+#[test]
+fn refuses_a_nested_write_behind_an_unfinished_returning_or_a_blob() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = create_indexed_accounts(&primary);
+    connection
+        .create_scalar_function("add_account", 0, FunctionFlags::empty(), |context| {
+            // SAFETY: the reference stays on this thread.
+            let connection = unsafe { context.get_connection() }?;
+            let result = connection.execute_batch("INSERT INTO accounts (balance) VALUES (100)");
+            Ok(result.err().and_then(|error| error.sqlite_extended_error_code()))
+        })
+        .unwrap();
+    let add_account = || query_value::<Option<c_int>>(&connection, "SELECT add_account()");
+    let code = connection.query_row(&format!("{DEPOSIT} RETURNING id"), [], |_| Ok(add_account()));
+    assert_eq!(code.unwrap(), Some(SQLITE_PERM));
+    let blob = connection.blob_open("main", "accounts", "padding", 1, false).unwrap();
+    assert_eq!(add_account(), Some(SQLITE_PERM));
+    blob.close().unwrap();
+    assert_eq!(add_account(), None);
+    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_101, 1));
+}
+
+#[test]
+fn unfinished_returning_allows_temporary_writes_transactions_and_query_only() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = create_indexed_accounts(&primary);
+    connection.execute_batch("CREATE TEMP TABLE ids (id)").unwrap();
+    let run_at_row = |sql: &str| {
+        let returning = format!("{DEPOSIT} RETURNING id");
+        connection.query_row(&returning, [], |_| connection.execute_batch(sql)).unwrap();
+    };
+    run_at_row("INSERT INTO ids VALUES (1)");
+    run_at_row(COUNT_NOTES);
+    run_at_row(&format!("BEGIN; {DEPOSIT}"));
+    connection.execute_batch("COMMIT").unwrap();
+    run_at_row("PRAGMA query_only=0");
+    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_005, 5));
+    connection.execute_batch("DROP TRIGGER add_note").unwrap();
+    run_at_row("PRAGMA query_only=1");
+    assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
+    assert_eq!(get_total(&reader), 1_006);
 }

@@ -336,6 +336,7 @@ fn rollback_under_an_r_tree_leaves_no_old_snapshot() {
     let primary = cluster.start_primary();
     let (writer, connection) = (primary.create_accounts(10), primary.connect());
     writer.execute_batch("CREATE VIRTUAL TABLE places USING rtree(id, low, high)").unwrap();
+    unwrap_rtree(&connection);
     connection.execute_batch(CONFLICT).unwrap_err();
     assert_eq!(get_total(&connection), 1_000);
 
@@ -359,6 +360,7 @@ fn rollback_under_a_temporary_r_tree_leaves_no_old_snapshot() {
     let (writer, connection) = (primary.create_accounts(5_000), primary.connect());
     let sql = "CREATE VIRTUAL TABLE temp.places USING rtree(id, low, high)";
     connection.execute_batch(sql).unwrap();
+    unwrap_rtree(&connection);
 
     // A cursor keeps its snapshot, also past the end of its transaction.
     connection.execute_batch("BEGIN; SELECT * FROM accounts").unwrap();

@@ -1,0 +1,117 @@
+//! Keeps an R-tree from holding a blob open between its calls.
+//!
+//! SQLite's rollback keeps every shared lock while a blob is open. An R-tree closes its blob only
+//! afterwards, so the next transaction would inherit the lock, and its snapshot.
+//! See journal/new-trace-callback-hides-rollback.md.
+
+use std::ffi::c_int;
+use std::mem::offset_of;
+use std::sync::OnceLock;
+
+use rusqlite::ffi::{sqlite3_module, sqlite3_value, sqlite3_vtab, sqlite3_vtab_cursor};
+
+use super::connection::RawConnection;
+use super::private_state::TraceLayout;
+
+/// Version 4 of `sqlite3_module`. The bindings of an older SQLite lack its last method.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Methods {
+    base: sqlite3_module,
+    later_method: Option<unsafe extern "C" fn()>,
+}
+
+/// A copy of a module, with two methods replaced.
+#[repr(C)]
+struct WrappedModule {
+    methods: Methods,
+    original: sqlite3_module,
+    original_address: usize,
+}
+
+/// Applies to the R-trees that `connection` has not used yet.
+pub(super) fn wrap_rtree_modules(connection: RawConnection, layout: &TraceLayout) {
+    static WRAPPERS: [OnceLock<Option<WrappedModule>>; 3] = [const { OnceLock::new() }; 3];
+    for (name, wrapper) in [c"rtree", c"rtree_i32", c"geopoly"].into_iter().zip(&WRAPPERS) {
+        let Some(methods) = layout.find_module_methods(connection, name) else { continue };
+        // SAFETY: this thread has the connection, and SQLite's own modules are static.
+        unsafe {
+            if let Some(wrapper) = wrapper.get_or_init(|| WrappedModule::new(*methods))
+                && wrapper.original_address == (*methods).addr()
+            {
+                *methods = std::ptr::from_ref(wrapper).cast();
+            }
+        }
+    }
+}
+
+impl WrappedModule {
+    /// Returns `None` unless `xSavepoint` exists and keeps no state, so that it can be called at any time.
+    ///
+    /// # Safety
+    ///
+    /// `module` has the fields of its version.
+    unsafe fn new(module: *const sqlite3_module) -> Option<Self> {
+        // SAFETY: guaranteed by the caller. Each method may be null.
+        let original = unsafe {
+            let length = match module.cast::<c_int>().read() {
+                3 => offset_of!(sqlite3_module, xShadowName) + size_of::<usize>(),
+                4 => offset_of!(sqlite3_module, xShadowName) + 2 * size_of::<usize>(),
+                _ => return None,
+            };
+            let mut original: Methods = std::mem::zeroed();
+            (&raw mut original).cast::<u8>().copy_from(module.cast(), length);
+            original
+        };
+        let sqlite3_module { xSavepoint: Some(_), xRelease: None, xRollbackTo: None, .. } =
+            original.base
+        else {
+            return None;
+        };
+        let mut methods = original;
+        methods.base.xUpdate = methods.base.xUpdate.and(Some(update_row));
+        methods.base.xClose = Some(close_cursor);
+        Some(Self { methods, original: original.base, original_address: module.addr() })
+    }
+}
+
+/// Runs one of the original methods, and then `xSavepoint`, which only closes the blob.
+///
+/// # Safety
+///
+/// `table` is a connected table of a [`WrappedModule`].
+unsafe fn run_and_close_blob(
+    table: *mut sqlite3_vtab,
+    run_method: impl FnOnce(&sqlite3_module) -> c_int,
+) -> c_int {
+    // SAFETY: guaranteed by the caller. SQLite keeps the table connected during a method.
+    unsafe {
+        let original = &(*(*table).pModule.cast::<WrappedModule>()).original;
+        let code = run_method(original);
+        original.xSavepoint.expect("the module was checked")(table, 0);
+        code
+    }
+}
+
+unsafe extern "C" fn update_row(
+    table: *mut sqlite3_vtab,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+    rowid: *mut i64,
+) -> c_int {
+    // SAFETY: these are SQLite's arguments for the method.
+    unsafe {
+        run_and_close_blob(table, |original| {
+            original.xUpdate.expect("the module was checked")(table, count, values, rowid)
+        })
+    }
+}
+
+unsafe extern "C" fn close_cursor(cursor: *mut sqlite3_vtab_cursor) -> c_int {
+    // SAFETY: this is SQLite's argument for the method.
+    unsafe {
+        run_and_close_blob((*cursor).pVtab, |original| {
+            original.xClose.expect("every module has xClose")(cursor)
+        })
+    }
+}
