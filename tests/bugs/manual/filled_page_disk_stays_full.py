@@ -1,13 +1,11 @@
 """A page node stays `failed` on a disk that another program has filled, although most of its runs expired.
 
-With --control, the other program leaves space for the data. With --rewrite, the history is of all pages
-instead of a few, which is the known issue that remains.
+With --control, the other program leaves space for the data.
 """
 
 import os
 import shutil
 import signal
-import sys
 
 import cluster
 from pages_support import (
@@ -37,7 +35,7 @@ with cluster.Cluster(*options) as nodes, limit_disks(nodes, ["page-0"], 400 * MI
     with open(f"{directory}/other-program", "wb") as file:
         # This leaves no space to merge the data with the history.
         os.posix_fallocate(file.fileno(), 0, 100 * MIB)
-        page_count = PAGE_COUNT if "--rewrite" in sys.argv else 128
+        page_count = 128
         for value in range(HISTORY_PAGE_COUNT // page_count):
             lsn = write_pages(nodes, 0, page_count, value)
         assert wait_until_durable(nodes, ["page-0"], lsn)

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{Error, LogPosition, Lsn, Result};
 use porthold_server::remove_file_gradually;
 
 use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_entries};
-use super::reserve::find_collection_step;
+use super::reserve::{CollectionStep, find_collection_step};
 use super::run::Run;
 use super::run_index::RunIndex;
 use super::run_writer::{RunPlan, RunWriter};
-use super::{MAX_RUNS, MEMTABLE_BYTES, Store, join_lineages};
+use super::{MAX_RUNS, MEMTABLE_BYTES, Store, join_lineages, list_required_ends};
 
 /// For this long after a merge fails, only smaller ones start.
 const MERGE_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -39,6 +39,7 @@ impl Store {
             end_lsn: memtable.get_end_lsn(),
             horizon: Lsn(self.horizon.load(Relaxed)),
             lineage: &lineage,
+            required_end: None,
             max_page_count: memtable.count_pages(),
             discards: memtable.discards.read().iter().collect(),
         };
@@ -59,7 +60,7 @@ impl Store {
         let Some(inputs) = self.claim_merge(horizon) else {
             return Ok(false);
         };
-        self.merge_claimed_runs(inputs, horizon).map(|()| true)
+        self.merge_claimed_runs(inputs, &[], horizon).map(|()| true)
     }
 
     /// Frees a disk that has no space for a whole collection: folds groups of expired runs for as
@@ -71,8 +72,8 @@ impl Store {
         // A flush would take the space that each step frees for the next.
         let _flush = self.flush_lock.lock();
         let (horizon, mut has_collected) = (Lsn(self.horizon.load(Relaxed)), false);
-        while let Some(inputs) = self.claim_collection_step(horizon)? {
-            self.merge_claimed_runs(inputs, horizon)?;
+        while let Some(step) = self.claim_collection_step(horizon)? {
+            self.merge_claimed_runs(step.inputs, &step.later_runs, horizon)?;
             has_collected = true;
         }
         if has_collected {
@@ -93,7 +94,7 @@ impl Store {
             || self.directory.measure_free_bytes()? < 2 * input_bytes + MEMTABLE_BYTES as u64)
     }
 
-    fn claim_collection_step(&self, horizon: Lsn) -> Result<Option<Vec<Arc<Run>>>> {
+    fn claim_collection_step(&self, horizon: Lsn) -> Result<Option<CollectionStep>> {
         let free_bytes = self.directory.measure_free_bytes()?;
         let is_idle = |runs: &[Arc<Run>]| !runs.iter().any(|run| run.is_merging.load(Relaxed));
         let runs = self.list_runs();
@@ -101,21 +102,26 @@ impl Store {
             return Ok(None);
         }
         let expired = &runs[..runs.partition_point(|run| run.index.end_lsn <= horizon)];
-        let Some(inputs) = find_collection_step(expired, free_bytes)? else { return Ok(None) };
+        let Some(step) = find_collection_step(expired, free_bytes)? else { return Ok(None) };
         let _files = self.files_lock.lock();
         let layers = self.layers.read().clone();
         if !is_idle(&runs) || !runs.iter().map(Arc::as_ptr).eq(layers.runs.iter().map(Arc::as_ptr))
         {
             return Ok(None);
         }
-        inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
+        step.inputs.iter().for_each(|run| run.is_merging.store(true, Relaxed));
         self.reserve.lock().start_merge(layers.count_run_bytes().saturating_add(free_bytes));
-        Ok(Some(inputs.to_vec()))
+        Ok(Some(step))
     }
 
-    fn merge_claimed_runs(&self, inputs: Vec<Arc<Run>>, horizon: Lsn) -> Result<()> {
+    fn merge_claimed_runs(
+        &self,
+        inputs: Vec<Arc<Run>>,
+        later_runs: &[Arc<Run>],
+        horizon: Lsn,
+    ) -> Result<()> {
         self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
-        let outcome = self.merge_runs(&inputs, horizon);
+        let outcome = self.merge_runs(&inputs, later_runs, horizon);
         if inputs[0].index.start_lsn == Lsn(0) {
             let _files = self.files_lock.lock();
             // After a success, another merge may already have claimed the output.
@@ -214,20 +220,32 @@ impl Store {
         Some(inputs)
     }
 
-    pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], horizon: Lsn) -> Result<Vec<PathBuf>> {
+    /// Replaces `inputs` by one run. It omits the pages that the expired `later_runs` overwrite.
+    pub(super) fn merge_runs(
+        &self,
+        inputs: &[Arc<Run>],
+        later_runs: &[Arc<Run>],
+        horizon: Lsn,
+    ) -> Result<Vec<PathBuf>> {
         let lineage = join_lineages(inputs)
             .map_err(|lsn| Error::Corrupt(format!("the runs mix two histories at lsn={lsn}")))?;
+        let mut required_ends = Vec::from_iter(list_required_ends(inputs));
+        if let Some(RunIndex { lineage, end_lsn, .. }) = later_runs.last().map(|run| &run.index) {
+            required_ends
+                .push(LogPosition { epoch_id: lineage.find_epoch_id(*end_lsn)?, lsn: *end_lsn });
+        }
         let plan = RunPlan {
             start_lsn: inputs[0].index.start_lsn,
             end_lsn: inputs[inputs.len() - 1].index.end_lsn,
             // An input may have been installed, with a higher horizon, since `horizon` was read.
             horizon: inputs.iter().map(|run| run.index.horizon).fold(horizon, Lsn::max),
             lineage: &lineage,
+            required_end: required_ends.into_iter().max_by_key(|end| end.lsn),
             max_page_count: inputs.iter().map(|run| run.index.page_count).sum(),
             discards: inputs.iter().flat_map(|run| run.index.discards.iter()).collect(),
         };
         let mut writer = RunWriter::create(&self.directory, plan)?;
-        merge_entries(inputs, &mut writer)?;
+        merge_entries(inputs, later_runs, &mut writer)?;
         self.install_run(writer)
     }
 

@@ -65,7 +65,7 @@ impl Directory {
     }
 
     /// Returns the longest intact chain of runs, oldest first, and sets damaged runs aside. Also
-    /// returns the end of the last intact run, if the chain does not reach it.
+    /// returns the last position that an intact run has or requires, if the chain does not reach it.
     ///
     /// Fails with `Invalid`, and changes nothing, if any run is of another database or shard.
     pub fn load_chain(&self) -> Result<(Vec<Arc<Run>>, Option<LogPosition>)> {
@@ -88,6 +88,7 @@ impl Directory {
                 Err(error) => return Err(error),
             };
             run_ends.extend(run.index.lineage.locate(listed.end_lsn));
+            run_ends.extend(run.index.required_end);
             if let Some(prefix) = chains.get(&listed.start_lsn)
                 && chains.get(&listed.end_lsn).is_none_or(|known| known.len() > prefix.len() + 1)
             {

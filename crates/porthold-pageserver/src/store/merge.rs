@@ -7,6 +7,7 @@ use porthold_core::{Lsn, PageId, Result};
 
 use super::MEMTABLE_BYTES;
 use super::entry::Entry;
+use super::overwrite::is_page_overwritten;
 use super::run::{Block, IoMode, Run};
 use super::run_writer::RunWriter;
 
@@ -104,12 +105,19 @@ pub(super) fn estimate_discarded_bytes(runs: &[Arc<Run>], horizon: Lsn) -> u64 {
 }
 
 /// Passes the entries of the adjacent `runs`, oldest first, to `writer` in order of page and LSN.
-pub(super) fn merge_entries(runs: &[Arc<Run>], writer: &mut RunWriter<'_>) -> Result<()> {
+/// Omits the pages that `later_runs` overwrite.
+pub(super) fn merge_entries(
+    runs: &[Arc<Run>],
+    later_runs: &[Arc<Run>],
+    writer: &mut RunWriter<'_>,
+) -> Result<()> {
+    let mut buffer = Vec::new();
     let mut cursors = runs.iter().map(|run| Cursor::open(run)).collect::<Result<Vec<_>>>()?;
     while let Some(page) = cursors.iter().filter_map(|cursor| cursor.next_page).min() {
+        let is_omitted = is_page_overwritten(page, runs, later_runs, &mut buffer)?;
         for cursor in &mut cursors {
             while cursor.next_page == Some(page) {
-                cursor.move_entry(writer)?;
+                cursor.move_entry(|entry| if is_omitted { Ok(()) } else { writer.push(entry) })?;
             }
         }
     }
@@ -133,10 +141,10 @@ impl<'a> Cursor<'a> {
         Ok(cursor)
     }
 
-    fn move_entry(&mut self, writer: &mut RunWriter<'_>) -> Result<()> {
+    fn move_entry(&mut self, push: impl FnOnce(Entry<'_>) -> Result<()>) -> Result<()> {
         if let Some(entry) = Entry::split_first(&mut &self.block[self.offset..])? {
             self.offset += entry.count_bytes();
-            writer.push(entry)?;
+            push(entry)?;
         }
         self.find_next_page()
     }

@@ -13,6 +13,7 @@ mod layer;
 mod listing;
 mod memtable;
 mod merge;
+mod overwrite;
 mod reserve;
 mod run;
 mod run_index;
@@ -96,7 +97,7 @@ impl Layers {
 /// Joins the lineages of adjacent `runs`, or returns the LSN at which two of them disagree.
 fn join_lineages(runs: &[Arc<Run>]) -> Result<Lineage, Lsn> {
     let Some((first, later_runs)) = runs.split_first() else { return Ok(decode_epochs(&[])) };
-    later_runs.iter().try_fold(first.index.lineage.clone(), |joined, run| {
+    let joined = later_runs.iter().try_fold(first.index.lineage.clone(), |joined, run| {
         let (lineage, start_lsn) = (&run.index.lineage, run.index.start_lsn);
         match lineage.locate(start_lsn) {
             Some(start) if joined.contradicts(start) => Err(start_lsn),
@@ -104,7 +105,19 @@ fn join_lineages(runs: &[Arc<Run>]) -> Result<Lineage, Lsn> {
             // The log had forgotten the earlier epochs, so they are below the horizon.
             None => Ok(lineage.clone()),
         }
-    })
+    })?;
+    check_required_ends(runs, &joined, runs[runs.len() - 1].index.end_lsn).map(|()| joined)
+}
+
+fn list_required_ends(runs: &[Arc<Run>]) -> impl Iterator<Item = LogPosition> {
+    runs.iter().filter_map(|run| run.index.required_end)
+}
+
+/// Fails with the LSN, at or below `end_lsn`, at which a run requires another history than `lineage`.
+fn check_required_ends(runs: &[Arc<Run>], lineage: &Lineage, end_lsn: Lsn) -> Result<(), Lsn> {
+    let conflict =
+        list_required_ends(runs).find(|end| end.lsn <= end_lsn && lineage.contradicts(*end));
+    conflict.map_or(Ok(()), |end| Err(end.lsn))
 }
 
 /// What [`Store::apply_batch`] did.
@@ -147,7 +160,8 @@ pub(crate) struct Store {
     failed_merge: Mutex<Option<(Instant, u64)>>,
     reserve: Mutex<Reserve>,
     pub history_state: Mutex<HistoryState>,
-    /// The end of the intact runs that followed a damaged or missing one when the store was opened.
+    /// The last position that the intact runs had or required when the store was opened, if a
+    /// damaged or missing run was before it.
     pub detached_end: Option<LogPosition>,
 }
 
@@ -158,7 +172,9 @@ impl Store {
         let directory = Directory::new(path, ShardIdentity { database, shard, shard_count });
         let (runs, detached_end) = directory.load_chain()?;
         let durable_lsn = runs.last().map_or(Lsn(0), |run| run.index.end_lsn);
-        let horizon = runs.iter().map(|run| run.index.horizon.0).max().unwrap_or(0);
+        let required_lsns = list_required_ends(&runs).map(|end| end.lsn.0);
+        let horizon =
+            runs.iter().map(|run| run.index.horizon.0).chain(required_lsns).max().unwrap_or(0);
         let lineage = join_lineages(&runs).map_err(|lsn| {
             let path = path.display();
             Error::Invalid(format!(
@@ -273,6 +289,9 @@ impl Store {
         let mut builder = PageBuilder::new(page, lsn, self.cluster.fill_seed);
         let mut buffer = Vec::new();
         for (run, is_candidate) in layers.runs.iter().zip(candidates) {
+            if let Some(end) = run.index.required_end.filter(|end| end.lsn > lsn) {
+                return Err(Error::Unavailable(format!("need_lsn={} have_lsn={lsn}", end.lsn)));
+            }
             let mut entry_lsn = None;
             if is_candidate
                 && run.index.start_lsn < lsn
@@ -320,6 +339,13 @@ impl Store {
         if batch.after_lsn() != applied.lsn {
             let text = format!("batch starts at {}, expected {}", batch.after_lsn(), applied.lsn);
             return Err(Error::Corrupt(text));
+        }
+        if self.detached_end.is_some_and(|end| end.lsn > applied.lsn) {
+            check_required_ends(&layers.runs, &layers.lineage, batch.through_lsn()).map_err(
+                |lsn| {
+                    Error::Diverged(format!("this node's runs require other records at lsn={lsn}"))
+                },
+            )?;
         }
         for (lsn, entry) in batch.entries().take_while(|(lsn, _)| *lsn <= limit_lsn) {
             if lsn > applied.lsn {
@@ -448,15 +474,16 @@ pub fn fuzz_run_parsers(bytes: &[u8]) {
     let mut builder = PageBuilder::new(page, Lsn(u64::MAX), None);
     let applied =
         Block::parse(bytes).and_then(|block| block.apply(page, Lsn(u64::MAX), &mut builder.image));
-    if let Ok(index) = RunIndex::decode(bytes, run::RUN_FORMAT.version) {
+    for index in (3..=run::RUN_FORMAT.version).flat_map(|version| RunIndex::decode(bytes, version))
+    {
         index.filter.may_contain(page.0);
         // The list of epochs, which comes first, is normalized.
         let measure_rest = |bytes: &[u8]| {
             bytes.first_chunk().map(|length| bytes.len() - u32::from_le_bytes(*length) as usize)
         };
         assert_eq!(measure_rest(&index.encode()), measure_rest(bytes));
-        assert!(RunIndex::decode(&index.encode(), run::RUN_FORMAT.version).is_ok());
+        assert!(RunIndex::decode(&index.encode(), index.get_version()).is_ok());
         let discard_lsn = index.discards.collect(index.horizon).find_last(page, Lsn(u64::MAX));
-        builder.finish_layer(applied.unwrap_or(None), discard_lsn);
+        builder.finish_layer(applied.clone().unwrap_or(None), discard_lsn);
     }
 }

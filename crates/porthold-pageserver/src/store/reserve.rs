@@ -13,6 +13,7 @@ use super::Store;
 use super::entry::Entry;
 use super::memtable::Memtable;
 use super::merge::is_worth_collecting;
+use super::overwrite::is_page_overwritten;
 use super::run::{Block, IoMode, Run};
 
 /// The folded size of the runs is estimated from this many pages.
@@ -110,7 +111,7 @@ impl Store {
         let estimate = match cached {
             Some(estimate) => estimate,
             None => {
-                let data_bytes = estimate_data_bytes(&runs)?;
+                let data_bytes = estimate_data_bytes(&runs, &[])?;
                 DataEstimate { data_bytes, block_bytes, flushed_bytes: 0 }
             }
         };
@@ -139,12 +140,27 @@ fn compute_output_bytes(runs: &[Arc<Run>], data_bytes: u64) -> u64 {
     (data_bytes + index_bytes) * 17 / 16 + count_block_bytes(runs) / 128
 }
 
+/// A merge that frees part of a full disk.
+pub(super) struct CollectionStep {
+    pub inputs: Vec<Arc<Run>>,
+    /// The output omits the pages that these overwrite.
+    pub later_runs: Vec<Arc<Run>>,
+}
+
 /// Returns adjacent runs of `expired` that are worth folding, and whose output fits `free_bytes`.
-/// It tries all of them, then overlapping groups of half as many, and so on.
+/// It tries all of them, then overlapping groups of half as many, and so on. Last, it tries each run
+/// without the pages that the later ones overwrite.
 pub(super) fn find_collection_step(
     expired: &[Arc<Run>],
     free_bytes: u64,
-) -> Result<Option<&[Arc<Run>]>> {
+) -> Result<Option<CollectionStep>> {
+    let plan_step = |inputs: &[Arc<Run>], later_runs: &[Arc<Run>]| -> Result<_> {
+        let data_bytes = estimate_data_bytes(inputs, later_runs)?;
+        let is_useful = compute_output_bytes(inputs, data_bytes) < free_bytes
+            && is_worth_collecting(count_block_bytes(inputs), data_bytes);
+        Ok(is_useful
+            .then(|| CollectionStep { inputs: inputs.into(), later_runs: later_runs.into() }))
+    };
     let halve_count = |count: &usize| (*count > 1).then(|| count.div_ceil(2));
     for run_count in successors(Some(expired.len().max(1)), halve_count) {
         for runs in expired.windows(run_count).rev().step_by(run_count.div_ceil(2)) {
@@ -153,12 +169,14 @@ pub(super) fn find_collection_step(
             {
                 continue;
             }
-            let data_bytes = estimate_data_bytes(runs)?;
-            if compute_output_bytes(runs, data_bytes) < free_bytes
-                && is_worth_collecting(count_block_bytes(runs), data_bytes)
-            {
-                return Ok(Some(runs));
+            if let Some(step) = plan_step(runs, &[])? {
+                return Ok(Some(step));
             }
+        }
+    }
+    for end in 1..expired.len() {
+        if let Some(step) = plan_step(&expired[end - 1..end], &expired[end..])? {
+            return Ok(Some(step));
         }
     }
     Ok(None)
@@ -171,8 +189,9 @@ fn count_block_bytes(runs: &[Arc<Run>]) -> u64 {
 /// Returns about the size of the blocks of `runs` once every version is folded. The indexes cannot
 /// tell: runs may share pages or not, and a page's patches may overlap or not.
 ///
-/// It samples the stored bytes, and measures the share of each one's page that folding keeps.
-pub(super) fn estimate_data_bytes(runs: &[Arc<Run>]) -> Result<u64> {
+/// It samples the stored bytes, and measures the share of each one's page that folding keeps. A page
+/// that `later_runs` overwrite keeps nothing.
+pub(super) fn estimate_data_bytes(runs: &[Arc<Run>], later_runs: &[Arc<Run>]) -> Result<u64> {
     let sample_bytes = count_block_bytes(runs) as f64 / f64::from(SAMPLE_COUNT);
     // The irrational step keeps a periodic layout from biasing the samples.
     let mut offsets = (0..SAMPLE_COUNT)
@@ -183,7 +202,9 @@ pub(super) fn estimate_data_bytes(runs: &[Arc<Run>]) -> Result<u64> {
     for run in runs {
         let end_offset = run_offset + run.index.get_blocks_end();
         while let Some(offset) = offsets.next_if(|offset| *offset < end_offset) {
-            if let Some(page) = find_page_at(run, offset - run_offset, &mut buffer)? {
+            if let Some(page) = find_page_at(run, offset - run_offset, &mut buffer)?
+                && !is_page_overwritten(page, runs, later_runs, &mut buffer)?
+            {
                 data_bytes += sample_bytes * measure_kept_share(runs, page, &mut buffer)?;
             }
         }

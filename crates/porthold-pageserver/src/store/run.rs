@@ -22,7 +22,7 @@ use super::entry::visit_patches;
 use super::run_index::RunIndex;
 use super::uncached::read_uncached;
 
-pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 3 };
+pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 4 };
 /// The `u64` offset of the index, its `u32` checksum, and a `u32` checksum of those two.
 const TRAILER_BYTES: u64 = 16;
 /// [`Run::verify_blocks`] reads about this much.

@@ -1,7 +1,9 @@
 //! The index at the end of a run file, which stays in memory. `docs/page-service.md` has the layout.
 
 use bytes::{Buf, BufMut, TryGetError};
-use porthold_core::{BloomFilter, Error, FileFormat, Lineage, Lsn, PageId, Result};
+use porthold_core::{
+    BloomFilter, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, PageId, Result,
+};
 use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
 
 use super::discards::{AlignedRange, SortedDiscards};
@@ -31,6 +33,9 @@ pub(super) struct RunIndex {
     pub horizon: Lsn,
     /// The epochs from `start_lsn`, or from `horizon` in the first run, to `end_lsn` (invariant 12).
     pub lineage: Lineage,
+    /// If set, the run omits changes that are overwritten between `end_lsn` and this position. It is
+    /// then correct only in a chain that reaches the position, and only for reads at or above it.
+    pub required_end: Option<LogPosition>,
     pub page_count: u64,
     /// The size of each page's first entry, summed: an estimate of the run's size once folded.
     pub folded_bytes: u64,
@@ -55,11 +60,20 @@ impl RunIndex {
             as u64
     }
 
+    /// Returns the oldest version of the file format that can hold this index.
+    pub fn get_version(&self) -> u32 {
+        if self.required_end.is_some() { 4 } else { 3 }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::new();
         let epochs = encode_epochs(&self.lineage);
         output.put_u32_le(epochs.len() as u32);
         output.put_slice(&epochs);
+        if let Some(end) = self.required_end {
+            output.put_u64_le(end.lsn.0);
+            output.put_u64_le(end.epoch_id.0);
+        }
         output.put_u32_le(self.shard);
         output.put_u32_le(self.shard_count);
         for field in [self.start_lsn.0, self.end_lsn.0, self.horizon.0] {
@@ -112,7 +126,13 @@ impl RunIndex {
         let requested = if version == 1 { 0 } else { bytes.try_get_u32_le()? as usize };
         let available = bytes.len();
         let epochs = bytes.split_off(..requested).ok_or(TryGetError { requested, available })?;
+        let mut required_end = None;
+        if version >= 4 {
+            let (lsn, epoch_id) = (Lsn(bytes.try_get_u64_le()?), EpochId(bytes.try_get_u64_le()?));
+            required_end = Some(LogPosition { epoch_id, lsn });
+        }
         let mut index = Self {
+            required_end,
             lineage: decode_epochs(epochs),
             shard: bytes.try_get_u32_le()?,
             shard_count: bytes.try_get_u32_le()?,

@@ -2,7 +2,8 @@
 
 use bytes::BufMut;
 use porthold_core::{
-    BloomFilter, Lineage, Lsn, PAGE_SIZE, PageId, Patch, PatchView, Result, compute_checksum,
+    BloomFilter, FileFormat, Lineage, LogPosition, Lsn, PAGE_SIZE, PageId, Patch, PatchView,
+    Result, compute_checksum,
 };
 use porthold_server::yield_cpu_if_due;
 
@@ -18,6 +19,8 @@ pub(super) struct RunPlan<'a> {
     pub end_lsn: Lsn,
     pub horizon: Lsn,
     pub lineage: &'a Lineage,
+    /// See [`RunIndex::required_end`].
+    pub required_end: Option<LogPosition>,
     /// An upper bound, which sizes the filter.
     pub max_page_count: u64,
     /// Every discard of the interval.
@@ -35,9 +38,7 @@ pub(super) struct RunWriter<'a> {
 
 impl<'a> RunWriter<'a> {
     pub fn create(directory: &'a Directory, plan: RunPlan<'_>) -> Result<Self> {
-        let mut file = directory.create_file()?;
-        file.append(&RUN_FORMAT.encode_header(directory.identity.database))?;
-        let horizon = plan.horizon.min(plan.end_lsn);
+        let horizon = plan.horizon.max(plan.required_end.unwrap_or_default().lsn).min(plan.end_lsn);
         // A later run keeps the epoch of its start, which proves that it continues the one before.
         let oldest_lsn = if plan.start_lsn == Lsn(0) { horizon } else { plan.start_lsn };
         let lineage = plan.lineage.keep_through(plan.end_lsn).keep_from(oldest_lsn);
@@ -48,6 +49,7 @@ impl<'a> RunWriter<'a> {
             end_lsn: plan.end_lsn,
             horizon,
             lineage: Lineage::from_iter(lineage.list_epochs()),
+            required_end: plan.required_end.filter(|end| end.lsn > plan.end_lsn),
             page_count: 0,
             folded_bytes: 0,
             block_keys: Vec::new(),
@@ -55,6 +57,9 @@ impl<'a> RunWriter<'a> {
             filter: BloomFilter::with_capacity(plan.max_page_count),
             discards: plan.discards.collect(horizon),
         };
+        let mut file = directory.create_file()?;
+        let format = FileFormat { version: index.get_version(), ..RUN_FORMAT };
+        file.append(&format.encode_header(directory.identity.database))?;
         let blocks = BlockWriter {
             file,
             index,

@@ -117,6 +117,17 @@ enum Step {
     Merge(prop::sample::Index, prop::sample::Index),
     RaiseHorizon(prop::sample::Index),
     Crash,
+    OmitOverwritten(prop::sample::Index, prop::sample::Index),
+    LoseRuns(prop::sample::Index),
+}
+
+fn generate_full_disk_step() -> impl Strategy<Value = Step> {
+    let index = any::<prop::sample::Index>;
+    prop_oneof![
+        4 => (index(), index()).prop_map(|(input, last)| Step::OmitOverwritten(input, last)),
+        1 => (index(), index()).prop_map(|(first, count)| Step::Merge(first, count)),
+        1 => index().prop_map(Step::LoseRuns),
+    ]
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
@@ -142,48 +153,87 @@ proptest! {
 
     #[test]
     fn serves_every_retained_version_of_the_model(steps in vec(generate_step(), 1..200)) {
-        let mut fixture = Fixture::new();
-        for (step_index, step) in steps.into_iter().enumerate() {
-            match step {
-                Step::Commit { discard, writes } => {
-                    let data: Vec<u8> = (0..1500).map(|index| (index * 7 + step_index) as u8).collect();
-                    let writes = writes.into_iter().map(|(page, offset, length)| {
-                        (page, offset, &data[..length.min(PAGE_SIZE - offset)])
-                    });
-                    let discard = discard.map(|(first, count)| PageRange { first: PageId(first), count });
-                    fixture.commit(discard.as_slice(), &Vec::from_iter(writes));
-                    continue;
-                }
-                Step::Flush => {
-                    fixture.check_versions();
-                    fixture.store.flush().unwrap();
-                }
-                Step::Merge(first, count) => {
-                    let runs = fixture.store.list_runs();
-                    if !runs.is_empty() {
-                        let rest = &runs[first.index(runs.len())..];
-                        let inputs = rest[..=count.index(rest.len())].to_vec();
-                        drop(runs);
-                        let horizon = Lsn(fixture.store.horizon.load(Relaxed));
-                        let retired_paths = fixture.store.merge_runs(&inputs, horizon).unwrap();
-fixture.store.remove_files(&retired_paths);
-                    }
-                }
-                Step::RaiseHorizon(lsn) => {
-                    let lsn = lsn.index(fixture.log.end_lsn().0 as usize + 1);
-                    fixture.store.raise_horizon(Lsn(lsn as u64));
-                }
-                Step::Crash => {
-                    let durable_lsn = fixture.store.get_progress().durable_lsn;
-                    fixture.reopen();
-                    prop_assert_eq!(fixture.store.get_progress().applied_lsn, durable_lsn);
-                    fixture.catch_up();
+        check_steps(steps);
+    }
+
+    #[test]
+    fn runs_without_overwritten_pages_match_the_model(
+        rounds in vec((vec(generate_step(), 1..12), generate_full_disk_step()), 1..24),
+    ) {
+        check_steps(rounds.into_iter().flat_map(|(steps, last)| [steps, vec![Step::Flush, last]].concat()));
+    }
+}
+
+fn check_steps(steps: impl IntoIterator<Item = Step>) {
+    let mut fixture = Fixture::new();
+    for (step_index, step) in steps.into_iter().enumerate() {
+        match step {
+            Step::Commit { discard, writes } => {
+                let data: Vec<u8> = (0..1500).map(|index| (index * 7 + step_index) as u8).collect();
+                let writes = writes.into_iter().map(|(page, offset, length)| {
+                    (page, offset, &data[..length.min(PAGE_SIZE - offset)])
+                });
+                let discard =
+                    discard.map(|(first, count)| PageRange { first: PageId(first), count });
+                fixture.commit(discard.as_slice(), &Vec::from_iter(writes));
+                continue;
+            }
+            Step::Flush => {
+                fixture.check_versions();
+                fixture.store.flush().unwrap();
+            }
+            Step::Merge(first, count) => {
+                let runs = fixture.store.list_runs();
+                if !runs.is_empty() {
+                    let rest = &runs[first.index(runs.len())..];
+                    let inputs = rest[..=count.index(rest.len())].to_vec();
+                    drop(runs);
+                    let horizon = Lsn(fixture.store.horizon.load(Relaxed));
+                    let retired_paths = fixture.store.merge_runs(&inputs, &[], horizon).unwrap();
+                    fixture.store.remove_files(&retired_paths);
                 }
             }
-            fixture.check_versions();
+            Step::RaiseHorizon(lsn) => {
+                let lsn = lsn.index(fixture.log.end_lsn().0 as usize + 1);
+                fixture.store.raise_horizon(Lsn(lsn as u64));
+            }
+            Step::OmitOverwritten(input, last) => {
+                let mut inputs = fixture.store.list_runs();
+                if inputs.len() > 1 {
+                    let mut later_runs = inputs.split_off(1 + input.index(inputs.len() - 1));
+                    later_runs.truncate(1 + last.index(later_runs.len()));
+                    let horizon = later_runs.last().unwrap().index.end_lsn;
+                    fixture.store.raise_horizon(horizon);
+                    let paths =
+                        fixture.store.merge_runs(&inputs[inputs.len() - 1..], &later_runs, horizon);
+                    fixture.store.remove_files(&paths.unwrap());
+                }
+            }
+            Step::LoseRuns(first) => {
+                let paths = fixture.list_files();
+                fixture.store.remove_files(&paths[first.index(paths.len() + 1)..]);
+                fixture.reopen();
+                for (page, versions) in (0..).zip(&fixture.versions) {
+                    match fixture.read(page, Lsn(u64::MAX)) {
+                        Ok(image) => {
+                            let expected = versions.iter().rfind(|it| it.0 <= image.through_lsn);
+                            assert!(expected == Some(&(image.page_lsn, image.bytes.into())));
+                        }
+                        Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{error}"),
+                    }
+                }
+                fixture.catch_up();
+            }
+            Step::Crash => {
+                let durable_lsn = fixture.store.get_progress().durable_lsn;
+                fixture.reopen();
+                assert_eq!(fixture.store.get_progress().applied_lsn, durable_lsn);
+                fixture.catch_up();
+            }
         }
         fixture.check_versions();
     }
+    fixture.check_versions();
 }
 
 #[test]
@@ -375,7 +425,7 @@ fn each_run_stores_only_its_own_readable_epochs() {
         );
     };
     check_epochs(&mut fixture, &lsns, 11);
-    fixture.store.merge_runs(&fixture.store.list_runs()[..29], lsns[250]).unwrap();
+    fixture.store.merge_runs(&fixture.store.list_runs()[..29], &[], lsns[250]).unwrap();
     check_epochs(&mut fixture, &lsns[250..], 40);
 }
 
@@ -386,7 +436,7 @@ fn a_run_that_is_folded_alone_keeps_a_name_until_it_is_removed_gradually() {
     fixture.store.flush().unwrap();
     let old_bytes = fs::read(&fixture.list_files()[0]).unwrap();
     fixture.store.raise_horizon(lsns[1]);
-    let retired_paths = fixture.store.merge_runs(&fixture.store.list_runs(), lsns[1]).unwrap();
+    let retired_paths = fixture.store.merge_runs(&fixture.store.list_runs(), &[], lsns[1]).unwrap();
     assert!(matches!(&retired_paths[..], [path] if fs::read(path).unwrap() == old_bytes));
     fixture.store.remove_files(&retired_paths);
     assert_eq!(fixture.list_files().len(), 1);
@@ -505,13 +555,13 @@ fn an_export_keeps_merged_runs_only_while_there_is_space() {
         fixture.store.flush().unwrap();
     }
     let export = fixture.store.start_export(fixture.store.list_runs());
-    fixture.store.merge_runs(&fixture.store.list_runs()[1..], Lsn(0)).unwrap();
+    fixture.store.merge_runs(&fixture.store.list_runs()[1..], &[], Lsn(0)).unwrap();
     fixture.store.release_exported_runs(0);
     assert!(export.advance_to(0).is_ok());
     assert!(matches!(export.advance_to(1), Err(Error::Unavailable(_))));
 
     let export = fixture.store.start_export(fixture.store.list_runs());
-    fixture.store.merge_runs(&fixture.store.list_runs(), Lsn(0)).unwrap();
+    fixture.store.merge_runs(&fixture.store.list_runs(), &[], Lsn(0)).unwrap();
     fixture.store.release_exported_runs(u64::MAX);
     assert!(export.advance_to(0).is_ok() && export.advance_to(1).is_ok());
 }
@@ -557,8 +607,8 @@ fn estimates_the_folded_size_within_the_margin_of_the_reserve() {
             write_round(&mut fixture, round);
             fixture.store.flush().unwrap();
         }
-        let estimate = reserve::estimate_data_bytes(&fixture.store.list_runs()).unwrap();
-        fixture.store.merge_runs(&fixture.store.list_runs(), fixture.log.end_lsn()).unwrap();
+        let estimate = reserve::estimate_data_bytes(&fixture.store.list_runs(), &[]).unwrap();
+        fixture.store.merge_runs(&fixture.store.list_runs(), &[], fixture.log.end_lsn()).unwrap();
         let actual = fixture.store.list_runs()[0].index.get_blocks_end();
         assert!(estimate.abs_diff(actual) < actual / 32, "{index}: {estimate} != {actual}");
     }
@@ -689,7 +739,7 @@ fn ingest_pauses_before_it_takes_the_space_of_a_running_collection() {
         ingested_bytes += PAGE_SIZE as u64;
     }
     assert!(ingested_bytes > data_bytes / 4, "ingested_bytes={ingested_bytes}");
-    fixture.store.merge_runs(&inputs, horizon).unwrap();
+    fixture.store.merge_runs(&inputs, &[], horizon).unwrap();
 }
 
 #[test]
@@ -741,7 +791,6 @@ fn a_disk_with_less_free_space_than_data_folds_the_runs_that_fit() {
 }
 
 #[test]
-#[should_panic(expected = "the disk stays full with 4 MiB of expired versions")]
 fn a_disk_with_less_free_space_than_any_run_frees_itself() {
     let mut fixture = Fixture::new();
     for _ in 0..5 {
@@ -752,6 +801,71 @@ fn a_disk_with_less_free_space_than_any_run_frees_itself() {
         can_free_full_disk(&mut fixture, 512 << 10),
         "the disk stays full with 4 MiB of expired versions"
     );
+}
+
+/// A known issue: see `journal/filled-page-disk-stays-full.md`.
+#[test]
+#[should_panic(expected = "the disk stays full although 4 MiB are overwritten")]
+fn a_disk_with_less_free_space_than_the_live_pages_of_any_run_frees_itself() {
+    let mut fixture = Fixture::new();
+    for first_page in [0, 128, 256] {
+        let image = [(first_page / 128) as u8; PAGE_SIZE];
+        let pages = first_page..first_page + 384;
+        fixture.commit(&[], &Vec::from_iter(pages.map(|page| (page, 0, &image[..]))));
+        fixture.store.flush().unwrap();
+    }
+    assert!(
+        can_free_full_disk(&mut fixture, 512 << 10),
+        "the disk stays full although 4 MiB are overwritten"
+    );
+}
+
+#[test]
+fn omits_a_page_only_if_each_of_its_bytes_is_overwritten() {
+    let mut fixture = Fixture::new();
+    // Each 4 bits of a page's number are the bytes that one run writes.
+    for shift in [0, 4, 8] {
+        let writes = (0..4096 * 4).map(|index| (index as u64 / 4, index % 4, &[1_u8][..]));
+        let writes = writes.filter(|(page, offset, _)| page >> (shift + offset) & 1 == 1);
+        fixture.commit(&[], &Vec::from_iter(writes));
+        fixture.store.flush().unwrap();
+    }
+    let runs = fixture.store.list_runs();
+    for page in (0..4096).filter(|page| page & 15 != 0) {
+        let actual =
+            overwrite::is_page_overwritten(PageId(page), &runs[..1], &runs[1..], &mut Vec::new());
+        assert_eq!(actual, Ok(page & 15 & !(page >> 4 | page >> 8) == 0), "page={page:#x}");
+    }
+}
+
+#[test]
+fn a_run_without_overwritten_pages_refuses_another_history() {
+    let [mut original, fork] = [1, 2].map(|second_page| {
+        let mut fixture = Fixture::new();
+        let after_lsn = fixture.commit(&[], &[(1, 0, b"old")]);
+        fixture.store.flush().unwrap();
+        if second_page == 2 {
+            let epoch = porthold_core::EpochStart { after_lsn, id: EpochId(5) };
+            fixture.store.follow_lineage(decode_epochs(&[]).with_epoch(epoch)).unwrap();
+        }
+        fixture.commit(&[], &[(second_page, 0, b"new")]);
+        fixture.store.flush().unwrap();
+        fixture
+    });
+    let runs = original.store.list_runs();
+    original.store.merge_runs(&runs[..1], &runs[1..], original.log.end_lsn()).unwrap();
+    fs::remove_file(original.store.directory.locate_run(&runs[1].index)).unwrap();
+    original.reopen();
+    assert_eq!(original.store.detached_end.map(|end| end.lsn), Some(original.log.end_lsn()));
+
+    original.store.follow_lineage(fork.store.layers.read().lineage.clone()).unwrap();
+    let records = fork.log.read_records(runs[0].index.end_lsn, fork.log.end_lsn());
+    let batch = ShardBatch::split_log(&records, 1).unwrap().remove(0);
+    assert!(matches!(original.store.apply_batch(&batch, Lsn(u64::MAX)), Err(Error::Diverged(_))));
+
+    import_run(&original.store, &fork.store.list_runs()[1]);
+    let error = Store::open(original.directory.path(), build_cluster(1, 1), 0).unwrap_err();
+    assert!(error.to_string().contains("mixes two histories"), "{error}");
 }
 
 #[test]
