@@ -9,5 +9,11 @@
 **Test.** `lists_nested_discards_in_bounded_parts`, and `tests/bugs/fixed/discard_memory.py`.
 
 **Open.** The index of a run of discards is 31% of its documented disk, instead of under 4%. `index_of_discards_fits_the_sizing_rule` is expected to fail.
+Two fixes were designed, and neither was built:
+
+- Compression cannot meet the rule, which allows 16 bits for each range. The order of a million separately committed ranges alone takes 18 bits each.
+  It would pass only the test, whose ranges share one LSN.
+- Leaving the ranges on the disk adds a read for each level of each run to every fetch. Merges and the start of a node would have to stream them, or the peak
+  would stay. A damaged index could no longer be rewritten from memory, so in an only copy it would take the shard out of service.
 
 **Cost.** A lookup is a binary search for each level. Not measured.
