@@ -7,4 +7,6 @@ primary, which other calls share, and the commit ended as `Unknown`. 65,535 oper
 
 **Cause.** `MAX_ARGUMENTS` leaves 8 words beside the operations. `TAG`, the command, `SINCE`, `SESSION` and `TIMEOUT` take 10.
 
-**Test.** `tests/bugs/open/largest_commit_closes_connection.py`.
+**Fix.** It leaves 10. No other command has as many arguments, and the fix costs nothing.
+
+**Test.** `tests/bugs/fixed/largest_commit_closes_connection.py`.

@@ -286,6 +286,13 @@ pub trait LogService: LogIndex {
         Lineage::default()
     }
 
+    /// Extends the lineage back to `lsn`, or as far as the log remembers. It waits for the log.
+    ///
+    /// The default suits a handle whose lineage is always complete.
+    fn extend_lineage(&self, _lsn: Lsn) -> BoxFuture<'_, Result<()>> {
+        Box::pin(future::ok(()))
+    }
+
     /// Returns whether `position`, which another handle has returned as durable, is in this handle's
     /// lineage. If so, it counts as returned by this handle too. It never blocks.
     ///

@@ -79,9 +79,9 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
 async fn verify_history(shared: &Shared, store: &Store) -> Result<LogStatus> {
     let position = store.get_durable_position();
     let position = store.detached_end.filter(|end| end.lsn > position.lsn).unwrap_or(position);
-    let outcome = read_status(shared).await.and_then(|status| {
+    let outcome = read_status(shared, position.lsn).await.and_then(|status| {
         let lineage = shared.log.get_lineage();
-        // The lineage omits old epochs, and has every gap.
+        // The log forgets old epochs, and keeps every gap.
         let is_lost = lineage.locate(position.lsn).is_none()
             && lineage.gaps().check_restored(position.lsn).is_err();
         if status.end_lsn < position.lsn || lineage.contradicts(position) || is_lost {
@@ -130,10 +130,15 @@ async fn wait_for_own_history(shared: &Shared) {
     }
 }
 
-/// Retries every error but `Diverged`.
-async fn read_status(shared: &Shared) -> Result<LogStatus> {
+/// Also extends the lineage back to `lsn`, if the log still has that epoch. Retries every error but
+/// `Diverged`.
+async fn read_status(shared: &Shared, lsn: Lsn) -> Result<LogStatus> {
+    let run_attempt = async || {
+        let status = shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await?;
+        shared.log.extend_lineage(lsn).await.map(|()| status)
+    };
     loop {
-        match shared.log.read_status(Instant::now() + STATUS_TIMEOUT).await {
+        match run_attempt().await {
             outcome @ (Ok(_) | Err(Error::Diverged(_))) => return outcome,
             Err(_) => sleep(STATUS_RETRY_DELAY).await,
         }

@@ -238,6 +238,15 @@ impl LogService for LogClient {
         self.nodes.observation.get_lineage()
     }
 
+    fn extend_lineage(&self, lsn: Lsn) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            match self.nodes.fetch_epoch_id(lsn).await {
+                Ok(_) | Err(Error::TooOld { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        })
+    }
+
     fn adopt_position(&self, position: LogPosition) -> bool {
         self.nodes.observation.adopt_position(position)
     }

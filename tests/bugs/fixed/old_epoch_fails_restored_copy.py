@@ -43,7 +43,7 @@ def restore_after_flush(nodes):
 support.load_extension()
 os.environ["STRESS_DIRECTORY"] = "/dev/shm"
 with cluster.Cluster("--replicas", 0, "--shards", 1, "--cache-size", "16MiB").create() as nodes:
-    assert any(restore_after_flush(nodes) for _ in range(12)), "every durable LSN was confirmed"
+    assert any(restore_after_flush(nodes) for _ in range(40)), "every durable LSN was confirmed"
     reader = connect_database(nodes.file, "timeout_ms=60000")
     for _ in range(EPOCH_COUNT):
         connect_database(nodes.file, "role=primary&takeover=1&timeout_ms=60000").close()
