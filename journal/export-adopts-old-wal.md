@@ -7,4 +7,6 @@ The export succeeded, and the new file showed the program's balance of 0 instead
 
 **Cause.** `export_file` checks only its own path. SQLite deletes a leftover `-wal` or `-journal` file beside an empty database, and applies it to any other.
 
-**Test.** `tests/bugs/open/export_adopts_old_wal.py`.
+**Fix.** The export is refused if either file exists and is not empty. It deletes neither, since they may belong to a file that was moved.
+
+**Test.** `export_refuses_a_path_with_a_leftover_journal`, and `tests/bugs/manual/export_adopts_old_wal.py`.

@@ -10,4 +10,7 @@ On SQLite 3.40.1, `serialize` returned only zeros, with no error, also after a c
 The B-tree keeps the changed page 1, and header pragmas read it directly. Every other page fails in the pager, with no call to the VFS,
 so the preloaded image does not help a `sqlite3_serialize` that ignores errors. No statement check knows of that state.
 
-**Test.** `tests/bugs/open/failed_commit_shows_its_header.py`.
+**Fix.** The file records both ways into that state: a failed commit, until the shared lock is released, and a failed write, until a rollback completes.
+The second showed the same header after `SQLITE_FULL`. Meanwhile, each statement that uses the file fails with `SQLITE_IOERR_READ`. A failure of the local journal file is not recorded.
+
+**Test.** `open_cursor_exposes_no_header_of_a_failed_commit`, `open_cursor_exposes_no_header_of_a_transaction_that_did_not_fit`, and `tests/bugs/manual/failed_commit_shows_its_header.py`.

@@ -7,4 +7,6 @@ the database at its token had 1. A session that keeps that token can go backward
 
 **Cause.** A deferred `BEGIN` takes no lock, and `get_token` then returns the visible LSN without starting the read transaction.
 
-**Test.** `tests/bugs/open/token_precedes_snapshot.py`.
+**Fix.** In a transaction with no snapshot, the function takes one. **Cost:** it can then wait and fail as a read does, and a later write can get `SQLITE_BUSY_SNAPSHOT`.
+
+**Test.** `token_of_a_transaction_that_has_not_read_fixes_its_snapshot`, and `tests/bugs/manual/token_precedes_snapshot.py`.

@@ -13,7 +13,7 @@ use rusqlite::Connection;
 use crate::Result;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::{self, ForkGuard};
-use crate::options::{Location, UriOptions};
+use crate::options::{ConnectionOptions, Location, UriOptions};
 use crate::store::Store;
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
@@ -35,7 +35,11 @@ struct StoreSlot {
 ///
 /// The compute, with its cache and its role, lives as long as a handle or a connection does.
 #[derive(Clone)]
-pub struct Database(Arc<Handle>);
+pub struct Database {
+    handle: Arc<Handle>,
+    /// Those of the URI of [`Self::open`].
+    connection_options: Option<ConnectionOptions>,
+}
 
 struct Handle {
     id: u64,
@@ -54,7 +58,9 @@ impl Database {
     /// the cluster is unreachable, or another process is the primary.
     pub fn open(uri: &str) -> Result<Self> {
         ffi::register_vfs()?;
-        ffi::get_database(&Connection::open(uri)?)
+        let connection = Connection::open(uri)?;
+        let connection_options = Some(ffi::get_connection_options(&connection)?);
+        Ok(Self { connection_options, ..ffi::get_database(&connection)? })
     }
 
     /// Opens the database `name` on a compute that the caller has started, such as one on other
@@ -70,10 +76,15 @@ impl Database {
     }
 
     /// Returns a URI that opens this database in this process, with any SQLite driver.
-    /// Further parameters may be appended to it.
+    /// It has the connection parameters of [`Self::open`], such as `lsn`. Appended ones replace them.
     pub fn get_uri(&self) -> String {
         let name: String = self.store().name().bytes().map(|byte| format!("%{byte:02x}")).collect();
-        format!("file:{name}?vfs=porthold&handle={}", self.0.id)
+        let parameters = self
+            .connection_options
+            .as_ref()
+            .map(ConnectionOptions::format_parameters)
+            .unwrap_or_default();
+        format!("file:{name}?vfs=porthold{parameters}&handle={}", self.handle.id)
     }
 
     /// Opens a connection to [`Self::get_uri`].
@@ -91,11 +102,11 @@ impl Database {
     }
 
     pub(crate) fn store(&self) -> &Arc<Store> {
-        &self.0.store
+        &self.handle.store
     }
 
     pub(crate) fn is_read_only(&self) -> bool {
-        self.0.is_read_only
+        self.handle.is_read_only
     }
 
     /// Returns the database of a new connection, which sees every commit acknowledged so far.
@@ -107,7 +118,7 @@ impl Database {
                 let handle =
                     handle.ok_or_else(|| VfsError::Refused(format!("handle={id} is not open")))?;
                 check_store(&handle.store, name, options)?;
-                return Ok(Self(handle));
+                return Ok(Self { handle, connection_options: None });
             }
             Location::Path(path) => ClusterHandle::load(path)?,
             Location::Address(address) => {
@@ -138,7 +149,7 @@ impl Database {
     pub(crate) fn acquire_role(&self, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
         if mode != OpenMode::Replica {
             acquire_primary_role(self.store(), mode, timeout)?;
-            self.0.resign_timeout.get_or_init(|| timeout);
+            self.handle.resign_timeout.get_or_init(|| timeout);
         }
         Ok(())
     }
@@ -149,7 +160,7 @@ impl Database {
         let resign_timeout = OnceLock::new();
         let handle = Arc::new(Handle { id, store, resign_timeout, is_read_only });
         HANDLES.lock().insert(id, Arc::downgrade(&handle));
-        Self(handle)
+        Self { handle, connection_options: None }
     }
 }
 

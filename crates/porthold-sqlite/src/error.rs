@@ -48,6 +48,10 @@ pub(crate) enum VfsError {
         "this statement did not run, because a read error that SQLite may have ignored rolled back the transaction: {0}"
     )]
     UnreportedRollback(String),
+    #[error(
+        "this statement did not run, because the connection still has the pages of a failed write; close its cursors and blobs"
+    )]
+    UncommittedPages,
     #[error(transparent)]
     Cluster(#[from] porthold_core::Error),
 }

@@ -28,6 +28,15 @@ pub(crate) fn export_file(
     if path.exists() {
         return Err(describe(std::io::ErrorKind::AlreadyExists.into()).into());
     }
+    for suffix in ["-wal", "-journal"] {
+        let mut journal_path = path.as_os_str().to_owned();
+        journal_path.push(suffix);
+        if std::fs::metadata(&journal_path).is_ok_and(|metadata| metadata.len() > 0) {
+            let text =
+                format!("SQLite would apply {} to it; delete that file", journal_path.display());
+            return Err(describe(std::io::Error::other(text)).into());
+        }
+    }
     let snapshot = store.take_past_snapshot(lsn, timeout)?;
     let file_size = store.read_version(snapshot, timeout)?.view.file_size;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());

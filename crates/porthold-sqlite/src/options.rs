@@ -11,6 +11,8 @@ use porthold_embed::{OpenMode, Position};
 use crate::error::{VfsError, VfsResult};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Marks the parameters that a handle's URI has from the handle's own, so that appended ones are not repeats.
+const INHERITED_PREFIX: &str = "handle_";
 
 /// What names the compute of a connection.
 pub(crate) enum Location {
@@ -37,6 +39,35 @@ pub(crate) struct ConnectionOptions {
     pub allows_attach: bool,
     /// Lets a connection that cannot write the database write local files with `porthold_export`.
     pub allows_export: bool,
+}
+
+impl ConnectionOptions {
+    /// Returns the URI parameters that give a connection to a handle these options, each after a `&`.
+    pub fn format_parameters(&self) -> String {
+        let Self {
+            position,
+            timeout,
+            is_read_only,
+            allows_autocommit_returning,
+            allows_attach,
+            allows_export,
+        } = *self;
+        let mut text = format!("&{INHERITED_PREFIX}timeout_ms={}", timeout.as_millis());
+        if let Position::At(lsn) = position {
+            text += &format!("&{INHERITED_PREFIX}lsn={lsn}");
+        }
+        let flags = [
+            (matches!(position, Position::Latest), "consistency=latest"),
+            (is_read_only, "role=replica"),
+            (allows_autocommit_returning, "autocommit_returning=1"),
+            (allows_attach, "allow_attach=1"),
+            (allows_export, "allow_export=1"),
+        ];
+        for (_, parameter) in flags.into_iter().filter(|&(is_set, _)| is_set) {
+            text += &format!("&{INHERITED_PREFIX}{parameter}");
+        }
+        text
+    }
 }
 
 pub(crate) struct UriOptions {
@@ -69,7 +100,7 @@ impl UriOptions {
                 return refuse(&format!("the URI parameter {key} is repeated"));
             }
             let parameter = Parameter { key, value };
-            match key.as_str() {
+            match key.strip_prefix(INHERITED_PREFIX).unwrap_or(key) {
                 "dir" | "cluster" => locations.push(Location::Path(value.into())),
                 "address" => locations.push(Location::Address(value.clone())),
                 "credentials" => credentials_directory = Some(value.into()),

@@ -287,7 +287,13 @@ unsafe extern "C" fn control_file(
         match operation {
             SQLITE_FCNTL_SYNC => run_method(file, |_| SQLITE_PERM, OpenFile::check_commit),
             SQLITE_FCNTL_COMMIT_PHASETWO => {
-                run_method(file, get_commit_code, OpenFile::commit_changes)
+                let code = run_method(file, get_commit_code, OpenFile::commit_changes);
+                if code != SQLITE_OK
+                    && let Some(file) = get_state_for_release(file)
+                {
+                    file.record_failed_commit();
+                }
+                code
             }
             SQLITE_FCNTL_PDB => {
                 if let Ok(file) = get_state(file) {

@@ -20,7 +20,7 @@ use super::fork::check_process;
 use super::import::import_file;
 use super::open_file::OpenFile;
 use super::permissions::{check_file_permission, check_write_permission};
-use super::report::{format_message, get_last_error, report_error};
+use super::report::{add_vfs_reason, format_message, get_last_error, report_error};
 use super::script::{execute_script, explain_script};
 use super::trace::create_late_interrupt_error;
 use crate::error::{VfsError, VfsResult};
@@ -166,7 +166,13 @@ impl Call<'_> {
 }
 
 fn get_token(call: &Call<'_>) -> Result<Lsn> {
-    Ok(call.snapshot_lsn.unwrap_or_else(|| call.get_visible_lsn()))
+    let mut snapshot_lsn = call.snapshot_lsn;
+    // After a deferred `BEGIN`, the first read takes the snapshot.
+    if snapshot_lsn.is_none() && !call.connection.is_autocommit() {
+        call.connection.begin_read(call.schema).map_err(add_vfs_reason)?;
+        snapshot_lsn = call.with_file(|file| file.session.get_snapshot_lsn());
+    }
+    Ok(snapshot_lsn.unwrap_or_else(|| call.get_visible_lsn()))
 }
 
 fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {

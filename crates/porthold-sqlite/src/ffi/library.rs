@@ -13,6 +13,7 @@ use super::connection::RawConnection;
 use super::extension::install_extension;
 use super::file::find_file;
 use super::open_file::OpenFile;
+use crate::options::ConnectionOptions;
 use crate::{Database, Result};
 
 static INSTALLATION: OnceLock<Result<(), String>> = OnceLock::new();
@@ -69,6 +70,10 @@ pub(super) fn with_file<T>(
         Some(Ok(file)) => Ok(access(file)),
         _ => Err(Error::Invalid("the main database does not use vfs=porthold".into()).into()),
     }
+}
+
+pub(crate) fn get_connection_options(connection: &Connection) -> Result<ConnectionOptions> {
+    with_file(get_raw_connection(connection), |file| file.session.options)
 }
 
 pub(crate) fn get_database(connection: &Connection) -> Result<Database> {

@@ -27,8 +27,8 @@ mod transaction;
 mod vfs;
 
 pub(crate) use fork::{ForkGuard, check_process, is_forked};
-pub(crate) use library::get_database;
 pub use library::register_vfs;
+pub(crate) use library::{get_connection_options, get_database};
 pub(crate) use queue_connection::QueueConnection;
 pub use report::get_last_error;
 pub(crate) use script::SharedQueue;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{
-    SQLITE_ABORT, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_WRITE, sqlite3, sqlite3_file,
+    SQLITE_ABORT, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_TRUNCATE,
+    SQLITE_IOERR_WRITE, sqlite3, sqlite3_file,
 };
 
 use super::connection::RawConnection;
@@ -62,6 +63,10 @@ pub(super) struct OpenFile {
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
     /// the next statement fails with it too.
     unreported_failure: Option<VfsError>,
+    /// Whether a write has failed, and SQLite has not completed a rollback since.
+    has_failed_write: bool,
+    /// Whether a commit has failed under this shared lock. SQLite had already dropped its journal.
+    has_failed_commit: bool,
     /// Whether the current explicit transaction has compiled `PRAGMA table_list`, which connects each
     /// virtual table and ignores its read errors, although they roll back the transaction.
     pub has_listed_tables: bool,
@@ -129,6 +134,8 @@ impl OpenFile {
             may_suspend_write: false,
             returns_rows_early: false,
             unreported_failure: None,
+            has_failed_write: false,
+            has_failed_commit: false,
             has_listed_tables: false,
             unreported_rollback: None,
             may_have_leaked_lock: false,
@@ -251,6 +258,12 @@ impl OpenFile {
         if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
             self.failed_statements.record_error(self.get_connection());
         }
+        if [SQLITE_IOERR_WRITE, SQLITE_IOERR_TRUNCATE, SQLITE_FULL].contains(&code)
+            && self.session.has_write_lock()
+        {
+            self.has_failed_write = true;
+            self.get_tracer().into_iter().for_each(Tracer::install_callback);
+        }
         let result_code = self.record_hidden_error(&error, code);
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
@@ -261,6 +274,21 @@ impl OpenFile {
             self.unreported_failure = Some(VfsError::IncompleteImage(error.to_string()));
         }
         result_code
+    }
+
+    pub fn record_failed_commit(&mut self) {
+        self.has_failed_commit = true;
+        self.get_tracer().into_iter().for_each(Tracer::install_callback);
+    }
+
+    /// Returns whether SQLite's pager is in its error state. Until the last cursor closes, it serves the
+    /// changed header, and fails other reads with no call to the VFS.
+    #[inline]
+    pub fn has_uncommitted_pages(&self) -> bool {
+        // A pending rollback needs the next statement to run, and to fail.
+        self.has_failed_commit
+            || self.has_failed_write
+                && (!self.is_rollback_pending || self.get_connection().is_autocommit())
     }
 
     /// Makes the next statement fail if SQLite might ignore an error, and returns the code for SQLite.
@@ -423,6 +451,8 @@ impl OpenFile {
         }
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
+        self.has_failed_write = false;
+        self.has_failed_commit &= keeps_snapshot;
         self.has_inherited_lock &= keeps_snapshot;
         self.has_foreign_rtree &= keeps_snapshot;
         self.has_exclusive_lock_mode &= keeps_snapshot;

@@ -69,7 +69,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::Miss(_) => return code,
         VfsError::TooLarge(_) => SQLITE_FULL,
         VfsError::EarlierCommit { code, .. } => *code,
-        VfsError::IncompleteImage(_) => SQLITE_IOERR_READ,
+        VfsError::IncompleteImage(_) | VfsError::UncommittedPages => SQLITE_IOERR_READ,
         VfsError::PendingRollback | VfsError::UnreportedRollback(_) => SQLITE_IOERR_WRITE,
         VfsError::Refused(_) | VfsError::Cluster(_) => code,
     };

@@ -149,8 +149,17 @@ impl RawConnection {
 
     /// Runs `pragma`, which has no NUL, on `schema`, and discards its rows.
     pub fn run_pragma(self, schema: &CStr, pragma: &str) -> rusqlite::Result<()> {
+        self.run_on_schema("PRAGMA", schema, pragma)
+    }
+
+    /// Makes the open transaction lock `schema`. Many authorizers would deny a pragma.
+    pub fn begin_read(self, schema: &CStr) -> rusqlite::Result<()> {
+        self.run_on_schema("SELECT 1 FROM", schema, "sqlite_schema LIMIT 0")
+    }
+
+    fn run_on_schema(self, prefix: &str, schema: &CStr, suffix: &str) -> rusqlite::Result<()> {
         let name = schema.to_string_lossy().replace('"', "\"\"");
-        let sql = CString::new(format!("PRAGMA \"{name}\".{pragma}"));
+        let sql = CString::new(format!("{prefix} \"{name}\".{suffix}"));
         self.query_rows(&sql.expect("the text has no NUL"), |_| {})
     }
 

@@ -76,11 +76,16 @@ impl StatementStart {
             && !self.is_part_of_commit
             && (self.is_outermost_autocommit || state.may_suspend_write);
         if is_locked
-            && (state.has_inherited_lock || state.session.store.compute().is_stopped())
+            && (state.has_inherited_lock
+                || state.has_uncommitted_pages()
+                || state.session.store.compute().is_stopped())
             && connection.may_open_transaction(file, get_sql(), false)
             && let Some(state) = get_state()
         {
             state.session.store.check_running()?;
+            if state.has_uncommitted_pages() {
+                return Err(VfsError::UncommittedPages);
+            }
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
         }

@@ -142,3 +142,65 @@ fn full_cluster_fails_the_transaction() {
     assert_eq!(get_total(&connection), 1_000);
     check_integrity(&connection);
 }
+
+#[test]
+fn export_refuses_a_path_with_a_leftover_journal() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("export.db");
+    let cluster = Cluster::new();
+    let connection = cluster.start_primary().create_accounts(10);
+    for name in ["export.db-wal", "export.db-journal"] {
+        std::fs::write(directory.path().join(name), "old pages").unwrap();
+        assert_contains(call_function(&connection, "porthold_export(?)", &path).unwrap_err(), name);
+        assert!(!path.exists());
+        std::fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    // `journal_mode=TRUNCATE` leaves an empty one.
+    std::fs::write(directory.path().join("export.db-journal"), "").unwrap();
+    call_function(&connection, "porthold_export(?)", &path).unwrap();
+}
+
+#[test]
+fn connections_of_a_database_have_the_parameters_of_its_uri() {
+    let cluster = Cluster::new();
+    let (primary, replica) = (cluster.start_primary(), cluster.start_replica());
+    let writer = primary.create_accounts(10);
+    let open_database = |node: &Node, parameters: &str| {
+        let uri = format!("{}&timeout_ms=60000&{parameters}", node.database.get_uri());
+        porthold_sqlite::Database::open(&uri).unwrap()
+    };
+    let historical = open_database(&primary, &format!("lsn={}", get_token(&writer)));
+    let connection = open_database(&primary, "autocommit_returning=1").connect().unwrap();
+    assert_eq!(query_value::<i64>(&connection, &format!("{DEPOSIT} RETURNING id")), 1);
+    assert_eq!(get_total(&historical.connect().unwrap()), 1_000);
+    let uri = format!("{}&timeout_ms=59000&lsn={}", historical.get_uri(), get_token(&writer));
+    assert_eq!(get_total(&Connection::open(uri).unwrap()), 1_001);
+    assert_fails(&open_database(&primary, "mode=ro").connect().unwrap(), DEPOSIT, SQLITE_READONLY);
+
+    let latest = open_database(&replica, "consistency=latest").connect().unwrap();
+    let error = porthold_core::Error::Invalid("the log was asked".into());
+    replica.log.gates().status.requests.fail_all(error);
+    latest.execute_batch("SELECT * FROM accounts").unwrap_err();
+    assert_last_error("the log was asked");
+}
+
+#[test]
+fn open_cursor_exposes_no_header_of_a_transaction_that_did_not_fit() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_node("bank", LARGE_CACHE_BYTES, |config| config.page_count = 1500);
+    let connection = primary.promote().create_accounts(10);
+    // SQLite can roll back after a failed write of a commit, but not after one of a full cache.
+    for (cache_size, expected) in [(100, None), (100_000, Some(0))] {
+        connection.pragma_update(None, "cache_size", cache_size).unwrap();
+        let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        let sql = format!("BEGIN; PRAGMA user_version=1; {LARGE_INSERT}; COMMIT");
+        assert_fails(&connection, &sql, SQLITE_FULL);
+        assert!(connection.is_autocommit());
+        let version = connection.query_row("PRAGMA user_version", [], |row| row.get::<_, i64>(0));
+        assert_eq!(version.ok(), expected);
+        drop(rows);
+        assert_eq!(query_value::<i64>(&connection, "PRAGMA user_version"), 0);
+    }
+}

@@ -377,3 +377,35 @@ fn rollback_under_a_temporary_r_tree_leaves_no_old_snapshot() {
     writer.execute_batch(DEPOSIT).unwrap();
     assert_eq!(get_total(&connection), total + 1);
 }
+
+#[test]
+fn open_cursor_exposes_no_header_of_a_failed_commit() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let connection = old.create_accounts(10);
+    let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    connection.execute_batch("BEGIN; PRAGMA user_version=1").unwrap();
+    let _new = cluster.start_primary();
+    connection.execute_batch("COMMIT").unwrap_err();
+    for sql in ["PRAGMA user_version", "PRAGMA \"main\".page_count"] {
+        assert_fails(&connection, sql, SQLITE_IOERR_READ);
+        assert_last_error("close its cursors");
+    }
+    drop(rows);
+    assert_eq!(query_value::<i64>(&connection, "PRAGMA user_version"), 0);
+}
+
+#[test]
+fn token_of_a_transaction_that_has_not_read_fixes_its_snapshot() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (writer, reader) = (primary.create_accounts(10), primary.connect());
+    reader.execute_batch("BEGIN").unwrap();
+    let token = get_token(&reader);
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_eq!((get_total(&reader), get_token(&reader)), (1_000, token));
+    reader.execute_batch("COMMIT").unwrap();
+    assert_eq!(get_total(&reader), 1_001);
+}
