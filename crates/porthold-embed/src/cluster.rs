@@ -206,8 +206,14 @@ impl ClusterHandle {
             let get_admin_timeout = || (get_remaining_time() / 2).min(REQUEST_TIMEOUT);
             let has_same_nodes = self.cluster.database == other.cluster.database
                 && self.cluster.nodes == other.cluster.nodes;
-            if has_same_nodes && self.reaches_unmoved_member(other, get_admin_timeout()).await {
-                return Ok(true);
+            if has_same_nodes {
+                let (has_log_node, has_page_nodes) = tokio::join!(
+                    self.reaches_unmoved_member(other, get_admin_timeout()),
+                    self.reaches_only_page_nodes(other, get_admin_timeout())
+                );
+                if has_log_node || has_page_nodes {
+                    return Ok(true);
+                }
             }
             let gaps = self.fetch_current_gaps(get_remaining_time()).await?;
             if !has_same_nodes && !self.has_same_members(other, get_admin_timeout()).await {
@@ -232,6 +238,20 @@ impl ClusterHandle {
         advertised.is_some_and(|advertised| shares_log_majority(&advertised, &other_cluster))
     }
 
+    /// Returns whether no log node of this handle answers, and its page nodes are all those of `other`
+    /// and advertise its log. A copy at these addresses would have no page service.
+    async fn reaches_only_page_nodes(&self, other: &Self, timeout: Duration) -> bool {
+        let (cluster, other_cluster) = (self.get_current_cluster(), other.get_current_cluster());
+        if !cluster.list_nodes(Role::Page).eq(other_cluster.list_nodes(Role::Page)) {
+            return false;
+        }
+        if self.fetch_advertised_cluster(cluster.clone(), timeout).await.is_some() {
+            return false;
+        }
+        let advertised = self.fetch_first_description(cluster, Role::Page, timeout / 2).await;
+        advertised.is_some_and(|advertised| shares_log_majority(&advertised, &other_cluster))
+    }
+
     /// Returns whether log nodes of both handles answer, and advertise mostly equal log addresses.
     async fn has_same_members(&self, other: &Self, timeout: Duration) -> bool {
         let (left, right) = tokio::join!(
@@ -247,8 +267,17 @@ impl ClusterHandle {
         cluster: ClusterConfig,
         timeout: Duration,
     ) -> Option<ClusterConfig> {
+        self.fetch_first_description(cluster, Role::Log, timeout).await
+    }
+
+    async fn fetch_first_description(
+        &self,
+        cluster: ClusterConfig,
+        role: Role,
+        timeout: Duration,
+    ) -> Option<ClusterConfig> {
         let mut requests = JoinSet::new();
-        for node in cluster.list_nodes(Role::Log) {
+        for node in cluster.list_nodes(role) {
             let (address, credentials) = (node.admin_address.clone(), self.credentials.clone());
             requests
                 .spawn(async move { fetch_cluster_config(&address, &credentials, timeout).await });
