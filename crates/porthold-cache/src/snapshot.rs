@@ -43,8 +43,9 @@ impl ReadOptions {
 /// The database as of one published LSN.
 ///
 /// A snapshot holds no resource and never delays replay. It is readable until the retention
-/// horizon passes it. Every read returns `page_lsn`: the LSN of the page's last change at or below
-/// the snapshot, or 0. Every future is cancel safe.
+/// horizon passes it, or the cache has [diverged](Cache::get_divergence_latch). Every read returns
+/// `page_lsn`: the LSN of the page's last change at or below the snapshot, or 0. Every future is
+/// cancel safe.
 #[derive(Clone, Copy, Debug)]
 pub struct Snapshot<'a> {
     pub(crate) cache: &'a Cache,
@@ -58,8 +59,12 @@ impl<'a> Snapshot<'a> {
         self.lsn
     }
 
+    /// Fails below the horizon, and at every LSN once the log has left this cache's history.
     #[inline]
     pub(crate) fn check_horizon(self) -> Result<()> {
+        if let Some(error) = self.cache.0.divergence.get_error() {
+            return Err(error.clone());
+        }
         let horizon = self.cache.horizon();
         if self.lsn < horizon { Err(Error::TooOld { lsn: self.lsn, horizon }) } else { Ok(()) }
     }
@@ -82,7 +87,10 @@ impl<'a> Snapshot<'a> {
 
     #[inline(always)]
     fn read_resident(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
-        if self.lsn < self.cache.horizon() || !self.is_inside_page(offset, output.len()) {
+        if self.lsn < self.cache.horizon()
+            || self.cache.0.divergence.get_error().is_some()
+            || !self.is_inside_page(offset, output.len())
+        {
             return None;
         }
         self.cache.0.sample.record_read(page);

@@ -32,9 +32,14 @@ impl Compute {
     ///
     /// # Errors
     ///
-    /// `TooOld` if one has. The session cannot continue without going backwards.
+    /// `TooOld` if one has. The session cannot continue without going backwards. `Diverged` if a
+    /// restore has stopped this compute.
     #[inline]
     pub fn check_token(&self, token: Lsn) -> Result<()> {
+        // `gaps` lacks that restore.
+        if self.shared.divergence.get_error().is_some() {
+            return Err(self.shared.create_loading_error());
+        }
         if (1..=self.shared.gaps_end_lsn.load(Ordering::Relaxed)).contains(&token.0) {
             return self.shared.gaps.lock().check_restored(token);
         }
@@ -45,7 +50,7 @@ impl Compute {
     /// through it. A commit that was sent with `token` may have been kept too.
     #[inline]
     pub fn is_token_unconfirmed(&self, token: Lsn) -> bool {
-        self.check_token(token).is_err()
+        matches!(self.check_token(token), Err(Error::TooOld { .. }))
             && (self.shared.gaps.lock().as_slice().iter())
                 .any(|gap| gap.restored_lsn < token && token <= gap.after_lsn)
     }

@@ -1,8 +1,9 @@
 //! `Diverged` from any call stops the compute, although status requests still succeed, as they can
 //! through a relay (invariant 12).
 
+use porthold_cache::ReadOptions;
 use porthold_compute::Position;
-use porthold_core::Error;
+use porthold_core::{Error, PageId};
 
 use crate::fixture::{Cluster, Node, assert_error, create_add, create_deadline, run_until_idle};
 
@@ -18,6 +19,8 @@ async fn assert_stopped(node: &Node) {
         let result = node.read_number(position, 1).await;
         assert_error!(result, Error::Diverged(reason) if reason.contains("injected"));
     }
+    assert_error!(node.check_token(lsn), Error::Diverged(_));
+    assert_error!(node.confirm_token(lsn, create_deadline()).await, Error::Diverged(_));
     assert_error!(node.run_commit("late", &[create_add(1, 1)]).await, Error::Diverged(_));
     assert_error!(node.promote(create_deadline()).await, Error::Diverged(_));
 }
@@ -76,4 +79,20 @@ async fn stops_after_a_diverged_read_of_the_log_index() {
         }
         assert_stopped(&replica).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_snapshot_reads_nothing_after_a_divergence() {
+    let primary = Cluster::new().start_primary().await;
+    primary.run_commit("lost", &[create_add(1, 1)]).await.unwrap();
+    let snapshot = primary.snapshot(Position::Latest, create_deadline()).await.unwrap();
+    let (page, options) = (PageId(1), ReadOptions::new(create_deadline()));
+    snapshot.read_page(page, options).await.unwrap();
+    assert!(snapshot.try_read(page, 0, &mut [0]).is_some());
+
+    primary.log.gates().append.replies.fail_next(create_divergence());
+    primary.run_commit("next", &[create_add(2, 1)]).await.unwrap_err();
+    assert_eq!(snapshot.try_read(page, 0, &mut [0]), None);
+    assert!(snapshot.try_read_page(page).is_none());
+    assert_error!(snapshot.read(page, 0, &mut [0], options).await, Error::Diverged(_));
 }
