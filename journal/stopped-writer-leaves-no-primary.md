@@ -7,5 +7,6 @@
   `SIGKILL` has the same result, and so does a start of `primary` during a log election.
 - **Cause:** For its first second, a log leader reports any writer with an address as active. A starting node repeats its check of
   `Condition::VacantOrLastWriter` only for `ReadOnly { primary: None }`, so here it checks once. By the code, a clean stop was not affected before 3992265.
-- **Open.** A fix to try: have the status tell an assumed writer from one with a stream, and repeat the check while it is assumed.
-- **Test:** `tests/bugs/manual/stopped_writer_leaves_no_primary.py`.
+- **Fix:** The node repeats the check for 1.5 s for any writer. It stops earlier if a writer with an address appends, which shows that it runs.
+- **Cost:** A `primary` node that starts beside an idle promoted replica is ready up to 1.5 s later.
+- **Tests:** `starting_primary_waits_for_the_expiry_of_a_node_unless_that_appends` fails without the fix. `tests/bugs/manual/stopped_writer_leaves_no_primary.py` uses real processes.

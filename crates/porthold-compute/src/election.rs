@@ -168,7 +168,7 @@ impl Elector {
     /// Resolves once this compute has opened a writer and replayed to it. Replay must be running.
     pub async fn wait_for_promotion(&mut self) -> Promotion {
         let shared = self.shared.clone();
-        let mut first_refused_at = None;
+        let mut first_refusal = None;
         loop {
             let retry_condition = self.retry_condition.take();
             let (condition, request) = match retry_condition {
@@ -192,10 +192,15 @@ impl Elector {
                 Err(error) => error,
             };
             shared.is_promoting.store(false, Ordering::Relaxed);
-            // An embedded writer that has exited is not restarted, and looks active for a while.
+            // A writer that has exited looks active for a while, to a new log leader too. A node that
+            // appends is running, but an embedded writer may be about to exit.
             if matches!(condition, Condition::VacantOrLastWriter)
-                && matches!(error, Error::ReadOnly { primary: None })
-                && first_refused_at.get_or_insert_with(Instant::now).elapsed() < WRITER_EXPIRY
+                && let Error::ReadOnly { primary } = &error
+                && let end_lsn = shared.monitor.get_last_status().end_lsn
+                && let (refused_at, first_end_lsn) =
+                    *first_refusal.get_or_insert((Instant::now(), end_lsn))
+                && refused_at.elapsed() < WRITER_EXPIRY
+                && (primary.is_none() || end_lsn == first_end_lsn)
             {
                 self.retry_condition = Some(condition);
                 sleep(RETRY_DELAY).await;

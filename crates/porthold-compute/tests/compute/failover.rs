@@ -344,3 +344,23 @@ async fn starting_primary_waits_for_the_expiry_of_an_embedded_writer() {
         assert_eq!(next.get_status().is_primary, has_exited);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn starting_primary_waits_for_the_expiry_of_a_node_unless_that_appends() {
+    for (has_exited, appends) in [(true, false), (false, false), (false, true)] {
+        let cluster = Cluster::new();
+        let writer = cluster.start_primary().await;
+        let next = cluster.spawn_node("next", |config| {
+            config.start_role = porthold_compute::StartRole::PrimaryIfVacant;
+        });
+        sleep(Duration::from_millis(100)).await;
+        if appends {
+            writer.run_commit("first", &[create_write(1, 1)]).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+            assert!(next.get_status().is_ready);
+        }
+        cluster.log.set_writer_active(!has_exited);
+        next.wait_until_ready(create_deadline()).await.unwrap();
+        assert_eq!(next.get_status().is_primary, has_exited);
+    }
+}
