@@ -71,7 +71,7 @@ impl Run {
 #[derive(Clone, Copy, Debug)]
 struct Step {
     run: Run,
-    /// The longest time by which one of them was overtaken.
+    /// The longest time by which one of them was overtaken, or was faster than a late one before it.
     max_reordering: Duration,
     /// It can become true again, since reordering shows only after the latencies that it explains.
     is_stable: bool,
@@ -186,7 +186,10 @@ impl Window {
         }
         if let Some(Step { run, max_reordering, is_stable }) = &mut self.step {
             let is_complete = run.extend(seconds, now) && sent_at >= run.start + MIN_RUN_TIME;
-            *max_reordering = reordering.max(*max_reordering);
+            // Requests that are sent far apart cannot overtake, so their jitter shows only as a decrease.
+            let decrease_seconds = self.late_run.map_or(0.0, |_| (-jump_seconds).max(0.0));
+            *max_reordering =
+                reordering.max(Duration::from_secs_f64(decrease_seconds)).max(*max_reordering);
             let spread_seconds = match run.count {
                 ..=REORDERING_SAMPLES => {
                     spread_seconds.max(SPREAD_FACTOR * max_reordering.as_secs_f64())

@@ -174,13 +174,28 @@ fn jitter_is_not_taken_for_a_queue_with_other_seeds() {
     assert_within!(failing_seeds.count(), ..=2);
 }
 
-/// A known issue: see `journal/light-client-under-jitter.md`.
 #[test]
-#[should_panic(expected = "a light client's requests failed")]
 fn jitter_never_fails_a_light_client() {
     for seed in 1..=200 {
         assert_eq!(count_failures_under_jitter(seed, 50.0), 0, "a light client's requests failed");
     }
+}
+
+/// A known issue: see `journal/light-client-under-jitter.md`.
+#[test]
+#[should_panic(expected = "a light client's requests failed")]
+fn jitter_never_fails_a_light_client_with_other_seeds() {
+    assert_eq!(count_failures_under_jitter(926, 50.0), 0, "a light client's requests failed");
+}
+
+/// A known issue: see `journal/light-fleet-starves-commits.md`.
+#[test]
+#[should_panic(expected = "measure_goodput(Commit")]
+fn fleet_of_light_clients_yields_a_link_to_commits() {
+    let history = simulate(&create_fleet(1000.0, 100, 5000.0), 2, 8.0, |_, time| {
+        if time < 1.0 { HEALTHY } else { limit_links(3000.0) }
+    });
+    assert_within!(history.measure_goodput(Commit, 2.0..8.0) / 1000.0, 0.95..);
 }
 
 /// A known issue: see `journal/light-client-under-jitter.md`.
