@@ -10,7 +10,7 @@ At 150 kB/s, an entry or a commit of 1 MiB did not arrive in 60 s.
 The reply waited behind the data, and the receiver closed the connection after 4 s (`keep-alive timed out`), which discarded the partial message.
 
 **Fix.** Frames have at most 65 KiB, in both directions, so a link of 67 kB/s or more causes no ping while it delivers data.
-A shaped link of 75 kB/s [still fails](slow-link-resends-commit.md).
+A shaped link of 75 kB/s [still failed](slow-link-resends-commit.md).
 
 **Tests.** `follower_receives_a_large_entry_at_150_kilobytes_a_second` and `writer_appends_a_large_commit_at_150_kilobytes_a_second` time out without the fix.
 

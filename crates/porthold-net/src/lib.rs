@@ -9,6 +9,7 @@ mod dialer;
 mod framed;
 mod handshake;
 mod isolation;
+mod keepalive;
 mod listener;
 mod negotiation;
 mod server;
@@ -25,6 +26,7 @@ pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
 pub use framed::{FramedConnection, FramedService, HttpConnection, describe_connection_error};
 pub use isolation::PeerStream;
+pub use keepalive::KEEPALIVE_TIMEOUT;
 pub use listener::{
     Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
 };
@@ -34,5 +36,5 @@ pub use socket::Socket;
 pub use stream::{Stream, configure_socket, convert_unix_stream};
 pub use timer::{LazyTimer, Timer};
 pub use traffic::{Traffic, TrafficGuard, measure_traffic};
-pub use transport::{Channel, KEEPALIVE_TIMEOUT, TrafficClass, Transport};
+pub use transport::{Channel, TrafficClass, Transport};
 pub use workers::{Workers, run_blocking};

@@ -19,8 +19,9 @@ use tonic::{Request, Status};
 use crate::clock::ClockService;
 use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::isolation::PeerStream;
+use crate::keepalive::KeepaliveStream;
 use crate::negotiation::negotiate_version;
-use crate::transport::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, WINDOW_BYTES};
+use crate::transport::{MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
     Listener, PeerKind, TrafficClass, Transport,
@@ -160,14 +161,12 @@ impl Transport {
                     ));
                     None
                 }
-                (stream, _) => Some(io::Result::Ok(stream)),
+                (stream, _) => Some(io::Result::Ok(KeepaliveStream::new(stream))),
             })
         });
         let credentials = self.credentials().clone();
         let authenticate = move |request| admit_call(&credentials, request);
         Server::builder()
-            .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
-            .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)

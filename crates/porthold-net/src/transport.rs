@@ -17,6 +17,7 @@ use tonic::transport::Endpoint;
 use tonic::{Request, Status};
 
 use crate::isolation::{Isolation, PeerStream};
+use crate::keepalive::{KEEPALIVE_TIMEOUT, KeepaliveStream};
 use crate::negotiation::negotiate_version;
 use crate::server::{NODE_CALL_HEADER, ServerPort};
 use crate::{Credentials, DescriptorBudget, Workers};
@@ -24,17 +25,12 @@ use crate::{Credentials, DescriptorBudget, Workers};
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 /// It allows about 200 MB/s at a round trip of 2 ms, and queues for 4 ms at 1 Gbit/s.
 const BACKGROUND_WINDOW_BYTES: u32 = 512 << 10;
-/// Keepalive counts only whole frames as received, and a ping's reply waits behind the sent ones, so
-/// a slow link must deliver one within [`KEEPALIVE_INTERVAL`]. A fragment of 64 KiB fits one.
+/// A receiver sees only whole frames, so a larger one would hide progress. A fragment of 64 KiB fits.
 pub(crate) const MAX_FRAME_BYTES: u32 = 65 << 10;
 /// Bounds TCP's handshake, and so the round trip between nodes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The round trips before a connection's first request: TCP, TLS and the versions.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
-/// A connection that has received nothing for this long sends an HTTP/2 ping.
-pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// It is closed if the reply takes this long, which allows for a starved peer on a busy machine.
-pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A gRPC channel that presents the process's token with each call.
 pub type Channel = InterceptedService<tonic::transport::Channel, Authorization>;
@@ -161,13 +157,10 @@ impl Transport {
                 if class == TrafficClass::Urgent {
                     stream.write_u8(class as u8).await?;
                 }
-                io::Result::Ok(TokioIo::new(stream))
+                io::Result::Ok(TokioIo::new(KeepaliveStream::new(stream)))
             }
         });
         let channel = endpoint
-            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-            .keep_alive_while_idle(true)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(match class {
                 TrafficClass::Background => BACKGROUND_WINDOW_BYTES,
@@ -197,8 +190,7 @@ impl Transport {
         self.redirects.lock().get(address).cloned().unwrap_or_else(|| address.into())
     }
 
-    /// Connects within `connect_timeout`, and exchanges versions, for which the peer has as long as
-    /// for a ping.
+    /// Connects within `connect_timeout`, and exchanges versions within [`KEEPALIVE_TIMEOUT`].
     pub(crate) async fn connect_peer(
         &self,
         address: &str,

@@ -20,6 +20,8 @@ use crate::topology::FAN_OUT;
 
 /// The limit for a child to send its request or accept a message, and for the log to answer.
 const CHILD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The limit for a child to accept a chunk of a large batch, which its next source would repeat.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 /// Answers are in order, so this bounds how long a request that the log lost delays later ones.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -98,7 +100,9 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
                 unsent.start_lsn.0 += chunk.len() as u64;
                 shared.counters.sent_bytes_total.fetch_add(chunk.len() as u64, Ordering::Relaxed);
                 shared.counters.sent_messages_total.fetch_add(1, Ordering::Relaxed);
-                send_to_child(link, RelayMessage::Records { start_lsn, end, chunk }).await?;
+                let message = RelayMessage::Records { start_lsn, end, chunk };
+                let limit = if has_backlog { CHUNK_TIMEOUT } else { CHILD_TIMEOUT };
+                run_with_timeout(limit, link.send_message(&message)).await?;
             }
             outcome = wait_for_records => {
                 outcome?;

@@ -20,6 +20,8 @@ pub struct Failover {
     endpoints: Mutex<EndpointSet>,
     rejection_quorum: usize,
     estimate_connect_time: Box<dyn Fn(usize) -> Duration + Send + Sync>,
+    /// Added to the limit of each attempt.
+    pub(crate) attempt_extension: Duration,
 }
 
 impl fmt::Debug for Failover {
@@ -35,7 +37,12 @@ impl Failover {
     /// Wraps `endpoints`. A call fails once `rejection_quorum` of them have rejected it.
     pub fn new(endpoints: EndpointSet, rejection_quorum: usize) -> Self {
         let estimate_connect_time = Box::new(|_| Duration::ZERO);
-        Self { endpoints: Mutex::new(endpoints), rejection_quorum, estimate_connect_time }
+        Self {
+            endpoints: Mutex::new(endpoints),
+            rejection_quorum,
+            estimate_connect_time,
+            attempt_extension: Duration::ZERO,
+        }
     }
 
     /// Extends each attempt by `estimate` of its endpoint's index: the time to connect to it.
@@ -49,7 +56,7 @@ impl Failover {
 
     /// Returns the limit of an attempt on endpoint `index`.
     pub fn get_attempt_timeout(&self, index: usize) -> Duration {
-        ATTEMPT_TIMEOUT + (self.estimate_connect_time)(index)
+        ATTEMPT_TIMEOUT + self.attempt_extension + (self.estimate_connect_time)(index)
     }
 
     /// Locks the endpoints. Do not hold the guard across an `await`.

@@ -5,6 +5,7 @@
 //! beside it briefly, and replaces it only by being faster. A preferred source returns by
 //! the same trial, if it keeps up. See `journal/stream-failover.md`.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,11 @@ const TRIAL_DURATION: Duration = Duration::from_millis(200);
 const LOSS_FACTOR: u32 = 4;
 /// Stretches the backoff of a failed endpoint, to about a second, while there is another source.
 const TRIAL_BACKOFF_FACTOR: u32 = 5;
+/// The extra time for each chunk after a silent source. It doubles with each such source, since on a
+/// slow link every one would seem silent, and start the batch again.
+const GRACE_PERIOD: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(32);
+/// Each batch or heartbeat shortens it by this much. A few heartbeats can precede a large batch.
+const GRACE_DECREMENT: Duration = Duration::from_millis(400);
 
 /// How far a source's bytes reach, even inside a record, and the whole batch that ends there, if
 /// one does. A source's batches have no gaps.
@@ -91,6 +97,9 @@ struct Subscription<S: Sources> {
     checked_lsn: Lsn,
     checked_at: Instant,
     current: Option<Source<S>>,
+    /// When the source was selected or last sent something, and the [`GRACE_PERIOD`] from then, or 0.
+    heard_at: Instant,
+    grace_period: Duration,
     /// The source on trial.
     alternative: Option<Source<S>>,
     openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
@@ -129,6 +138,8 @@ pub fn follow_sources<S: Sources>(
         checked_lsn: position,
         checked_at: now,
         current: None,
+        heard_at: now,
+        grace_period: Duration::ZERO,
         alternative: None,
         openings: FuturesUnordered::new(),
         trial_times,
@@ -169,7 +180,14 @@ impl<S: Sources> Subscription<S> {
             };
             match progress {
                 Ok((lsn, batch)) => {
-                    self.failover.lock_endpoints().record_progress(index, Instant::now());
+                    let now = Instant::now();
+                    self.failover.lock_endpoints().record_progress(index, now);
+                    if index == current.index {
+                        self.heard_at = now;
+                        if batch.is_some() || lsn <= self.position {
+                            self.grace_period = self.grace_period.saturating_sub(GRACE_DECREMENT);
+                        }
+                    }
                     if lsn >= self.due_lsn && self.is_overdue() {
                         self.select_alternative();
                     }
@@ -194,9 +212,12 @@ impl<S: Sources> Subscription<S> {
     }
 
     async fn find_source(&mut self) -> Result<()> {
+        // A source's confirmation waits behind the records that the other attempts have requested.
+        self.failover.attempt_extension = self.grace_period;
         let plan = self.failover.plan_attempts(self.rank_candidates(Duration::MAX), HEDGE_DELAY);
         let attempt = |index| Source::open(self.sources.clone(), index, self.position);
         let source = self.failover.race_plan(&plan, attempt).await?;
+        self.failover.attempt_extension = Duration::ZERO;
         self.set_source(Some(source));
         Ok(())
     }
@@ -204,6 +225,7 @@ impl<S: Sources> Subscription<S> {
     fn set_source(&mut self, source: Option<Source<S>>) {
         self.sources.select_source(source.as_ref().map(|source| &source.handle));
         (self.checked_at, self.lag) = (Instant::now(), Duration::ZERO);
+        self.heard_at = self.checked_at;
         if let Some(source) = &source {
             let mut endpoints = self.failover.lock_endpoints();
             endpoints.record_success(source.index);
@@ -229,16 +251,20 @@ impl<S: Sources> Subscription<S> {
     fn check_sources(&mut self, due_lsn: Lsn) {
         let (Some(current), now) = (&self.current, Instant::now()) else { return };
         let (index, is_inside_batch) = (current.index, current.received_lsn > self.position);
-        let is_reply_owed = S::HAS_HEARTBEATS || is_inside_batch;
+        let is_in_grace_period = now < self.heard_at + self.grace_period;
+        let next_grace_period = (2 * self.grace_period).clamp(GRACE_PERIOD.start, GRACE_PERIOD.end);
+        let is_reply_owed = (S::HAS_HEARTBEATS || is_inside_batch) && !is_in_grace_period;
         let liveness = self.failover.lock_endpoints().check_silence(index, is_reply_owed, now);
         self.due_lsn = due_lsn;
         let interval = now - std::mem::replace(&mut self.checked_at, now);
         self.lag += interval;
         match liveness {
             Liveness::Lost if S::HAS_HEARTBEATS => {
+                self.grace_period = next_grace_period;
                 return self.close_source(index, &Error::Unavailable("it is silent".into()));
             }
             Liveness::Silent if S::HAS_HEARTBEATS && self.alternative.is_some() => {
+                self.grace_period = next_grace_period;
                 return self.select_alternative();
             }
             Liveness::Live if !self.is_overdue() => self.lag = Duration::ZERO,
@@ -254,6 +280,7 @@ impl<S: Sources> Subscription<S> {
         let is_same_batch =
             std::mem::replace(&mut self.checked_lsn, self.position) == self.position;
         if self.alternative.is_none()
+            && !is_in_grace_period
             && !(is_inside_batch && is_same_batch && liveness == Liveness::Live)
         {
             self.start_trial(index, now);

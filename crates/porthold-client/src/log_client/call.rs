@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::TrafficClass;
@@ -174,7 +174,18 @@ impl Nodes {
             timeout(ATTEMPT_TIMEOUT, answer.map_ok(drop))
         };
         sleep(delay).await;
-        while !join_all((0..self.addresses.len()).map(probe)).await.contains(&Ok(Ok(()))) {
+        loop {
+            let started_at = Instant::now();
+            let mut probes = FuturesUnordered::from_iter((0..self.addresses.len()).map(probe));
+            while let Some(result) = probes.next().await {
+                if result == Ok(Ok(())) {
+                    // Invariant 14: a slower leader can lose to a follower again, so it is tried rarely.
+                    if started_at.elapsed() > FORWARD_DELAY {
+                        probes.count().await;
+                    }
+                    return;
+                }
+            }
             sleep(PROBE_INTERVAL).await;
         }
     }

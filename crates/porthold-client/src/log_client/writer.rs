@@ -25,6 +25,9 @@ use porthold_protocol::wire::{LogAcknowledgement, LogGap, LogMethod, LogRequest,
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves time to reach the leader by another route, before it reports the writer as inactive.
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
+/// Each new call starts the oldest batch again. So after a call that was silent while it sent one,
+/// the silence timeout doubles, at most this often, until a batch is acknowledged.
+const MAX_SILENCE_DOUBLINGS: u32 = 4;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A batch, which becomes one Raft entry, and where its result goes.
@@ -125,6 +128,7 @@ impl LogClient {
             appends: delayed_appends,
             unacknowledged: VecDeque::new(),
             sent_count: 0,
+            silence_doublings: 0,
             last_acknowledgement: writer.last_acknowledgement.clone(),
         };
         pipeline.acknowledge(first);
@@ -216,6 +220,7 @@ struct Pipeline {
     unacknowledged: VecDeque<Append>,
     /// How many of `unacknowledged` were sent on `call`.
     sent_count: usize,
+    silence_doublings: u32,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
 }
 
@@ -265,7 +270,7 @@ impl Pipeline {
     /// Runs until the connection fails, or the log confirms a heartbeat that `is_closing`.
     async fn exchange_packets(&mut self, is_closing: bool) -> Result<()> {
         let limit = self.nodes.leader_routes.lock_endpoints().get_silence_timeout(self.call.route);
-        let requests = self.call.requests.clone();
+        let (requests, mut checked_lsn) = (self.call.requests.clone(), None);
         let (mut heartbeats, mut received_at) = (interval(HEARTBEAT_INTERVAL), Instant::now());
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -287,9 +292,15 @@ impl Pipeline {
                     self.sent_count += 1;
                 }
                 _ = heartbeats.tick() => {
-                    if received_at.elapsed() >= limit.min(MAX_SILENCE_TIMEOUT) {
+                    let oldest_lsn = self.unacknowledged.front().map(|(batch, _)| batch.start_lsn);
+                    let is_same_batch = oldest_lsn.is_some() && oldest_lsn == checked_lsn;
+                    checked_lsn = oldest_lsn;
+                    let limit = limit.min(MAX_SILENCE_TIMEOUT) * (1 << self.silence_doublings);
+                    if received_at.elapsed() >= limit {
+                        let doublings = self.silence_doublings + u32::from(is_same_batch);
+                        self.silence_doublings = doublings.min(MAX_SILENCE_DOUBLINGS);
                         return Err(Error::Unavailable("the log leader is silent".into()));
-                    } else if !is_closing && self.call.has_shorter_route() {
+                    } else if !is_closing && !is_same_batch && self.call.has_shorter_route() {
                         return Err(Error::Unavailable("the log leader answers directly".into()));
                     }
                     let header = LogRequest { is_closing, ..LogRequest::default() };
@@ -310,6 +321,7 @@ impl Pipeline {
         let is_durable = |(batch, _): &mut Append| batch.end_lsn() <= durable_lsn;
         while let Some((_, completion)) = self.unacknowledged.pop_front_if(is_durable) {
             self.sent_count = self.sent_count.saturating_sub(1);
+            self.silence_doublings = 0;
             completion.send(Ok(())).ok();
         }
     }

@@ -225,8 +225,9 @@ async fn subscriber_uses_a_congested_leader_only_after_waiting_for_the_followers
 /// At 150 kB/s, 1 MiB takes longer than the keepalive's interval and timeout together.
 const SLOW_NANOSECONDS_PER_BYTE: u64 = 6667;
 
-async fn write_megabyte_commit(history: &mut History) {
-    let pages = Vec::from_iter((0..135).map(|page| (PageId(page), create_patch(0, &[1; 8000]))));
+async fn write_large_commit(history: &mut History, page_count: u64) {
+    let pages =
+        Vec::from_iter((0..page_count).map(|page| (PageId(page), create_patch(0, &[1; 8000]))));
     history.add_commit(&[], &pages);
     history.commit_batch().await;
 }
@@ -236,7 +237,7 @@ async fn follower_receives_a_large_entry_at_150_kilobytes_a_second() {
     let Fixture { cluster, mut history, .. } = Fixture::start().await;
     let [_, follower, _] = cluster.list_roles().await;
     cluster.peer_link.nanoseconds_per_byte[follower].store(SLOW_NANOSECONDS_PER_BYTE, Relaxed);
-    write_megabyte_commit(&mut history).await;
+    write_large_commit(&mut history, 135).await;
     let has_commit = || cluster.get_status(follower).lsn == history.get_end_lsn();
     wait_until("the follower has the commit", has_commit).await;
 }
@@ -248,6 +249,67 @@ async fn writer_appends_a_large_commit_at_150_kilobytes_a_second() {
     for rate in &cluster.client_link.nanoseconds_per_byte {
         rate.store(SLOW_NANOSECONDS_PER_BYTE, Relaxed);
     }
-    write_megabyte_commit(&mut history).await;
+    write_large_commit(&mut history, 135).await;
     assert_eq!(cluster.get_status(cluster.find_leader().await).lsn, history.get_end_lsn());
+}
+
+/// At 40 kB/s, one HTTP/2 frame takes 1.6 s, and the commit 10 s.
+#[tokio::test]
+async fn writer_and_follower_transfer_a_commit_at_40_kilobytes_a_second() {
+    let transfer_commit = async |is_writer_limited: bool| {
+        let cluster = TestCluster::start_with_stable_leader().await;
+        let mut history = History::open(&cluster.connect("primary")).await;
+        let [_, follower, _] = cluster.list_roles().await;
+        let rates = match is_writer_limited {
+            true => &cluster.client_link.nanoseconds_per_byte[..],
+            false => &cluster.peer_link.nanoseconds_per_byte[follower..=follower],
+        };
+        rates.iter().for_each(|rate| rate.store(25_000, Relaxed));
+        write_large_commit(&mut history, 50).await;
+        let has_commit = || cluster.get_status(follower).lsn == history.get_end_lsn();
+        wait_until("the follower has the commit", has_commit).await;
+    };
+    tokio::join!(transfer_commit(true), transfer_commit(false));
+}
+
+/// A full queue drops packets, which stalls the acknowledgements too.
+#[tokio::test]
+async fn writer_appends_a_commit_that_takes_longer_than_the_time_between_stalls() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    cluster.client_link.nanoseconds_per_byte.iter().for_each(|rate| rate.store(3000, Relaxed));
+    let stall_links = async {
+        loop {
+            (0..NODE_COUNT).for_each(|index| cluster.cut_link(CLIENT, index));
+            sleep(Duration::from_millis(900)).await;
+            cluster.heal_links();
+            sleep(Duration::from_millis(600)).await;
+        }
+    };
+    tokio::select! {
+        () = write_large_commit(&mut history, 135) => {}
+        () = stall_links => {}
+    }
+}
+
+/// Each follower holds a probe for 2 s, which starts 0.5 s after the forwarding.
+#[tokio::test]
+async fn forwarded_writer_returns_to_the_leader_before_its_probes_of_the_followers_time_out() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let ([leader, followers @ ..], deadline) = (cluster.list_roles().await, create_deadline());
+    let is_direct =
+        || followers.map(|index| cluster.get_metric(index, "log_forwarded_streams")) == [0, 0];
+    wait_until("the writer calls the leader directly", is_direct).await;
+    loop {
+        let cut_at = Instant::now();
+        assert!(cut_at < deadline, "every return took 2.5 s or more");
+        cluster.cut_link(CLIENT, leader);
+        history.write_commits(1).await;
+        cluster.heal_links();
+        wait_until("the writer has returned to the leader", is_direct).await;
+        if cut_at.elapsed() < Duration::from_millis(2500) {
+            break;
+        }
+    }
 }

@@ -3,4 +3,5 @@
 mod failures;
 mod fixture;
 mod restores;
+mod slow_child;
 mod verification;

@@ -1,5 +1,7 @@
 //! When a subscription leaves its source, and what its trials cost.
 
+use std::time::Duration;
+
 use porthold_core::Error;
 
 use crate::model::{BYTES_PER_MS, MILLISECOND, Node, SECOND, Scenario};
@@ -170,6 +172,36 @@ async fn receives_a_large_record_once() {
     let outcome = scenario.run_subscriber().await;
     assert_eq!(outcome.lsn.0, 4 * record_bytes);
     assert!(outcome.received_bytes * 100 < 101 * outcome.lsn.0, "{outcome:?}");
+}
+
+/// Each chunk takes 0.6, 1.3 or 6.4 s of the subscriber's link.
+#[tokio::test(start_paused = true)]
+async fn receives_a_record_whose_chunks_outlast_the_silence_timeout() {
+    let (record_bytes, scenario) = (1_024_000, Scenario::new(|_, _| Node::default()));
+    for ingress_nanoseconds_per_byte in [10_000, 20_000, 100_000] {
+        let duration = 2 * Duration::from_nanos(record_bytes * ingress_nanoseconds_per_byte);
+        let scenario =
+            Scenario { duration, record_bytes, ingress_nanoseconds_per_byte, ..scenario };
+        assert_eq!(scenario.run_subscriber().await.lsn.0, record_bytes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_a_silent_source_although_a_handshake_outlasts_the_attempt_timeout() {
+    let scenario = Scenario::new(|_, ms| Node {
+        loses_connections: (1000..1100).contains(&ms),
+        handshake_ms: if ms < 1000 { 0 } else { 3000 },
+        ..Node::default()
+    });
+    assert_eq!(scenario.run_subscriber().await.selected_indexes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_second_silent_node_as_soon_as_the_first() {
+    let scenario = Scenario::new(|index, ms| create_stalled(ms > [1000, 3000, u64::MAX][index]));
+    let outcome = Scenario { record_bytes: 1 << 40, ..scenario }.run_subscriber().await;
+    assert_eq!(outcome.selected_indexes, [0, 1, 2]);
+    assert!(outcome.selected_after < 3600 * MILLISECOND, "{outcome:?}");
 }
 
 #[tokio::test(start_paused = true)]

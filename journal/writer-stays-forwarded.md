@@ -1,0 +1,10 @@
+# A writer stays forwarded for 2.5 s
+
+**Found by** a developer, [by reading](test-crashes-forwarded-writer.md). The leader cannot see the crash of a writer that a follower forwards.
+
+**Cause.** `wait_for_leader` probes every node after 0.5 s, and waited for all of them. A follower holds a direct call until its timeout of 2 s.
+
+**Fix.** It returns once the leader answers, if that took at most 100 ms. A slower leader could lose the next race to a follower again, so it keeps the old interval.
+A new call starts the oldest batch again, so a writer that has spent 100 ms on one batch first finishes it.
+
+**Test.** `forwarded_writer_returns_to_the_leader_before_its_probes_of_the_followers_time_out`.
