@@ -12,4 +12,6 @@ The log takes the second for a reconnection of the first, skips its append as a 
 
 With `open_blocking`, by the code, the claims differ but the names are equal, and `confirm_primary` and `Condition::LastWriter` compare only those.
 
-**Test.** `tests/bugs/manual/forked_workers_share_epoch.py`.
+**Fix.** All three come from the operating system. So do the UUIDs of commit ids, already. The other ids from that generator are drawn by nodes and commands, which do not fork.
+
+**Tests.** `forked_process_draws_other_claim_ids` and `tests/bugs/manual/forked_workers_share_epoch.py`.

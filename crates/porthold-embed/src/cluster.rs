@@ -11,6 +11,8 @@ use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role};
 use porthold_core::{Deadline, Error, LsnGaps, Result};
 use porthold_net::{Credentials, Transport};
 use porthold_protocol::CallError;
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -300,7 +302,8 @@ impl ClusterHandle {
     /// [`OpenMode::Primary`] finds another writer, and `Unauthorized` if the credentials cannot
     /// write.
     pub async fn open(mut self, mode: OpenMode) -> Result<Compute> {
-        self.config.identity.name += &format!("-{:08x}", rand::random::<u32>());
+        // Forked processes would draw the same suffix from the thread's generator.
+        self.config.identity.name += &format!("-{:08x}", OsRng.unwrap_err().random::<u32>());
         let deadline = Deadline::now() + self.timeout;
         let cluster = Arc::new(self.get_current_cluster());
         let (name, transport) = (&self.config.identity.name, Transport::new(self.credentials));

@@ -10,6 +10,8 @@ use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
 use porthold_routing::ErrorClass;
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -103,8 +105,8 @@ impl LogClient {
         deadline: Deadline,
     ) -> Result<Box<dyn LogWriter>> {
         let (nodes, epoch) = (self.nodes.clone(), previous_epoch.0.saturating_add(1));
-        let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        let epoch_id = rand::random_range(1..=u64::MAX);
+        let (token, epoch_id) = draw_claim_ids();
+        let token = Bytes::copy_from_slice(&token);
         let mut claim = create_request(LogMethod::Write, Lsn(0), Lsn(0));
         claim.0.claim =
             Some(LogWriterClaim { epoch, token, name, address, epoch_id, gap, expected_end_lsn });
@@ -200,6 +202,13 @@ impl LogWriter for Writer {
     fn is_id_budget_full(&self) -> bool {
         self.last_acknowledgement.lock().is_id_budget_full
     }
+}
+
+/// Returns a claim's `token` and `epoch_id`. The log takes equal claims for one writer, so they do
+/// not come from the thread's generator, which `fork` copies.
+fn draw_claim_ids() -> ([u8; 16], u64) {
+    let mut generator = OsRng.unwrap_err();
+    (generator.random::<u128>().to_le_bytes(), generator.random_range(1..=u64::MAX))
 }
 
 /// Presents `claim` to every node. Only the leader answers, once the epoch record is durable.
@@ -324,5 +333,33 @@ impl Pipeline {
             self.silence_doublings = 0;
             completion.send(Ok(())).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn forked_process_draws_other_claim_ids() {
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        draw_claim_ids();
+        // SAFETY: the child neither allocates nor locks, and leaves through `_exit`.
+        let child = unsafe { libc::fork() };
+        let (token, epoch_id) = draw_claim_ids();
+        if child == 0 {
+            writer.write_all(&token).and(writer.write_all(&epoch_id.to_le_bytes())).ok();
+            // SAFETY: it ends the child without running the test harness's exit handlers.
+            unsafe { libc::_exit(0) };
+        }
+        // SAFETY: the status may be null.
+        assert!(child > 0 && unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) } == child);
+        let mut child_ids = [0; 24];
+        reader.read_exact(&mut child_ids).unwrap();
+        assert_ne!(child_ids[..16], token);
+        assert_ne!(child_ids[16..], epoch_id.to_le_bytes());
     }
 }
