@@ -7,4 +7,5 @@
 **Fix.** It returns once the leader answers, if that took at most 100 ms. A slower leader could lose the next race to a follower again, so it keeps the old interval.
 A new call starts the oldest batch again, so a writer that has spent 100 ms on one batch first finishes it.
 
-**Test.** `forwarded_writer_returns_to_the_leader_before_its_probes_of_the_followers_time_out`.
+**Test.** `probes_wait_for_the_followers_only_if_the_leader_is_slow_or_refuses`, in virtual time.
+A first test timed the return on real sockets. It failed a third of its runs on a starved machine, probably because the leader then takes over 100 ms.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::TrafficClass;
@@ -171,22 +171,41 @@ impl Nodes {
         let probe = |index| {
             let request = create_request(LogMethod::ReadStatus, Lsn(0), Lsn(0));
             let answer = self.send_request::<LogStatusReply>(index, None, request);
-            timeout(ATTEMPT_TIMEOUT, answer.map_ok(drop))
+            timeout(ATTEMPT_TIMEOUT, answer.map_ok(drop)).map(|result| result == Ok(Ok(())))
         };
         sleep(delay).await;
-        loop {
-            let started_at = Instant::now();
-            let mut probes = FuturesUnordered::from_iter((0..self.addresses.len()).map(probe));
-            while let Some(result) = probes.next().await {
-                if result == Ok(Ok(())) {
-                    // Invariant 14: a slower leader can lose to a follower again, so it is tried rarely.
-                    if started_at.elapsed() > FORWARD_DELAY {
-                        probes.count().await;
-                    }
-                    return;
-                }
-            }
+        while !run_probes((0..self.addresses.len()).map(probe)).await {
             sleep(PROBE_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns whether one of `probes` succeeds. A follower holds its probe until the timeout.
+async fn run_probes(probes: impl IntoIterator<Item = impl Future<Output = bool>>) -> bool {
+    let (started_at, mut probes) = (Instant::now(), FuturesUnordered::from_iter(probes));
+    while let Some(has_succeeded) = probes.next().await {
+        if has_succeeded {
+            // Invariant 14: a slower leader can lose to a follower again, so it is tried rarely.
+            if started_at.elapsed() > FORWARD_DELAY {
+                probes.count().await;
+            }
+            return true;
+        }
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn probes_wait_for_the_followers_only_if_the_leader_is_slow_or_refuses() {
+        let probe = |(ms, result)| sleep(Duration::from_millis(ms)).map(move |()| result);
+        for (leader, expected_ms) in [((5, true), 5), ((150, true), 2000), ((5, false), 2000)] {
+            let started_at = Instant::now();
+            let result = run_probes([(2000, false), leader, (2000, false)].map(probe)).await;
+            assert_eq!((result, started_at.elapsed().as_millis()), (leader.1, expected_ms));
         }
     }
 }

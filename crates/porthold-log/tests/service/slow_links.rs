@@ -291,25 +291,3 @@ async fn writer_appends_a_commit_that_takes_longer_than_the_time_between_stalls(
         () = stall_links => {}
     }
 }
-
-/// Each follower holds a probe for 2 s, which starts 0.5 s after the forwarding.
-#[tokio::test]
-async fn forwarded_writer_returns_to_the_leader_before_its_probes_of_the_followers_time_out() {
-    let cluster = TestCluster::start_with_stable_leader().await;
-    let mut history = History::open(&cluster.connect("primary")).await;
-    let ([leader, followers @ ..], deadline) = (cluster.list_roles().await, create_deadline());
-    let is_direct =
-        || followers.map(|index| cluster.get_metric(index, "log_forwarded_streams")) == [0, 0];
-    wait_until("the writer calls the leader directly", is_direct).await;
-    loop {
-        let cut_at = Instant::now();
-        assert!(cut_at < deadline, "every return took 2.5 s or more");
-        cluster.cut_link(CLIENT, leader);
-        history.write_commits(1).await;
-        cluster.heal_links();
-        wait_until("the writer has returned to the leader", is_direct).await;
-        if cut_at.elapsed() < Duration::from_millis(2500) {
-            break;
-        }
-    }
-}
