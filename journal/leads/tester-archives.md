@@ -12,7 +12,7 @@ The model had 130 pages, pins, conflicts and five kinds of id (0.1.0: three, and
 |---|---|
 | Each release, once after `SIGTERM`, and once with TLS after `SIGKILL`: upgrade, rebuild of every log and page node, and imports of its backup and of a new one | In each of the 6 runs, all 900 old ids, both pins and 2,340 page reads matched. After a version 1 backup, ids with an age got `EXPIRED`, and undated ones were not resent |
 | One database through all three releases, 6 killed starts of the new build, and 5.4 million later commits | 6 pins and 6,240 page reads matched. Of 7,500 resends, 1,253 forgotten UUIDv7 ids got `EXPIRED`, and the others their outcome |
-| 42 restores of disks copied at different times under load, 37 exports and imports, and 216 kills, moves, wipes, damaged files and I/O errors | 88,140 page reads had the right bytes, and no commit ran twice in 47,206 resends. One pin was refused, as above |
+| 42 restores of disks copied at different times under load, 37 exports and imports, and 202 kills, moves, wipes, damaged files and I/O errors | 88,140 page reads had the right bytes, and no commit ran twice in 47,206 resends. One pin was refused, as above |
 | Log nodes on an accelerated monotonic clock, with two rebuilds and 5.3 million commits | Undated and `SINCE` ids were kept at 23 hours. At 35 the archive was empty, undated ids ran as new, and the others got `EXPIRED` |
 | 9,500 calls with the read-only token and boundary values, on the admin and service ports | No write was accepted, and no node failed |
 | A change of authority, an expiry and a renewal, by rolling restarts under load | All 1,860 commits settled, and the pages matched |
