@@ -1,0 +1,11 @@
+# A refused flush loses the terms of a full-text index
+
+- **Found by:** the tester of SQLite modules. It is a regression of [nested-write-defers-commit.md](nested-write-defers-commit.md): the script passes without that fix.
+- **Promise:** A write transaction is one atomic durable commit.
+- **Symptom:** With `autocommit_returning=1`, a `RETURNING` whose trigger writes an FTS5 or FTS4 table is at a row. A write of several rows to a temporary table fails with `SQLITE_PERM`.
+  The `RETURNING` then commits with no error. On SQLite 3.40.1, `MATCH` finds none of its rows, and `integrity-check` gives `SQLITE_CORRUPT_VTAB`.
+  A `SELECT` from an `fts5vocab` table fails too, and leaves that corruption error. On 3.54.1 both statements fail, and the index is intact.
+- **Cause:** A statement journal calls each table's `xSavepoint`, and `fts5vocab` flushes its index. `check_file` now refuses these nested writes, since they are outside
+  `sqlite3VtabInSync`. The index drops its pending terms after a failed flush, and the refusal leaves the transaction open.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/open/refused_flush_loses_fts_terms.py`. It needs such an older SQLite: the terms survive on 3.48 and later.
