@@ -25,7 +25,7 @@ a log node sends heartbeats while it reads a large batch, and no attempt ended w
 |---|---|---|---|---|---|
 | 40 s | 35 s | 42 s | 31 s | 44 s | 63 s |
 
-**Cost.** Protocol 5 requires the heartbeats. A writer or subscriber whose second source in a row is silent leaves it later, after 0.8 s or 4.4 s.
+**Cost.** Protocol 6 requires the heartbeats. A writer or subscriber whose second source in a row is silent leaves it later, after 0.8 s or 4.4 s.
 A child that stops inside a large batch keeps its slot for 30 s. A child's trials still take much of a slow link.
 
 **Tests.** `writer_and_follower_transfer_a_commit_at_40_kilobytes_a_second`, `writer_appends_a_commit_that_takes_longer_than_the_time_between_stalls`,
