@@ -24,7 +24,6 @@ One conflict ran again after a restore or import. The model took a conflict's `l
 
 ## Leads
 
-- `credentials` does not sync the parent of a new credentials directory. Seen in a trace.
 - A page node's `last-record` is not synced, so after a power loss its observation may be older than documented.
 - With a disk from an earlier restore whose last term equals the current one, and no marks left, Raft may take different entries for equal. Not run.
 - Read only: after an upgrade, the archive is rewritten before any old file is removed, which a low log disk may not have room for.

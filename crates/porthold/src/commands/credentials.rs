@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use porthold_cluster::write_file;
+use porthold_cluster::{create_directory, write_file};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, split_address};
 use porthold_net::Credentials;
 use rcgen::{
@@ -61,8 +61,7 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
         ))
     })?;
 
-    fs::create_dir_all(&directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
+    create_directory(&directory)?;
     // `rand::random` is a cryptographic generator, seeded by the operating system.
     let generate_token =
         || format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
