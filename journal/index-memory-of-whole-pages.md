@@ -5,12 +5,14 @@ The log's tester found it: 454 MB of index for 1,400 MiB of log, where the sizin
 **Cause.** A fold was kept whenever it was a third as long as its patches, so the index grew with the log's bytes and not with its changes.
 Not counting overwritten patches would have mended only some patterns.
 
-**Fix.** A fold must also have at most 32 bytes for each change that it replaces. That alone left up to 88 bytes a change instead of 24.
-So all folds of a run now have a budget of 6 bytes for each of its changes. A run that exceeds it keeps those with the fewest bytes for each change.
-Each fold starts at the run's start, so any subset is correct.
+**Fix.** A fold must also have at most 32 bytes for each change that it replaces, as one that is forced after 256 changes has. With a run's last fold, a change costs at most 88 bytes.
 
-**Tests.** `index_keeps_no_copy_of_a_page_that_is_rewritten_whole`, `index_of_hot_pages_fits_the_sizing_rule`,
-`reads_are_exact_when_folds_exceed_the_budget` and `tests/bugs/manual/index_memory_of_whole_pages.py`.
+**Test.** `index_keeps_no_copy_of_a_page_that_is_rewritten_whole`.
 
-**Cost.** A read of a page without folds takes more patches from the log. With 40 pages of 3,000 random 100-byte writes each, in runs of 4 MiB, a change took
-18 bytes instead of 55. The median uncached read took 3.2 ms instead of 0.29, in one run each on a busy machine. The index of `payments` has the same size as before.
+**Open.** That still exceeds the rule of about 24 bytes. `index_of_hot_pages_fits_the_sizing_rule` measures 52, and is expected to fail.
+
+**Cost.** A read of a page with a few large, partly overlapping changes reads more patches from the log. The limit is still 255 for each run. Not timed.
+
+**A fix that was undone** (d0fea62) gave a run's folds a budget of 6 bytes a change. That met the rule, but could drop every fold. The tester of folds
+changed 512 pages under 1 GB of page lag, and 106 of a cold replica's 512 reads then failed, against none without the budget. That outage is worse than the memory.
+`tests/bugs/manual/hot_pages_time_out_under_lag.py` shows it. A fix must keep the folds, on disk.

@@ -3,7 +3,6 @@
 //! A change is stored as the location of its patch in the log. A page with many changes also has
 //! folds: patches that sum up its changes from the start of the run. A read takes the last fold at
 //! or below its LSN and the changes after that, so its work does not grow with the page's traffic.
-//! Any subset of the folds is correct, so a run keeps those that fit its memory budget.
 
 use std::hint::black_box;
 use std::ops::{ControlFlow, Range};
@@ -21,8 +20,7 @@ use crate::storage::{Position, Storage};
 
 /// A page with fewer changes in a run has no fold.
 const MIN_FOLDED_CHANGES: usize = 3;
-/// Between two folds there are at least this many changes, and at most `MAX_UNFOLDED_CHANGES` unless
-/// the run exceeds its budget.
+/// Between two folds there are at least this many changes, and at most `MAX_UNFOLDED_CHANGES`.
 const MIN_UNFOLDED_CHANGES: usize = 16;
 const MAX_UNFOLDED_CHANGES: usize = 256;
 /// Within those limits, a fold is kept if it replaces this many times its length in patches.
@@ -30,8 +28,6 @@ const MIN_FOLD_GAIN: usize = 3;
 /// It must also have at most this many bytes for each change, so that the index's size follows the
 /// number of changes and not their length. One in `MAX_UNFOLDED_CHANGES` costs about as much.
 const MAX_FOLD_BYTES_PER_CHANGE: usize = PAGE_SIZE / MAX_UNFOLDED_CHANGES;
-/// A run's budget for all of its folds. With the 18 bytes of a [`Change`], it is the sizing rule.
-const FOLD_BUDGET_BYTES_PER_CHANGE: usize = 6;
 const PREFETCHED_CHANGES: usize = 16;
 /// The most bytes between two payloads of one extent.
 const MAX_SKIPPED_BYTES: u64 = 256;
@@ -48,46 +44,6 @@ struct Change {
     /// The patch's CRC-32C: a read of a patch cannot verify its whole frame.
     checksum: u32,
     span: Span,
-}
-
-/// A fold of a run that is being built.
-struct Fold {
-    /// The indexes of the changes that it sums up.
-    changes: Range<u32>,
-    /// Whether it ends at the page's last change in the run.
-    is_last: bool,
-    patch_offset: u32,
-    patch_bytes: u16,
-    span: Span,
-}
-
-/// Returns the `folds` that have at most `max_bytes_per_change` for each change that they replace.
-///
-/// A page's last fold replaces all of its changes, and any other those after the previous one. So the
-/// result has at most twice `max_bytes_per_change` for each change of the run.
-fn filter_folds(folds: &[Fold], max_bytes_per_change: usize) -> impl Iterator<Item = &Fold> {
-    let mut folded_end = 0;
-    folds.iter().filter(move |fold| {
-        yield_cpu_if_due();
-        let Range { start, end } = fold.changes;
-        let change_count = end - if fold.is_last { start } else { start.max(folded_end) };
-        let is_kept =
-            usize::from(fold.patch_bytes).div_ceil(change_count as usize) <= max_bytes_per_change;
-        if is_kept {
-            folded_end = end;
-        }
-        is_kept
-    })
-}
-
-/// Returns the most useful of `folds` that fit the budget of a run with `change_count` changes.
-fn select_folds(folds: &[Fold], change_count: usize) -> impl Iterator<Item = &Fold> {
-    let fits_budget = |limit: &usize| {
-        let lengths = filter_folds(folds, *limit).map(|fold| usize::from(fold.patch_bytes));
-        lengths.sum::<usize>() <= FOLD_BUDGET_BYTES_PER_CHANGE * change_count
-    };
-    let limit = [usize::MAX, 24, 16, 12, 8, 6, 4].into_iter().find(fits_budget);
-    filter_folds(folds, limit.unwrap_or(FOLD_BUDGET_BYTES_PER_CHANGE / 2))
 }
 
 /// A range of a segment file that holds patches of the run. It ends at the next one's `offset`.
@@ -190,30 +146,18 @@ impl RunBuilder {
         let groups = groups.inspect(|_| yield_cpu_if_due());
         let changes = self.changes.iter().map(|(_, change, _)| *change);
         let mut changes: Box<[_]> = changes.inspect(|_| yield_cpu_if_due()).collect();
-        let (mut folds, mut patches, mut first_change) = (Vec::new(), Vec::new(), 0);
+        let (mut fold_bytes, mut first_change) = (Vec::new(), 0);
         for group in groups.clone() {
             if group.len() >= MIN_FOLDED_CHANGES {
                 self.fold_page(group, &discards, |index, fold| {
-                    folds.push(Fold {
-                        changes: to_offset(first_change)..to_offset(first_change + index + 1),
-                        is_last: index + 1 == group.len(),
-                        patch_offset: to_offset(patches.len()),
-                        patch_bytes: fold.as_bytes().len() as u16,
-                        span: Span::new(fold),
-                    });
-                    patches.extend_from_slice(fold.as_bytes());
+                    let change = &mut changes[first_change + index];
+                    change.patch_offset = to_offset(self.extent_bytes as usize + fold_bytes.len());
+                    (change.patch_bytes, change.span) =
+                        (fold.as_bytes().len() as u16, Span::new(fold));
+                    fold_bytes.extend_from_slice(fold.as_bytes());
                 })?;
             }
             first_change += group.len();
-        }
-        let mut fold_bytes = Vec::new();
-        for fold in select_folds(&folds, changes.len()) {
-            let change = &mut changes[fold.changes.end as usize - 1];
-            change.patch_offset = to_offset(self.extent_bytes as usize + fold_bytes.len());
-            (change.patch_bytes, change.span) = (fold.patch_bytes, fold.span);
-            fold_bytes.extend_from_slice(
-                &patches[fold.patch_offset as usize..][..fold.patch_bytes.into()],
-            );
         }
         Ok(Run {
             after_lsn: self.after_lsn,
