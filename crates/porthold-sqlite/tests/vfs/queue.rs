@@ -1,6 +1,8 @@
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::join_all;
 use porthold_core::Error as ClusterError;
 use porthold_sqlite::{Error, WriterQueue};
@@ -212,4 +214,66 @@ fn refuses_transactions_while_a_leaked_statement_holds_the_shared_lock() {
     let result = queue.execute_blocking(|connection| deposit(connection, 1, 1));
     assert_contains(result.unwrap_err(), "is not reset");
     assert_eq!(get_total(&writer), 0);
+}
+
+#[test]
+#[should_panic(expected = "the transaction was discarded")]
+fn dropped_queue_commits_a_transaction_that_missed_the_cache() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(1_000);
+    let primary = cluster.start_primary();
+    let queue = WriterQueue::start(primary.connect()).unwrap();
+    queue.execute_blocking(|connection| deposit(connection, 0, 0)).unwrap();
+    primary.pages.gates().requests.hold_all();
+    for id in [0, 900] {
+        queue.execute(move |connection| deposit(connection, id, 1)).now_or_never();
+    }
+    wait_until(|| primary.pages.gates().requests.get_held_count() > 0);
+    let drop_thread = thread::spawn(|| drop(queue));
+    // A drop that waits for the fetch finishes only after the gate opens.
+    let deadline = Instant::now() + Duration::from_secs(20);
+    wait_until(|| drop_thread.is_finished() || Instant::now() > deadline);
+    primary.pages.gates().requests.open();
+    drop_thread.join().unwrap();
+    let reader = primary.connect();
+    let get_balance =
+        |id| query_value::<i64>(&reader, &format!("SELECT balance FROM accounts WHERE id = {id}"));
+    assert_eq!(get_balance(0), 101);
+    assert_eq!(get_balance(900), 101, "the transaction was discarded");
+}
+
+#[test]
+#[should_panic(expected = "the failed transaction changed the temporary table")]
+fn failed_queued_commit_rolls_back_temporary_tables() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.connect();
+    let schema = "CREATE TABLE ledger (amount); CREATE TEMP TABLE staging AS SELECT 25 AS amount";
+    connection.execute_batch(schema).unwrap();
+    let queue = WriterQueue::start(connection).unwrap();
+    let move_rows = |connection: &Connection| {
+        connection.execute_batch("INSERT INTO ledger SELECT * FROM staging; DELETE FROM staging")
+    };
+    let (run_sender, run_receiver) = mpsc::channel();
+    let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| {
+            queue.execute_blocking(move |connection| {
+                move_rows(connection)?;
+                run_sender.send(()).unwrap();
+                resume_receiver.recv().unwrap_err();
+                Ok(())
+            })
+        });
+        run_receiver.recv().unwrap();
+        cluster.start_primary();
+        wait_until(|| !primary.database.compute().get_status().is_primary);
+        drop(resume_sender);
+        caller.join().unwrap().unwrap_err();
+    });
+    let primary = primary.promote();
+    let count_rows = || query_value::<i64>(&primary.connect(), "SELECT count(*) FROM ledger");
+    assert_eq!(count_rows(), 0);
+    queue.execute_blocking(move_rows).unwrap();
+    assert_eq!(count_rows(), 1, "the failed transaction changed the temporary table");
 }

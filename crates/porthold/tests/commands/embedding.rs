@@ -105,3 +105,39 @@ fn replica_found_by_address_reads_a_large_commit() {
     before.read_batch(&slices, &mut bytes, &mut page_lsns).unwrap();
     assert_eq!((bytes, page_lsns, guard[99]), ([0; 2], [Lsn(0); 2], 0));
 }
+
+#[test]
+#[should_panic(expected = "an acknowledged write is unreadable")]
+fn embedded_primary_refuses_a_page_past_the_page_count_of_the_cluster() {
+    let (_workspace, cluster) = start_cluster();
+    let mut sparse_cluster = cluster.clone();
+    sparse_cluster.config.page_count = u64::MAX;
+    let primary = match sparse_cluster.open_blocking(OpenMode::Primary) {
+        Err(Error::Invalid(_)) => return,
+        result => result.unwrap(),
+    };
+    let write_and_read = |page| {
+        let write = Operation::Write { page: PageId(page), offset: 0, bytes: vec![7].into() };
+        let token = match primary.commit(Transaction::without_resend(vec![write])) {
+            Err(Error::Invalid(_)) => return None,
+            result => result.unwrap(),
+        };
+        let replica = cluster.clone().open_blocking(OpenMode::Replica).unwrap();
+        let snapshot = replica.snapshot(Position::Min(token)).unwrap();
+        Some(snapshot.read_page(PageId(page)).map(|guard| guard[0]))
+    };
+    assert_eq!(write_and_read(cluster.config.page_count - 1), Some(Ok(7)));
+    if let Some(result) = write_and_read(cluster.config.page_count) {
+        assert_eq!(result, Ok(7), "an acknowledged write is unreadable");
+    }
+}
+
+#[test]
+#[should_panic(expected = "overflow when adding duration to instant")]
+fn embedded_compute_accepts_the_largest_timeout() {
+    let (_workspace, mut cluster) = start_cluster();
+    cluster.timeout = Duration::MAX;
+    let primary = cluster.open_blocking(OpenMode::TakeOver).unwrap();
+    add_number(&primary, "a", 5).unwrap();
+    assert_eq!(read_number(&primary, Position::Latest), 5);
+}

@@ -1,0 +1,9 @@
+# The largest timeout panics in the embedding library
+
+**Found by** the tester of handles. `ClusterHandle::open` documents errors, and no panic.
+
+**How it showed.** With `timeout = Duration::MAX`, `open_blocking` panicked. A timeout of 100 years works, and so does `Duration::MAX` in `ClientOptions`.
+
+**Cause.** `ClusterHandle::open` and `BlockingCompute::create_deadline` add the timeout to the current instant without a bound.
+
+**Test.** `embedded_compute_accepts_the_largest_timeout`, which is expected to fail.

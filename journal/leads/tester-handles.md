@@ -1,0 +1,21 @@
+# The Rust interfaces of the client, the embedding library and SQLite
+
+**Found:** [a dropped queue](../dropped-queue-discards-misses.md), [temporary tables](../failed-queued-commit-keeps-temporary-changes.md),
+[`page_count`](../embedded-page-count-exceeds-cluster.md) and [the largest timeout](../largest-embedded-timeout-panics.md).
+
+## What held, in one run each on a real cluster
+
+- 28 calls of `Client`: empty and oversized ids and writes, numbers near 2^64, a past deadline, `Duration::MAX` and a dropped runtime.
+- Embedded reads with bad ranges and short buffers, guards on all 960 frames, deadlines of up to 100 years, and calls after `shut_down`.
+- `confirm_primary` on a stalled primary was false after 6 of 6 takeovers, 4 of them by a compute of the same name.
+- 10 combinations of a `Database` URI and appended parameters, and a `WriterQueue` under 9 connection settings.
+- A `WriterQueue` under 160 progress handlers, and 3,000 inserts of which 496 were interrupted: no result contradicted the data.
+
+## Leads
+
+- Seen once: if a queued function owns the last `Arc` of its queue, the writer thread panics as it joins itself. The transaction committed. By the code, that drop in the committer would deadlock.
+- Seen: `Commit::resume` with an invalid operation, or with other operations than the id committed, gives `Unknown`, which no resend can settle.
+- Seen: `consistency=latest`, appended to the URI of a `Database` with `lsn`, still reads at `lsn`. An appended `role=primary` overrides its `mode=ro`.
+- Seen: `list_pins` after `shut_down` gives `Timeout`, not `Unavailable`.
+- Read: a queued transaction that writes only an attached local file commits it before its group has an outcome.
+- Not run: TLS, address changes, restores, and `commit_after` and chains under faults.
