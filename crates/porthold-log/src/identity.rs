@@ -1,15 +1,19 @@
-//! Keeps a marked copy apart from its original, if it reuses the address of a stopped log node.
+//! Keeps a marked copy apart from its original, if one of them has an address of the other.
 //!
-//! Other addresses alone prove nothing, since nodes move and sit behind proxies. So a restored node
-//! with other addresses counts as down until most of the caller's log nodes have its restore.
+//! Other addresses alone prove nothing, since nodes move and sit behind proxies. So a node with other
+//! addresses counts as down until the caller knows that its own log has that node's last restore.
 
 use porthold_config::{Role, shares_address_majority};
 use porthold_core::{Error, Result};
 use porthold_protocol::log_codec::describe_unconfirmed_restore;
-use porthold_protocol::wire::{LogIdentity, LogSummary};
+use porthold_protocol::wire::{
+    LogDiskCondition, LogGap, LogIdentity, LogManifest, LogObservation, LogRestore, LogSummary,
+};
 
 use crate::restore::has_joined_restore;
 use crate::shared::Shared;
+
+const MAX_KNOWN_ADDRESSES: usize = 32;
 
 impl Shared {
     pub(crate) fn list_log_addresses(&self) -> Vec<String> {
@@ -17,50 +21,108 @@ impl Shared {
         nodes.map(|node| self.transport.apply_redirect(&node.address)).collect()
     }
 
-    pub(crate) fn get_identity(&self) -> Result<LogIdentity> {
-        let addresses = self.list_log_addresses();
-        let table = self.get_storage()?.table.read();
-        let gap = table.list_gaps().filter(|gap| !gap.mark_ids.is_empty()).last();
-        Ok(LogIdentity { addresses, restore_id: gap.map_or(0, |gap| gap.epoch_id) })
+    /// Returns the log addresses that `manifest` has saved, followed by the current ones.
+    pub(crate) fn list_known_addresses(&self, manifest: &LogManifest) -> Vec<String> {
+        let (mut addresses, current) =
+            (manifest.known_addresses.clone(), self.list_log_addresses());
+        addresses.retain(|address| !current.contains(address));
+        addresses.extend(current);
+        addresses.split_off(addresses.len().saturating_sub(MAX_KNOWN_ADDRESSES))
     }
 
-    /// Fails if this node has a marked restore, and a client that `expected` this may mean another log.
+    /// Returns the last marked restore of this node's log, even after a failure. A disk that is lost or
+    /// has a pending mark does not show it, so it is then `None` until recovery has found it.
+    pub(crate) fn get_restore(&self) -> Option<LogRestore> {
+        let storage = self.storage.get()?;
+        let recovered_ids = self.restore_mark_ids.lock().clone();
+        let mark_ids = recovered_ids.or_else(|| {
+            let is_intact = storage.manifest.get_contents().condition() == LogDiskCondition::Intact;
+            (is_intact && !self.has_pending_mark()).then(|| {
+                LogRestore::from_gaps(&Vec::from_iter(storage.table.read().list_gaps())).mark_ids
+            })
+        })?;
+        let restore = LogRestore { mark_ids, epoch_id: 0 };
+        if restore.mark_ids.is_empty() {
+            return Some(restore);
+        }
+        let committed = LogRestore::from_gaps(storage.table.read().get_committed().get_gaps());
+        Some(if committed.shares_marks(&restore) { committed } else { restore })
+    }
+
+    /// Returns whether this node's disk has a mark, and no gap for it.
+    pub(crate) fn has_pending_mark(&self) -> bool {
+        self.storage.get().is_some_and(|storage| {
+            storage.manifest.get_contents().restore_mark.as_ref().is_some_and(|mark| {
+                !storage.table.read().list_gaps().any(|gap| gap.mark_ids.contains(&mark.id))
+            })
+        })
+    }
+
+    /// Records that the log's last marked restore has `gap`, which this node may still lack.
+    pub(crate) fn set_restore(&self, gap: Option<&LogGap>) {
+        *self.restore_mark_ids.lock() = Some(gap.map_or_else(Vec::new, |gap| gap.mark_ids.clone()));
+    }
+
+    pub(crate) fn get_identity(&self, observation: &LogObservation) -> LogIdentity {
+        let manifest = self.storage.get().map(|storage| storage.manifest.get_contents());
+        let addresses = self.list_known_addresses(&manifest.unwrap_or_default());
+        let has_observed_positions = self.has_observed_positions(observation);
+        LogIdentity { addresses, restore: self.get_restore(), has_observed_positions }
+    }
+
+    /// Fails if a client that `expected` this may mean another log.
     pub(crate) fn check_identity(&self, expected: Option<&LogIdentity>) -> Result<()> {
-        if let Some(expected) = expected
-            && let Ok(own) = self.get_identity()
-            && ![0, expected.restore_id].contains(&own.restore_id)
-            && !shares_address_majority(&expected.addresses, &own.addresses)
+        let Some(expected) = expected else { return Ok(()) };
+        // Recovery needs the reports of page nodes before most nodes know that the gap is committed.
+        if let Some((own, restore)) = self.get_restore().zip(expected.restore.as_ref())
+            && own.matches(restore)
+            && (own.epoch_id == 0 || restore.epoch_id != 0 || self.consensus.get().is_none())
         {
-            return Err(describe_unconfirmed_restore(&own.addresses));
+            return Ok(());
+        }
+        let addresses = self.list_log_addresses();
+        if !shares_address_majority(&expected.addresses, &addresses) {
+            return Err(describe_unconfirmed_restore(&addresses));
         }
         Ok(())
     }
 
-    /// As [`Self::check_identity`], for a call that may last until a pending mark has its gap.
-    pub(crate) fn check_final_identity(&self, expected: Option<&LogIdentity>) -> Result<()> {
-        let storage = self.get_storage()?;
-        if let Some(expected) = expected
-            && let Some(mark) = &storage.manifest.get_contents().restore_mark
-            && !shares_address_majority(&expected.addresses, &self.list_log_addresses())
-            && !storage.table.read().list_gaps().any(|gap| gap.mark_ids.contains(&mark.id))
-        {
-            return Err(Error::Unavailable(format!("{} has not finished its restore", self.name)));
+    /// Fails if the sender of a Raft message has another `restore`. Every node of a log learns its
+    /// restore during recovery, so the sender is of another log, whose entries would replace this node's.
+    pub(crate) fn check_sender_restore(&self, restore: &LogRestore) -> Result<()> {
+        if !self.get_restore().is_some_and(|own| own.matches(restore)) {
+            let reason = format!("{} took no part in the restore of the sender", self.name);
+            return Err(Error::Unavailable(reason));
         }
-        self.check_identity(expected)
+        Ok(())
     }
 }
 
-/// Fails if `peer` has other addresses than `own`, and a marked restore that no other node has joined.
-/// `peers` are all that answered, including `peer`.
+/// Returns whether the intact disk of `peer` took no part in the last marked restore of `other`.
+fn lacks_restore(peer: &LogSummary, other: &LogSummary) -> bool {
+    // Two copies of marked disks have the same marks, and commit different gaps.
+    let has_other_gap = (peer.restore.as_ref().zip(other.restore.as_ref()))
+        .is_some_and(|(left, right)| left.shares_marks(right) && !left.matches(right));
+    has_other_gap
+        || peer.condition() == LogDiskCondition::Intact
+            && other.marked_gaps.last().is_some_and(|gap| !has_joined_restore(peer, gap))
+}
+
+/// Fails if `peer` has other addresses than `own`, and either has a marked restore that no other node
+/// has joined, or lacks that of a node with the addresses of `own`. `peers` are all that answered,
+/// including `peer`.
 pub(crate) fn check_peer_identity<'a>(
     own: &'a LogSummary,
     peer: &LogSummary,
     peers: impl Iterator<Item = &'a LogSummary>,
 ) -> Result<()> {
-    let mut others = peers.chain([own]).filter(|other| other.node_id != peer.node_id);
-    if let Some(gap) = peer.marked_gaps.last()
-        && !shares_address_majority(&own.addresses, &peer.addresses)
-        && !others.any(|other| has_joined_restore(other, gap))
+    let has_own_addresses =
+        |it: &LogSummary| shares_address_majority(&own.addresses, &it.addresses);
+    let others = Vec::from_iter(peers.chain([own]).filter(|other| other.node_id != peer.node_id));
+    let is_joined = |gap| others.iter().any(|other| has_joined_restore(other, gap));
+    if !has_own_addresses(peer)
+        && (!peer.marked_gaps.last().is_none_or(is_joined)
+            || others.iter().any(|other| has_own_addresses(other) && lacks_restore(peer, other)))
     {
         return Err(describe_unconfirmed_restore(&peer.addresses));
     }

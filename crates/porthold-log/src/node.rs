@@ -91,6 +91,7 @@ pub async fn start_node_with_options(
         peers,
         storage: Default::default(),
         consensus: Default::default(),
+        restore_mark_ids: Default::default(),
         committed_lsn: Default::default(),
         awaited_lsn: Default::default(),
         subscribers: Default::default(),

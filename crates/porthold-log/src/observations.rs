@@ -83,6 +83,18 @@ struct Evidence {
 }
 
 impl Evidence {
+    /// Returns the highest position that the client has seen, and its durable one.
+    fn decode_observation(observation: &LogObservation) -> [Self; 2] {
+        let LogObservation { epoch_id, position_lsn, durable_epoch_id, durable_lsn, .. } =
+            *observation;
+        [(epoch_id, position_lsn, false), (durable_epoch_id, durable_lsn, true)].map(
+            |(id, lsn, is_from_runs)| Self {
+                position: LogPosition { epoch_id: EpochId(id), lsn: Lsn(lsn) },
+                is_from_runs,
+            },
+        )
+    }
+
     /// Returns whether a log with `lineage` and `end_lsn` lacks the position.
     fn is_missing(&self, lineage: &Lineage, end_lsn: u64) -> bool {
         self.position.lsn.0 > end_lsn || !self.is_from_runs && lineage.contradicts(self.position)
@@ -120,33 +132,29 @@ impl Shared {
         observation: Option<LogObservation>,
         is_trusted: bool,
     ) -> ClientObservation {
-        let LogObservation {
-            client,
-            durable_lsn,
-            durable_epoch_id,
-            epoch_id,
-            position_lsn,
-            is_saved,
-        } = observation.unwrap_or_default();
-        let position = LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(position_lsn) };
+        let observation = observation.unwrap_or_default();
+        let additions = Evidence::decode_observation(&observation);
+        let [position, durable] = additions.map(|evidence| evidence.position);
+        let LogObservation { client, is_saved, .. } = observation;
         if is_trusted {
-            let durable =
-                LogPosition { epoch_id: EpochId(durable_epoch_id), lsn: Lsn(durable_lsn) };
             // In this order, so that recovery sees the LSN of every node that has reported.
-            self.add_evidence([
-                Evidence { position, is_from_runs: false },
-                Evidence { position: durable, is_from_runs: true },
-            ]);
+            self.add_evidence(additions);
             if self.cluster.nodes.iter().any(|node| node.name == client) {
                 self.observations.reported_at.lock().insert(client.clone(), Instant::now());
                 let mut reports = self.observations.reports.lock();
                 reports.insert(
                     client.clone(),
-                    if durable_lsn > position_lsn { durable } else { position },
+                    if durable.lsn > position.lsn { durable } else { position },
                 );
             }
         }
         ClientObservation { client, position, is_saved }
+    }
+
+    /// Returns whether this node's committed log has both positions of `observation`.
+    pub fn has_observed_positions(&self, observation: &LogObservation) -> bool {
+        let (lineage, end_lsn) = self.get_committed_lineage();
+        !Evidence::decode_observation(observation).iter().any(|it| it.is_missing(&lineage, end_lsn))
     }
 
     fn add_evidence(&self, additions: [Evidence; 2]) {

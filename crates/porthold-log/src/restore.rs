@@ -110,6 +110,7 @@ impl RestoredDisk {
             let (id, tail) = (rand::random(), Some(self.tail));
             manifest.restore_mark = Some(LogRestoreMark { id, above_lsn, is_randomized, tail });
             (manifest.term, manifest.vote) = (manifest.term + TERM_INCREMENT, 0);
+            manifest.known_addresses.clear();
             Ok(())
         })
     }
@@ -236,17 +237,6 @@ pub(crate) fn check_not_abandoned(own: &LogSummary, best: &LogSummary) -> Result
             "this disk is from before the restore at lsn={}: delete its directory, and the node \
              rebuilds it",
             gap.after_lsn
-        )));
-    }
-    Ok(())
-}
-
-/// Fails if `sender_term` was raised by a mark, and `own_term` was not. The nodes of a restore adopt
-/// its term during recovery, so the sender is of a copy, whose entries would replace this node's.
-pub(crate) fn check_sender_term(own_term: u64, sender_term: u64) -> Result<()> {
-    if sender_term.saturating_sub(own_term) > TERM_INCREMENT / 2 {
-        return Err(Error::Unavailable(format!(
-            "the node with term={own_term} took no part in the restore of term={sender_term}"
         )));
     }
     Ok(())

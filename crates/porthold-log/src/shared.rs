@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub storage: OnceLock<Storage>,
     /// Set once recovery has finished.
     pub consensus: OnceLock<ConsensusHandle>,
+    /// The marks of the last marked restore, once recovery has compared the disks.
+    pub restore_mark_ids: Mutex<Option<Vec<u64>>>,
     pub index: PageIndex,
     pub committed_lsn: watch::Sender<Lsn>,
     /// The end that the last ReadIndex round returns. A compute's reads wait for its records.

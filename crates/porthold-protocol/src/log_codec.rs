@@ -51,13 +51,13 @@ pub fn is_database_mismatch(error: &Error) -> bool {
     matches!(error, Error::Invalid(reason) if reason.starts_with(DATABASE_MISMATCH))
 }
 
-const UNCONFIRMED_RESTORE: &str = "the node may belong to a restored copy";
+const UNCONFIRMED_RESTORE: &str = "the node may belong to another copy of the database";
 
-/// Returns the error of a restored node for a client that may have meant another log.
+/// Returns the error of a node for a client that may have meant another log.
 pub fn describe_unconfirmed_restore(addresses: &[String]) -> Error {
     Error::Unavailable(format!(
         "{UNCONFIRMED_RESTORE}: its log nodes are at {}, and most log nodes of the caller's \
-         cluster file have not confirmed its restore",
+         cluster file have not confirmed its history",
         addresses.join(", ")
     ))
 }

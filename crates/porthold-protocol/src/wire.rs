@@ -140,6 +140,27 @@ impl LogCheckpoint {
     }
 }
 
+impl LogRestore {
+    /// Returns the last marked restore among the committed `gaps`.
+    pub fn from_gaps(gaps: &[LogGap]) -> Self {
+        let gap = gaps.iter().rfind(|gap| !gap.mark_ids.is_empty()).cloned().unwrap_or_default();
+        Self { mark_ids: gap.mark_ids, epoch_id: gap.epoch_id }
+    }
+
+    /// Returns whether both have a common mark, or neither has any. One disk may have been marked again
+    /// before the gap was committed.
+    pub fn shares_marks(&self, other: &Self) -> bool {
+        self.mark_ids == other.mark_ids
+            || self.mark_ids.iter().any(|id| other.mark_ids.contains(id))
+    }
+
+    /// Returns whether both can be of the same log.
+    pub fn matches(&self, other: &Self) -> bool {
+        let ids = [self.epoch_id, other.epoch_id];
+        self.shares_marks(other) && (ids[0] == ids[1] || ids.contains(&0))
+    }
+}
+
 impl log_state::Writer {
     /// Returns the gap before this writer's epoch record, if its claim asked for one.
     pub fn get_gap(&self) -> Option<LogGap> {

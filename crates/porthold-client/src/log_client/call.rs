@@ -135,16 +135,34 @@ impl Nodes {
         open_call: Option<Call<Reply>>,
         mut request: Packet<LogRequest>,
     ) -> Result<Answer<Reply>> {
-        let (sent_at, is_write) = (Instant::now(), request.0.method() == LogMethod::Write);
-        // Invariant 14: a relay needs a status before it can take subscribers off the log.
-        let is_urgent = is_write || request.0.method() == LogMethod::ReadStatus;
-        request.0.observation = Some(self.observation.encode());
         if let Some(mut call) = open_call {
+            let sent_at = Instant::now();
+            request.0.observation = Some(self.observation.encode());
             // If the stream has closed, the read reports why.
             call.requests.try_send(request).ok();
             let reply = call.replies.wait_for_packet().await.map_err(describe_lost_stream)?;
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
+        let restore = self.restore.lock().clone();
+        let answer = self.start_call(route, request.clone()).await;
+        if answer.as_ref().is_err_and(is_unconfirmed_restore)
+            && Box::pin(self.update_restore(restore)).await
+        {
+            return self.start_call(route, request).await;
+        }
+        answer
+    }
+
+    /// Sends `request` on a new call by `route`.
+    pub async fn start_call<Reply: Message + Default>(
+        &self,
+        route: usize,
+        mut request: Packet<LogRequest>,
+    ) -> Result<Answer<Reply>> {
+        let (sent_at, is_write) = (Instant::now(), request.0.method() == LogMethod::Write);
+        // Invariant 14: a relay needs a status before it can take subscribers off the log.
+        let is_urgent = is_write || request.0.method() == LogMethod::ReadStatus;
+        request.0.observation = Some(self.observation.encode());
         request.0.parameters = Some(self.cluster.format_parameters());
         request.0.identity = Some(self.get_identity());
         let (requests, receiver) = mpsc::channel(4);
@@ -159,11 +177,8 @@ impl Nodes {
         let response = Box::pin(Stub::new(channel).call(fragments)).await;
         let (latency, response) = (sent_at.elapsed(), response.map_err(decode_status)?);
         let mut replies = PacketReader::new(self.cluster.database, response.into_inner());
-        let reply = replies.wait_for_packet().await;
-        if reply.as_ref().is_err_and(is_unconfirmed_restore) {
-            self.restore_found.notify_one();
-        }
-        Ok((Call { route, requests, replies, latency, leader_probe: None }, reply?))
+        let reply = replies.wait_for_packet().await?;
+        Ok((Call { route, requests, replies, latency, leader_probe: None }, reply))
     }
 
     /// After `delay`, presents the observation to every node directly, until the leader accepts it.

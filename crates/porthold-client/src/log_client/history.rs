@@ -3,14 +3,13 @@
 //! Streams carry only the newest epochs. Older ones are fetched when something needs them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use porthold_core::{EpochId, Error, Lineage, Lsn, Result};
 use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
-use porthold_protocol::wire::{LogIdentity, LogLineage, LogMethod};
+use porthold_protocol::wire::{LogIdentity, LogLineage, LogMethod, LogRestore};
 use porthold_routing::ATTEMPT_TIMEOUT;
 use tokio::time::timeout;
 
@@ -18,13 +17,22 @@ use super::call::create_request;
 use super::nodes::{Nodes, count_bytes};
 use super::observation::LineagePart;
 
+/// The wait for a further identity, once the earlier ones give a restore without confirming it.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+
 impl Nodes {
     /// Records the `update` in a reply, after fetching any epochs between it and the lineage.
     pub async fn observe_lineage(self: &Arc<Self>, update: Option<LogLineage>) -> Result<()> {
         let Some(update) = update else { return Ok(()) };
         let part = self.decode_lineage(&update);
         let part = Box::pin(self.fetch_epochs(part, self.observation.get_seen_lsn())).await?;
-        self.observation.append_epochs(&part, decode_gaps(&update.gaps), Lsn(update.end_lsn))
+        self.observation.append_epochs(&part, decode_gaps(&update.gaps), Lsn(update.end_lsn))?;
+        // So a client that was served needs no confirmation after the nodes have moved.
+        let mut restore = self.restore.lock();
+        if restore.is_none() || Lsn(update.end_lsn) >= self.observation.get_seen_lsn() {
+            *restore = Some(LogRestore::from_gaps(&update.gaps));
+        }
+        Ok(())
     }
 
     /// Returns the epoch of `lsn`, after extending the lineage back to it.
@@ -69,26 +77,58 @@ impl Nodes {
 
     pub fn get_identity(&self) -> LogIdentity {
         let addresses = self.addresses.iter().map(|address| self.transport.apply_redirect(address));
-        let restore_id = self.restore_id.load(Ordering::Relaxed);
-        LogIdentity { addresses: addresses.collect(), restore_id }
+        let restore = self.restore.lock().clone();
+        LogIdentity { addresses: addresses.collect(), restore, ..LogIdentity::default() }
     }
 
-    /// Returns the id of the last marked restore, if most nodes report the same.
-    async fn fetch_restore_id(&self) -> Option<u64> {
+    /// Call it after a node has refused `refused`. That node may be of a copy, or of the original of this
+    /// client's log. Returns whether the client now has another restore to present.
+    pub async fn update_restore(&self, refused: Option<LogRestore>) -> bool {
+        let _query = self.restore_query.lock().await;
+        let is_changed = || *self.restore.lock() != refused;
+        if !is_changed()
+            && let Some(restore) = self.fetch_restore().await
+        {
+            *self.restore.lock() = Some(restore);
+        }
+        is_changed()
+    }
+
+    /// Asks every node for its last marked restore. It is confirmed if most report the same, or one whose
+    /// log has had all of this client's addresses.
+    async fn fetch_restore(&self) -> Option<LogRestore> {
         let mut answers = FuturesUnordered::new();
         for (index, address) in self.addresses.iter().enumerate() {
             let request = create_request(LogMethod::ReadIdentity, Lsn(0), Lsn(0));
             let limit = ATTEMPT_TIMEOUT + self.transport.estimate_connect_time(address);
-            answers.push(timeout(limit, self.send_request::<LogIdentity>(index, None, request)));
+            answers.push(timeout(limit, self.start_call::<LogIdentity>(index, request)));
         }
-        let mut ids = Vec::new();
+        let (own, mut restores, mut fallback) = (self.get_identity(), Vec::new(), None);
+        let is_majority = |count| count > self.addresses.len() / 2;
         loop {
-            if let Ok(Ok((_, (LogIdentity { restore_id, .. }, _)))) = answers.next().await? {
-                ids.push(restore_id);
-                if ids.iter().filter(|id| **id == restore_id).count() > self.addresses.len() / 2 {
-                    return Some(restore_id);
-                }
+            let limit = if fallback.is_some() { CONFIRMATION_TIMEOUT } else { Duration::MAX };
+            let Ok(Some(answer)) = timeout(limit, answers.next()).await else { return fallback };
+            let Ok(Ok((_, (identity, _)))) = answer else { continue };
+            let Some(restore) = identity.restore else { continue };
+            restores.push(restore.clone());
+            let shared_count =
+                own.addresses.iter().filter(|address| identity.addresses.contains(address)).count();
+            if shared_count == own.addresses.len()
+                || is_majority(restores.iter().filter(|other| **other == restore).count())
+            {
+                return Some(restore);
             }
+            fallback =
+                if is_majority(restores.iter().filter(|it| it.shares_marks(&restore)).count()) {
+                    // A node that has not committed the gap confirms only the marks.
+                    Some(LogRestore { epoch_id: 0, ..restore })
+                } else {
+                    // A client that starts behind proxies may reach one node only. Nothing here suggests a copy.
+                    let is_proxied = shared_count == 0 && identity.has_observed_positions;
+                    let is_only_restore = restores.len() == 1 && own.restore.is_none();
+                    (is_proxied && is_only_restore && restore.mark_ids.is_empty())
+                        .then_some(restore)
+                };
         }
     }
 
@@ -114,16 +154,5 @@ pub(super) async fn report_divergence(nodes: Arc<Nodes>) {
     loop {
         nodes.divergence_found.notified().await;
         nodes.clone().wait_for_leader(Duration::ZERO).await;
-    }
-}
-
-/// A restored node with other addresses may be of a copy. It serves this client only once most nodes
-/// have reported its restore.
-pub(super) async fn confirm_restores(nodes: Arc<Nodes>) {
-    loop {
-        nodes.restore_found.notified().await;
-        if let Some(restore_id) = nodes.fetch_restore_id().await {
-            nodes.restore_id.store(restore_id, Ordering::Relaxed);
-        }
     }
 }

@@ -54,7 +54,6 @@ impl LogClient {
         tasks.spawn(repeated_calls::answer_searches(nodes.clone()));
         tasks.spawn(history::fetch_missing_epochs(nodes.clone()));
         tasks.spawn(history::report_divergence(nodes.clone()));
-        tasks.spawn(history::confirm_restores(nodes.clone()));
         for index in 0..nodes.addresses.len() {
             tasks.spawn(repeated_calls::send_reports(nodes.clone(), index));
         }

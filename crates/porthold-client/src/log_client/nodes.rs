@@ -8,7 +8,7 @@ use porthold_config::{ClusterConfig, Role};
 use porthold_core::{CommitId, Deadline, Error, LogStatus, Lsn, Result, compute_checksum};
 use porthold_net::Transport;
 use porthold_protocol::log_codec::is_database_mismatch;
-use porthold_protocol::wire::{LogDurableReport, LogPageSet, LogStatusReply};
+use porthold_protocol::wire::{LogDurableReport, LogPageSet, LogRestore, LogStatusReply};
 use porthold_routing::{ATTEMPT_TIMEOUT, EndpointSet, Failover, Rounds};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout_at};
@@ -31,10 +31,10 @@ pub(super) struct Nodes {
     pub observation: Arc<Observation>,
     /// Notified when a node refuses this client's history.
     pub divergence_found: Notify,
-    /// Notified when a restored node cannot tell that this client means its log.
-    pub restore_found: Notify,
-    /// The marked restore that most nodes last reported, or 0.
-    pub restore_id: AtomicU64,
+    /// Held while the nodes are asked for their restore.
+    pub restore_query: tokio::sync::Mutex<()>,
+    /// The last marked restore of this client's log, once that is known.
+    pub restore: Mutex<Option<LogRestore>>,
     pub statuses: Rounds<(), Result<LogStatus>>,
     pub last_status: Mutex<LogStatusReply>,
     /// When a status last showed that appends queue.
@@ -82,8 +82,8 @@ impl Nodes {
             spread,
             observation: Arc::new(Observation::new(client)),
             divergence_found: Notify::new(),
-            restore_found: Notify::new(),
-            restore_id: AtomicU64::new(0),
+            restore_query: Default::default(),
+            restore: Mutex::default(),
             statuses: Rounds::default(),
             last_status: Mutex::default(),
             congested_at: Mutex::default(),

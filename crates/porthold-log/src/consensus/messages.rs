@@ -99,6 +99,7 @@ pub(super) async fn encode_message(
         has_steady_links: sender.has_steady_links,
         is_disk_low: shared.is_disk_low.load(Ordering::Relaxed),
         committed_lsn,
+        restore: shared.get_restore(),
     };
     Ok((header, payload))
 }

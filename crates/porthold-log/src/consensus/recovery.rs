@@ -67,8 +67,10 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let is_current = !is_recovering || record.matches_disk();
     let peer_start_ids = if is_current { record.list_peer_start_ids() } else { Default::default() };
     let (start_id, highest_lsn) = (record.get_start_id(), record.get_highest_lsn());
+    let restore = shared.get_restore();
     let table = storage.table.read();
     Ok(LogSummary {
+        restore,
         node_id: shared.id,
         addresses: shared.list_log_addresses(),
         start_id,
@@ -331,9 +333,12 @@ fn check_history(
     *lost_after_lsn = None;
     let (own, best) = (nodes[nodes.len() - 1].1, find_best_summary(nodes));
     if let Some(gap) = find_pending_gap(nodes, best)? {
+        shared.set_restore(Some(&gap));
         return Ok(Some(gap));
     }
     check_not_abandoned(own, best)?;
+    // The reports of a page node with other addresses are refused until this is known.
+    shared.set_restore(best.marked_gaps.last());
     // With two such disks the failure budget may be exceeded, and any page node may be the only witness.
     let is_replaced = |(_, summary): &&(&str, &LogSummary)| {
         summary.is_recovering

@@ -91,10 +91,17 @@ impl LogService {
                 porthold_config::compare_parameters(&parameters, &expected, "the log service")?;
             }
             if method == LogMethod::ReadIdentity {
-                return replies.send(shared.get_identity()?, Bytes::new()).await;
+                let identity = shared.get_identity(&request.observation.unwrap_or_default());
+                return replies.send(identity, Bytes::new()).await;
             }
             identity = request.identity.take().or(identity);
-            shared.check_identity(identity.as_ref())?;
+            if let Err(error) = shared.check_identity(identity.as_ref()) {
+                // The observation can only raise the end of the gap, whichever log it is from.
+                if shared.has_pending_mark() {
+                    shared.record_observation(request.observation, is_trusted);
+                }
+                return Err(error);
+            }
             if !is_trusted
                 && matches!(
                     method,
@@ -113,7 +120,8 @@ impl LogService {
                 observation.check_history(&shared).await?;
             }
             shared.get_consensus()?;
-            shared.check_final_identity(identity.as_ref())?;
+            // Recovery may have found another restore meanwhile.
+            shared.check_identity(identity.as_ref())?;
             // The leader verifies its own calls against a view that a majority has confirmed.
             if !matches!(method, LogMethod::ReadStatus | LogMethod::Write) {
                 verify_client(&shared, &observation).await?;

@@ -1,7 +1,6 @@
 //! The methods that log nodes call on each other.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
@@ -19,7 +18,6 @@ use super::replies::{FragmentStream, HEARTBEAT_INTERVAL, StreamResult, spawn_han
 use crate::consensus::{
     Event, check_node_id, fetch_snapshot, list_missing_files, read_entries, summarize_log,
 };
-use crate::restore::check_sender_term;
 use crate::shared::Shared;
 use crate::storage::{PinnedSnapshot, read_commit_id_file};
 
@@ -64,7 +62,8 @@ impl LogPeer for PeerService {
                 loop {
                     if let Some(mut packet) = packets.read_fragment().await? {
                         check_node_id(shared.id, packet.0.to)?;
-                        check_sender_term(shared.term.load(Ordering::SeqCst), packet.0.term)?;
+                        shared
+                            .check_sender_restore(&packet.0.restore.take().unwrap_or_default())?;
                         notice.peer_id = Some(packet.0.from);
                         // The Raft task would drop it, after its files had used up disk space.
                         if packet.0.snapshot.is_some() && !shared.accepts_entries() {

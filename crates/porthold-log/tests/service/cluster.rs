@@ -359,6 +359,12 @@ impl TestCluster {
         self.proxy_addresses[source][intended] = self.start_proxy(source, actual);
     }
 
+    /// Gives node `index` another address for node `source`, from its next start. The old one stalls.
+    pub fn move_address(&mut self, source: usize, index: usize) {
+        self.proxy_addresses[source][index] = self.start_proxy(index, index);
+        self.cut_link(source, index);
+    }
+
     /// Makes new clients and restarted nodes reach node `index` of `other` at that node's address.
     pub fn reassign_address(&mut self, index: usize, other: &Self) {
         for addresses in &mut self.proxy_addresses {
