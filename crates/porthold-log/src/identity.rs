@@ -10,7 +10,7 @@ use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogIdentity, LogManifest, LogObservation, LogRestore, LogSummary,
 };
 
-use crate::restore::has_joined_restore;
+use crate::restore::{has_joined_restore, has_unused_mark};
 use crate::shared::Shared;
 
 const MAX_KNOWN_ADDRESSES: usize = 32;
@@ -45,7 +45,10 @@ impl Shared {
         if restore.mark_ids.is_empty() {
             return Some(restore);
         }
-        let committed = LogRestore::from_gaps(storage.table.read().get_committed().get_gaps());
+        let (manifest, table) = (storage.manifest.get_contents(), storage.table.read());
+        let committed_lsn = manifest.committed_lsn.max(table.get_committed().end_lsn);
+        let gaps = Vec::from_iter(table.list_gaps().filter(|gap| gap.through_lsn < committed_lsn));
+        let committed = LogRestore::from_gaps(&gaps);
         Some(if committed.shares_marks(&restore) { committed } else { restore })
     }
 
@@ -98,14 +101,24 @@ impl Shared {
     }
 }
 
-/// Returns whether the intact disk of `peer` took no part in the last marked restore of `other`.
-fn lacks_restore(peer: &LogSummary, other: &LogSummary) -> bool {
+/// Returns whether the disk of `node` shows no part in the last marked restore of `other`.
+fn lacks_restore(node: &LogSummary, other: &LogSummary) -> bool {
     // Two copies of marked disks have the same marks, and commit different gaps.
-    let has_other_gap = (peer.restore.as_ref().zip(other.restore.as_ref()))
+    let has_other_gap = (node.restore.as_ref().zip(other.restore.as_ref()))
         .is_some_and(|(left, right)| left.shares_marks(right) && !left.matches(right));
-    has_other_gap
-        || peer.condition() == LogDiskCondition::Intact
-            && other.marked_gaps.last().is_some_and(|gap| !has_joined_restore(peer, gap))
+    has_other_gap || other.marked_gaps.last().is_some_and(|gap| !has_joined_restore(node, gap))
+}
+
+/// Returns whether the disk of `node` has a restore that the other disks lack, and not because they are
+/// older. `nodes` are all log nodes, including `node`.
+pub(crate) fn has_abandoned_restore(node: &LogSummary, nodes: &[&LogSummary]) -> bool {
+    let others = || nodes.iter().filter(|other| other.node_id != node.node_id);
+    node.is_recovering
+        && !nodes.iter().all(|summary| has_unused_mark(summary))
+        && others().all(|other| lacks_restore(other, node))
+        // No node runs through a restore.
+        && (others().any(|other| !other.is_recovering)
+            || others().all(|other| lacks_restore(node, other)))
 }
 
 /// Fails if `peer` has other addresses than `own`, and either has a marked restore that no other node
@@ -122,7 +135,10 @@ pub(crate) fn check_peer_identity<'a>(
     let is_joined = |gap| others.iter().any(|other| has_joined_restore(other, gap));
     if !has_own_addresses(peer)
         && (!peer.marked_gaps.last().is_none_or(is_joined)
-            || others.iter().any(|other| has_own_addresses(other) && lacks_restore(peer, other)))
+            || peer.condition() == LogDiskCondition::Intact
+                && others
+                    .iter()
+                    .any(|other| has_own_addresses(other) && lacks_restore(peer, other)))
     {
         return Err(describe_unconfirmed_restore(&peer.addresses));
     }

@@ -165,6 +165,11 @@ fn has_used_mark(summary: &LogSummary, id: u64) -> bool {
     summary.marked_gaps.iter().any(|gap| gap.mark_ids.contains(&id))
 }
 
+/// Returns whether the disk of `summary` has a mark, and no gap for it.
+pub(crate) fn has_unused_mark(summary: &LogSummary) -> bool {
+    summary.restore_mark.as_ref().is_some_and(|mark| !has_used_mark(summary, mark.id))
+}
+
 /// Returns the gap that the marks of `nodes` ask for, if `best`, the most up-to-date log, lacks it.
 /// The gap also covers every LSN that a node has observed.
 pub(crate) fn find_pending_gap(

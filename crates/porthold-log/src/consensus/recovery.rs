@@ -37,10 +37,11 @@ use tonic::{Response, Status};
 
 use super::messages::{check_node_id, decode_entries};
 use super::snapshot::fetch_snapshot;
-use crate::identity::check_peer_identity;
+use crate::commit_ids::remove_outcomes_after;
+use crate::identity::{check_peer_identity, has_abandoned_restore};
 use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
-use crate::restore::{check_not_abandoned, find_pending_gap};
+use crate::restore::{check_not_abandoned, find_pending_gap, has_joined_restore};
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, Position, RestartRecord, Storage, WriteRequest};
 
@@ -192,6 +193,26 @@ async fn fetch_summaries<'a>(
     (outcomes.into_iter().flatten().collect(), error)
 }
 
+/// Counts a disk of an abandoned restore as lost, since its term may be the highest. Fails if that is
+/// this node's disk. `answers` are of all other nodes.
+fn exclude_abandoned_restore(own: &LogSummary, answers: &mut [PeerAnswer]) -> Result<()> {
+    let nodes = Vec::from_iter(answers.iter().map(|answer| &answer.summary).chain([own]));
+    if has_abandoned_restore(own, &nodes) {
+        return Err(Error::Unavailable(
+            "this disk is from a restore in which the other log nodes took no part. If theirs is the \
+             current history, delete its directory, and the node rebuilds it"
+                .into(),
+        ));
+    }
+    if let Some(index) = nodes.iter().position(|node| has_abandoned_restore(node, &nodes)) {
+        let LogSummary { node_id, start_id, .. } = answers[index].summary;
+        let condition = LogDiskCondition::Rebuilding.into();
+        answers[index].summary =
+            LogSummary { node_id, start_id, condition, is_recovering: true, ..Default::default() };
+    }
+    Ok(())
+}
+
 /// Sets `stalled_id` to the source of a copy that timed out, as one with a stalled disk does. The next
 /// attempt treats that node as down.
 async fn try_recover(
@@ -204,6 +225,9 @@ async fn try_recover(
     let reports = shared.list_reports();
     let own = summarize_log(shared)?;
     let (mut answers, peer_error) = fetch_summaries(shared, &own, stalled_id.take()).await;
+    if peer_error.is_none() {
+        exclude_abandoned_restore(&own, &mut answers)?;
+    }
     let peers = answers.iter().map(|answer| (answer.name, &answer.summary));
     let nodes = Vec::from_iter(peers.chain([(&*shared.name, &own)]));
     let summaries = Vec::from_iter(nodes.iter().map(|(_, summary)| *summary));
@@ -418,6 +442,28 @@ async fn free_truncated_segments(
     free_segments.await
 }
 
+/// Removes what this disk has recorded about the entries after `index`, which may be of the history that
+/// the restore of `gap` has abandoned.
+async fn forget_entries_after(
+    shared: &Arc<Shared>,
+    disk: &mut DiskWriter,
+    index: u64,
+    gap: &LogGap,
+) -> Result<()> {
+    let shared_lsn = gap.after_lsn.min(gap.restored_lsn);
+    let number = disk.submit(WriteRequest::default());
+    disk.wait_until_durable(number).await?;
+    let update = shared.run_blocking(move |_, storage| {
+        let end_lsn = storage.table.read().get_end_lsn(index).max(shared_lsn);
+        storage.manifest.update(|manifest| {
+            manifest.committed_lsn = manifest.committed_lsn.min(end_lsn);
+            (manifest.snapshot.iter_mut())
+                .try_for_each(|it| remove_outcomes_after(&storage.directory, it, Lsn(end_lsn)))
+        })
+    });
+    update.await
+}
+
 /// Makes this node's log a copy of the one that `source` describes.
 async fn copy_log(
     shared: &Arc<Shared>,
@@ -436,7 +482,14 @@ async fn copy_log(
         )));
     }
     let (mut previous_index, previous_term) = match common {
-        Some(common) => common,
+        Some(common @ (index, _)) => {
+            // Only a damaged disk gets here without the last restore. It may be from before that.
+            let gaps = source.marked_gaps.iter().rev();
+            if let Some(gap) = gaps.take_while(|gap| !has_joined_restore(&own, gap)).last() {
+                forget_entries_after(shared, disk, index, gap).await?;
+            }
+            common
+        }
         None => {
             let snapshot = fetch_snapshot(shared, &mut stub).await?;
             let checkpoint = snapshot.checkpoint.clone().unwrap_or_default();

@@ -150,11 +150,14 @@ impl<'a> SegmentOutput<'a> {
     }
 
     fn update_manifest(&self, request: &WriteRequest) -> Result<()> {
+        let committed_lsn = self.storage.table.read().get_committed().end_lsn;
         self.storage.manifest.update(|manifest| {
             (manifest.term, manifest.vote) = request.vote.unwrap_or((manifest.term, manifest.vote));
             if let Some(start_id) = request.recovered_start_id {
                 manifest.set_condition(LogDiskCondition::Intact);
                 manifest.start_id = start_id;
+                // Every entry is durable by now.
+                manifest.committed_lsn = manifest.committed_lsn.max(committed_lsn);
             }
             manifest.synced_position = self.end.0;
             if let Some((snapshot, start)) = &request.snapshot {

@@ -359,6 +359,11 @@ impl TestCluster {
         self.proxy_addresses[source][intended] = self.start_proxy(source, actual);
     }
 
+    /// Gives every node the client's cluster file, from its next start.
+    pub fn share_addresses(&mut self) {
+        self.proxy_addresses = vec![self.proxy_addresses[CLIENT].clone(); CLIENT + 1];
+    }
+
     /// Gives node `index` another address for node `source`, from its next start. The old one stalls.
     pub fn move_address(&mut self, source: usize, index: usize) {
         self.proxy_addresses[source][index] = self.start_proxy(index, index);

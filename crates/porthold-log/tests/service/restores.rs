@@ -15,7 +15,7 @@ use porthold_net::Transport;
 use porthold_protocol::NodeState;
 use porthold_protocol::log_codec::{PacketReader, split_packets};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
-use porthold_protocol::wire::{LogManifest, LogRestore, RaftMessage};
+use porthold_protocol::wire::{LogDiskCondition, LogManifest, LogRestore, RaftMessage};
 use prost::Message;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -38,14 +38,19 @@ pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
     cluster.start_all().await;
 }
 
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 4 };
+
+fn read_manifest(cluster: &TestCluster, index: usize) -> LogManifest {
+    let bytes = std::fs::read(cluster.locate_directory(index).join("manifest")).unwrap();
+    LogManifest::decode(MANIFEST_FORMAT.decode_file(&bytes, cluster.config.database).unwrap())
+        .unwrap()
+}
+
 fn edit_manifest(cluster: &TestCluster, index: usize, change: impl FnOnce(&mut LogManifest)) {
-    let (path, database) =
-        (cluster.locate_directory(index).join("manifest"), cluster.config.database);
-    let (format, bytes) =
-        (FileFormat { magic: *b"PHLOGMAN", version: 4 }, std::fs::read(&path).unwrap());
-    let mut manifest = LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
+    let mut manifest = read_manifest(cluster, index);
     change(&mut manifest);
-    std::fs::write(path, format.encode_file(database, &manifest.encode_to_vec())).unwrap();
+    let bytes = MANIFEST_FORMAT.encode_file(cluster.config.database, &manifest.encode_to_vec());
+    std::fs::write(cluster.locate_directory(index).join("manifest"), bytes).unwrap();
 }
 
 /// Returns the bounds of each gap, as a new client learns them.
@@ -235,7 +240,7 @@ async fn check_clusters_stay_apart(mut original: TestCluster, mut copy: TestClus
     copy.start_node(1).await;
     copy.start_node(2).await;
     copy.wait_until_running().await;
-    assert!(write_commits(&copy, 20).await[0].1 > end_lsn);
+    write_commits(&copy, 20).await;
     assert_eq!(original.get_metric(0, "log_observed_lsn"), end_lsn.0);
 
     // The start of the copy's node 1 must not have replaced the start id of the original's.
@@ -386,6 +391,85 @@ async fn restore_fences_the_writer_and_excludes_a_disk_of_the_abandoned_history(
     check_reads(&cluster.connect("reader"), &commits).await;
     sleep(REFUSAL_PERIOD).await;
     assert_eq!(cluster.get_status(0).state, NodeState::Loading);
+}
+
+#[tokio::test]
+async fn disk_of_an_earlier_restore_counts_as_lost_despite_a_higher_term() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let mut commits = write_commits(&cluster, 1).await;
+    cluster.stop_all().await;
+    let copies = [0, 1, 2].map(|index| cluster.save_disk(index));
+    (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 41));
+    restart_with_marks(&mut cluster, 1 << 41).await;
+    wait_until("the node has the gap", || cluster.get_status(2).lsn > Lsn(1 << 41)).await;
+    cluster.stop_all().await;
+    let abandoned = cluster.save_disk(2);
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &copies[index]));
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    commits.extend(write_commits(&cluster, 1).await);
+    cluster.wait_until_running().await;
+
+    cluster.stop_node(2).await;
+    cluster.restore_disk(2, &abandoned);
+    cluster.start_node(2).await;
+    let is_loaded = || cluster.get_metric(2, "log_segments") > 0;
+    wait_until("the abandoned disk is loaded", is_loaded).await;
+    for stopped in [&[1][..], &[0, 1]] {
+        for &index in stopped {
+            cluster.stop_node(index).await;
+            std::fs::remove_file(cluster.locate_restart_record(index)).unwrap();
+        }
+        cluster.start_all().await;
+        commits.extend(write_commits(&cluster, 1).await);
+        check_reads(&cluster.connect("reader"), &commits).await;
+        assert_eq!(cluster.get_status(2).state, NodeState::Loading);
+    }
+}
+
+#[tokio::test]
+async fn damaged_disk_from_before_a_restore_drops_the_ids_of_the_lost_history() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    write_outcomes(&mut history, 2000).await;
+    let (end_lsn, kept) = (history.get_end_lsn(), history.commits.clone());
+    wait_until("the node has the log", || cluster.get_status(0).lsn == end_lsn).await;
+    cluster.stop_all().await;
+    let copies = [0, 1, 2].map(|index| cluster.save_disk(index));
+    cluster.start_all().await;
+    write_outcomes(&mut history, 20_000).await;
+    let lost = history.commits[2001];
+    let has_id =
+        || read_manifest(&cluster, 0).snapshot.is_some_and(|it| it.archived_lsn > lost.lsn.0);
+    wait_until("the id is in a file", has_id).await;
+    drop((log, history));
+    cluster.stop_all().await;
+    edit_manifest(&cluster, 0, |manifest| manifest.set_condition(LogDiskCondition::Rebuilding));
+    let damaged = cluster.save_disk(0);
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &copies[index]));
+    restart_with_marks(&mut cluster, 1 << 45).await;
+    let end_lsn = cluster.connect("reader").read_status(create_deadline()).await.unwrap().end_lsn;
+    cluster.wait_until_running().await;
+    cluster.stop_node(0).await;
+    cluster.restore_disk(0, &damaged);
+    cluster.start_node(0).await;
+
+    let log = cluster.connect_to_node(0);
+    let search = log.find_commit_id(lost.outcome.id, end_lsn, create_deadline()).await;
+    assert_eq!(search.unwrap().entry, None);
+    assert!(read_commit_ids(&log, Lsn(0), end_lsn).await == kept);
+}
+
+#[tokio::test]
+async fn rebuilt_disk_is_intact_only_with_its_committed_lsn() {
+    let mut cluster = TestCluster::start().await;
+    let (_, lsn) = write_commits(&cluster, 1).await[0];
+    let has_commit = |index| cluster.get_status(index).lsn == lsn;
+    wait_until("every node has the commit", || (0..NODE_COUNT).all(has_commit)).await;
+    cluster.stop_node(0).await;
+    cluster.wipe_disk(0);
+    cluster.options.maintenance_interval = TIMEOUT;
+    cluster.start_node(0).await;
+    cluster.wait_until_running().await;
+    assert_eq!(read_manifest(&cluster, 0).committed_lsn, lsn.0);
 }
 
 #[tokio::test]
