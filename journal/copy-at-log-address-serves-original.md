@@ -14,5 +14,5 @@
 - **Rejected:** Equal addresses as a requirement, since nodes move and sit behind proxies. Confirmation for every client, since one that reaches a single node could never start after a restore.
 - **Tests:** `marked_copy_at_the_address_of_a_stopped_node_counts_as_down`, `node_at_the_address_of_a_marked_copy_refuses_its_raft_messages`, and `tests/bugs/manual/copy_at_log_address_serves_original.py`.
 - **Cost:** Each call's first request has the three addresses. After a marked restore, a process that names most log nodes differently, as through proxies, is refused once, and must reach two of them to start.
-- **Not covered, by reading and not reproduced:** An unmarked copy, and one at two of the three addresses, pass for the original. If the original has had a marked restore of its own since the disks were copied,
-  the terms do not keep their Raft messages apart.
+- **Not covered, by reading and not reproduced:** An unmarked copy, and one at two of the three addresses, pass for the original.
+  A client cannot tell the second from a restore in place after which one node moved. Restore ids have since [replaced the comparison of terms](copy-fails-restored-log-node.md).

@@ -8,5 +8,12 @@
   - In 2 runs of a variant with few commits, `log-0` failed with `the leader counts entry 13 as stored here, but last_index=9`, or the like.
 - **Cause:** By the code, `check_identity` passes while the storage loads, while a mark is pending, and on an unrestored node. The other cluster's observations can then be recorded.
   Separately, `check_sender_term` refuses only a term that is a restore ahead, and Raft messages carry no restore id.
-- **Open.** A fix to try: record no observation of a client with other addresses until the node's identity is final and confirmed, and compare restore ids when a Raft stream opens.
-- **Test:** `tests/bugs/manual/copy_fails_restored_log_node.py`. It depends on a race and on the random gaps.
+  A recovering node of the copy also counted the original's node as its third, and replaced a start id there.
+- **Fix:** A restore is named by its marks, which every node knows before it takes part in Raft, and by its gap's epoch once that is committed. The epoch separates two starts of the same marked disks.
+  - Each Raft message carries the sender's restore, which replaces the comparison of terms.
+  - A node that does not know its restore yet refuses every client with other addresses. With a pending mark it still records the observation, which can only raise the gap's end.
+  - Recovery also ignores an intact peer with other addresses that lacks this log's restore.
+- **Cost:** 3 bytes in each Raft message, or 38 after a restore. Behind proxies, a disk from before a restore counts as down, so a full recovery of another node waits until it is deleted.
+- **Not covered, by reading:** Two starts of the same marked disks are alike until each node knows that its gap is committed.
+- **Tests:** `running_copy_leaves_a_node_of_its_restored_original_unchanged`, `recovering_copy_ignores_a_node_of_its_original`, `two_copies_of_marked_disks_stay_apart`,
+  and `tests/bugs/manual/copy_fails_restored_log_node.py`.

@@ -7,5 +7,14 @@
   - Without `--cold`, two log nodes of the original failed with `the log has lost committed records` (3 of 3 runs).
   - While the copy's other two log nodes ran, three cold starts did no harm.
 - **Cause:** `check_identity` accepts every client if the node has no marked restore, whatever the client's addresses. So one node of the original takes the copy's observation, and forwards its claim.
-- **Open.** A fix to try: also require a majority's confirmation for a `restore_id` of 0. Every client with other addresses would then need two log nodes to start.
-- **Test:** `tests/bugs/open/copy_primary_fences_original.py`.
+- **Fix:** Every node, restored or not, refuses a client with other addresses until that presents the node's last restore. The client learns it from the log's replies,
+  or else asks its nodes. It believes most of them, or one whose log has had all of the client's addresses. For that, the manifest lists the last 32 log addresses since its mark.
+- **Failed attempts:**
+  - A background task asked the nodes. A stream outlives its client and so that task, and then never started. The refused attempt now asks by itself.
+  - A majority for every client. One that starts behind proxies and reaches one follower could not start, which existing tests showed. It now believes a single unrestored node after 250 ms,
+    if they share no address and the node has every position that the client has saved.
+- **Cost:** A process with other addresses makes four more connections at its start. A cluster file from before two log nodes moved under an earlier release no longer reaches the log through the third.
+- **Not covered, by reading:** A cold start of the copy's primary, while its own log does not answer, if it reaches the unrestored original through an alias or a proxy, or if the original has had all three of its addresses.
+  It then sends what a client of the original would.
+- **Tests:** `client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_its_addresses`, `old_cluster_file_reaches_the_log_through_the_only_node_that_has_not_moved`,
+  and `tests/bugs/manual/copy_primary_fences_original.py`.

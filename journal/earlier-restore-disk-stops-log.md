@@ -7,5 +7,7 @@
   - If both other nodes had been rebuilt, and so had no mark, the log stopped without a restart. After one, the two current disks logged "delete its directory".
 - **Cause:** Both restores add the same amount to the copy's term, so terms do not order them. Recovery takes the log with the highest last term as `best`,
   and `find_pending_gap` and `check_not_abandoned` judge the other disks by it.
-- **Open.** A fix to try: a disk whose last marked gap the other two have not joined, while they share one of their own, is the abandoned one and counts as down.
-- **Test:** `tests/bugs/open/earlier_restore_disk_stops_log.py`.
+- **Fix:** A restarted disk is abandoned if neither other node has joined its last restore, and either one of them is running or both have a restore that it lacks.
+  Its node stays `loading` and says why. The others count it as a lost disk, so they recover without their restart records too. New marks on all three disks override the rule.
+- **Rejected, by reading:** Counting it as down. A reboot of one other node would then stop the log.
+- **Tests:** `disk_of_an_earlier_restore_counts_as_lost_despite_a_higher_term` and `tests/bugs/manual/earlier_restore_disk_stops_log.py`.
