@@ -16,5 +16,6 @@
 - **Cost:** A process with other addresses makes four more connections at its start. A cluster file from before two log nodes moved under an earlier release no longer reaches the log through the third.
 - **Not covered, by reading:** A cold start of the copy's primary, while its own log does not answer, if it reaches the unrestored original through an alias or a proxy, or if the original has had all three of its addresses.
   It then sends what a client of the original would.
+- **Changed fixture:** `connect_with_limit` counts and limits connections only after that confirmation, which would otherwise use up the four that one test cuts short.
 - **Tests:** `client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_its_addresses`, `old_cluster_file_reaches_the_log_through_the_only_node_that_has_not_moved`,
   and `tests/bugs/manual/copy_primary_fences_original.py`.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use porthold_client::LogClient;
-use porthold_core::{LogIndex, Lsn, PageId};
+use porthold_core::{CommitId, LogIndex, Lsn, PageId};
 use porthold_net::Transport;
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -36,7 +36,11 @@ async fn connect_with_limit(
             }
         });
     }
-    (LogClient::new(Arc::new(config), Transport::default(), "test").unwrap(), connection_count)
+    let log = LogClient::new(Arc::new(config), Transport::default(), "test").unwrap();
+    // The first call behind proxies opens further connections, to confirm the log's restore.
+    log.find_commit_id(CommitId([0; 16]), Lsn(0), create_deadline()).await.unwrap();
+    connection_count.store(0, Ordering::Relaxed);
+    (log, connection_count)
 }
 
 #[tokio::test]
