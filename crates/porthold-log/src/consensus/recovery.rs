@@ -200,7 +200,8 @@ fn exclude_abandoned_restore(own: &LogSummary, answers: &mut [PeerAnswer]) -> Re
     if has_abandoned_restore(own, &nodes) {
         return Err(Error::Unavailable(
             "this disk is from a restore in which the other log nodes took no part. If theirs is the \
-             current history, delete its directory, and the node rebuilds it"
+             current history, do not run `porthold mark-restored`: delete its directory, and the node \
+             rebuilds it"
                 .into(),
         ));
     }

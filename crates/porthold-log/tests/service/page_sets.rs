@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use porthold_client::LogClient;
-use porthold_core::{CommitId, LogIndex, Lsn, PageId};
+use porthold_core::{CommitId, LogIndex, LogService, Lsn, PageId};
 use porthold_net::Transport;
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
