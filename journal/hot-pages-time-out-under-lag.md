@@ -1,4 +1,4 @@
-# Reads of hot pages time out while the page service lags (open)
+# Reads of hot pages timed out while the page service lagged
 
 - **Found by** the tester of folds, in the change that gave [the index's folds a budget](index-memory-of-whole-pages.md).
 - **How it showed:** 2,048 pages each got changes of a header and one row, until the page service was 1.9 GB behind. One cold replica then read
@@ -7,5 +7,5 @@
 - **Cause, by the code:** A page's fold has up to 8 KiB, so it fits 6 bytes a change only from about 1,300 changes in one run. If all pages are
   about equally hot, `select_folds` keeps none: the index took 18.0 bytes a change. A patch with two ranges has a span that newer
   patches seldom cover, so `fold_steps` skips nothing. A read then takes every change that its page has in the whole lag.
-- **Fixes to try:** Always keep a page's last fold in a run, and correct the sizing rule. Or keep folds that span several runs, which fit the budget.
-- **Test:** `tests/bugs/manual/hot_pages_time_out_under_lag.py`. Its result depends on the machine's speed.
+- **Fix:** The budget was undone.
+- **Test:** `tests/bugs/manual/hot_pages_time_out_under_lag.py`. Its result depends on the speed of the machine. It passed on the build before the budget, and with `--control`.

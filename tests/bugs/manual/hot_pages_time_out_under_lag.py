@@ -1,7 +1,7 @@
 """With the page service 2 GB behind, one cold replica's reads of hot pages time out.
 
-Each change writes a page's header and one row. No fold of the log's index fits its budget, so a read
-takes every change of its page. With --control, each change writes the same row, and the folds fit.
+Each change writes a page's header and one row. If the log's index drops large folds, a read takes
+every change of its page. With --control, each change writes the same row, so the folds are small.
 """
 
 import collections
