@@ -12,3 +12,13 @@
   - Restoring it at `SQLITE_FCNTL_PRAGMA`: that covers this script, but not a pragma from the driver's statement cache.
 - **Test:** `untraced_rollback_under_an_r_tree_keeps_no_snapshot`, and `tests/bugs/manual/new_trace_callback_hides_rollback.py`.
   The five older tests of a leaked lock call `unwrap_rtree`, so that it still leaks. Their assertions are unchanged.
+- **Review of those five**, by the tester of SQLite modules, who wrote neither version: **they are as strict as before.**
+  Each gained only that call, which restores SQLite's own module. Each fails once the checks that it covers are disabled:
+
+  | Disabled | Tests that fail |
+  |---|---|
+  | `release_leaked_lock` | `transaction_after_a_rollback_under_an_r_tree_has_a_new_snapshot`, and both `rollback_under_*_leaves_no_old_snapshot` |
+  | That and `has_inherited_lock` | Also `lock_that_cannot_be_released_fails_only_a_stale_read` |
+  | `may_have_leaked_lock`, or the checks for an R-tree in another database | `file_methods_refuse_a_lock_that_was_kept_with_no_event` |
+
+  Without `unwrap_rtree`, the first three pass with all of these disabled, so they need it. The other two then fail, so it cannot stop working unnoticed.

@@ -8,4 +8,4 @@
 - **Cause:** A statement journal calls each table's `xSavepoint`, and `fts5vocab` flushes its index. `check_file` now refuses these nested writes, since they are outside
   `sqlite3VtabInSync`. The index drops its pending terms after a failed flush, and the refusal leaves the transaction open.
 - **Fix:** None yet.
-- **Test:** `tests/bugs/open/refused_flush_loses_fts_terms.py`. It needs such an older SQLite: the terms survive on 3.48 and later.
+- **Test:** `tests/bugs/open/refused_flush_loses_fts_terms.py`. It needs SQLite 3.39 to 3.43: the terms survive on 3.44 and later.
