@@ -1,4 +1,4 @@
-"""A restore of log disks from two restores of one copy leaves the log nodes with different entries.
+"""A restore of log disks from two restores of one copy serves commits of both histories.
 
 The backup has log-2's disk of the first restore. It depends on a race: both restores must elect their
 first leader in the same term. With --control, all three disks are from the second restore.
@@ -7,7 +7,14 @@ first leader in the same term. With --control, all three disks are from the seco
 import sys
 
 from cluster import Cluster, wait_until
-from support import call_with_retry, copy_directories, kill_nodes, mark_restored, start_nodes
+from support import (
+    call_with_retry,
+    copy_directories,
+    kill_nodes,
+    mark_restored,
+    read_number,
+    start_nodes,
+)
 
 
 def restore_copy(nodes, source):
@@ -18,19 +25,14 @@ def restore_copy(nodes, source):
 
 def send_payment(nodes, commit_id, page):
     command = ("TXN.COMMIT", commit_id, "ADD", page, 0, 10)
-    return call_with_retry(nodes, "primary", *command, timeout=10)
-
-
-def read_balance(nodes, page):
-    reply = call_with_retry(nodes, "primary", "PAGE.READ", "FORMAT", "I64", page, 0, 8, timeout=5)
-    return int(reply[1][1]) if isinstance(reply, list) else reply
+    return call_with_retry(nodes, "primary", *command)
 
 
 with Cluster("--replicas", 0, "--cache-size", "8MiB") as nodes:
     kill_nodes(nodes.create(), nodes.nodes)
     copy_directories(nodes, nodes.logs + nodes.pages, ".", "copy")
     terms = set()
-    for page, target, commit_count in ((1, "old", 5), (2, "backup", 30)):
+    for page, target, commit_count in ((1, "old", 60), (2, "backup", 30)):
         restore_copy(nodes, "copy")
         assert nodes.wait_ready(60) is not None, nodes.list_unready()
         for index in range(commit_count):
@@ -47,19 +49,7 @@ with Cluster("--replicas", 0, "--cache-size", "8MiB") as nodes:
         return nodes.search_logs("delete its directory")
 
     assert wait_until(lambda: is_refused() or nodes.get_admin("log-2", "/ready"), 60) is not None
-    assert isinstance(send_payment(nodes, "first", 2), int)
-    if is_refused():
-        print("log-2 was refused")
-        sys.exit(0)
-    # Only log-0 and log-2 have this commit, so log-2 wins the next election.
-    nodes.kill_node("log-1")
-    lsn = send_payment(nodes, "second", 2)
-    assert isinstance(lsn, int), lsn
-    nodes.kill_node("log-0")
-    nodes.start_node("log-1")
-    wait_until(nodes.find_log_leader, 5)
-    nodes.kill_node("primary")
-    nodes.start_node("primary")
-    reply, balance = send_payment(nodes, "backup-0", 2), read_balance(nodes, 2)
-print(f"expected: balance=320; actual: {balance=} {reply=}")
-sys.exit(balance != 320)
+    balances = [read_number(nodes, "primary", page) for page in (1, 2)]
+    assert all(isinstance(balance, int) for balance in balances), balances
+print(f"expected: balances=[0, 300]; actual: {balances=}")
+sys.exit(balances != [0, 300])

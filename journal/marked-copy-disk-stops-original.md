@@ -1,0 +1,9 @@
+# One log disk of a marked copy stops its original
+
+- **Found by:** the tester of marks.
+- **Symptom:** A cluster that was never restored started all its nodes, one of them on the log disk of a marked copy. No node left `loading` (L2). Both current log nodes logged
+  "this disk is from before the restore at lsn=17: delete its directory", although only they had the last commits.
+- **Cause:** `has_abandoned_restore` needs another node that runs, or a restore on both other disks. So the copy's higher term makes it `best`, and `check_not_abandoned` refuses the others.
+  The disks alone look like two old ones after a real restore. Only the page nodes' observations differ.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/open/marked_copy_disk_stops_original.py`.
