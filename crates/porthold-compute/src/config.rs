@@ -20,7 +20,7 @@ pub enum StartRole {
     /// It does if the last writer had its name, as when a promoted replica restarts.
     PrimaryIfLastWriter,
     /// It does if the last writer had its name or no writer is active. It waits up to 1.5 s for a
-    /// writer that may have exited to become inactive.
+    /// writer that may have exited to become inactive, and longer during a log election.
     PrimaryIfVacant,
 }
 

@@ -168,7 +168,7 @@ impl Elector {
     /// Resolves once this compute has opened a writer and replayed to it. Replay must be running.
     pub async fn wait_for_promotion(&mut self) -> Promotion {
         let shared = self.shared.clone();
-        let mut first_refusal = None;
+        let (mut first_refusal, mut is_status_stale) = (None, false);
         loop {
             let retry_condition = self.retry_condition.take();
             let (condition, request) = match retry_condition {
@@ -196,15 +196,19 @@ impl Elector {
             // appends is running, but an embedded writer may be about to exit.
             if matches!(condition, Condition::VacantOrLastWriter)
                 && let Error::ReadOnly { primary } = &error
-                && let end_lsn = shared.monitor.get_last_status().end_lsn
+                && let LogStatus { end_lsn, is_writer_assumed, .. } =
+                    shared.monitor.get_last_status()
                 && let (refused_at, first_end_lsn) =
                     *first_refusal.get_or_insert((Instant::now(), end_lsn))
-                && refused_at.elapsed() < WRITER_EXPIRY
-                && (primary.is_none() || end_lsn == first_end_lsn)
+                && let may_expire = refused_at.elapsed() < WRITER_EXPIRY
+                && (is_writer_assumed
+                    || (may_expire || is_status_stale)
+                        && (primary.is_none() || end_lsn == first_end_lsn))
             {
                 self.retry_condition = Some(condition);
                 sleep(RETRY_DELAY).await;
-                let _ = shared.confirm_status(Deadline::now() + POLL_TIMEOUT, |_| ()).await;
+                let outcome = shared.confirm_status(Deadline::now() + POLL_TIMEOUT, |_| ()).await;
+                is_status_stale = matches!(outcome, Err(Error::Timeout { .. }));
                 continue;
             }
             if !shared.is_candidate.load(Ordering::Relaxed)

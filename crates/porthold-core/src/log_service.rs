@@ -187,6 +187,8 @@ pub struct LogStatus {
     pub writer: Option<WriterIdentity>,
     /// A hint for failover: false once the writer has closed, or has been silent for a second.
     pub is_writer_active: bool,
+    /// Whether the writer counts as active only because it has had no time to reach a new leader.
+    pub is_writer_assumed: bool,
     /// Whether the writer is inactive but has not closed. It may only be stalled or cut off.
     pub is_writer_silent: bool,
     /// Whether the writer's address may be of another cluster, from which the log's disks were copied.

@@ -77,6 +77,7 @@ pub(crate) struct LogState {
     pub start_lsn: Lsn,
     pub writer: Option<WriterIdentity>,
     pub is_writer_active: bool,
+    pub is_writer_assumed: bool,
     pub is_writer_address_unconfirmed: bool,
     pub is_overloaded: bool,
     pub is_subscriber_behind: bool,
@@ -236,6 +237,7 @@ impl MemoryLog {
             epoch: state.history.epoch,
             writer: state.writer.clone(),
             is_writer_active: state.is_writer_active,
+            is_writer_assumed: state.is_writer_assumed,
             is_writer_silent: false,
             is_writer_address_unconfirmed: state.is_writer_address_unconfirmed,
             retention: state.history.get_retention(end_lsn),
@@ -349,6 +351,11 @@ impl MemoryLog {
     /// until it is dropped.
     pub fn set_writer_active(&self, is_active: bool) {
         self.state.modify(|state| state.is_writer_active = is_active);
+    }
+
+    /// Sets [`LogStatus::is_writer_assumed`].
+    pub fn set_writer_assumed(&self, is_assumed: bool) {
+        self.state.modify(|state| state.is_writer_assumed = is_assumed);
     }
 
     /// Sets [`LogStatus::is_writer_address_unconfirmed`].

@@ -236,6 +236,7 @@ pub fn decode_status_reply(reply: LogStatusReply) -> Result<LogStatus> {
         writer: claim.map(|claim| WriterIdentity { name: claim.name, address: claim.address }),
         is_writer_active: reply.is_writer_active,
         is_writer_silent: reply.is_writer_silent,
+        is_writer_assumed: reply.is_writer_assumed,
         is_writer_address_unconfirmed: reply.is_writer_address_unconfirmed,
         retention,
     })

@@ -146,6 +146,7 @@ fn encode_log_status(output: &mut Vec<u8>, status: &LogStatus) {
         state: Some(state),
         is_writer_active: status.is_writer_active,
         is_writer_silent: status.is_writer_silent,
+        is_writer_assumed: status.is_writer_assumed,
         is_writer_address_unconfirmed: status.is_writer_address_unconfirmed,
         ..Default::default()
     };
@@ -167,6 +168,7 @@ mod tests {
             writer: Some(WriterIdentity { name: "primary".into(), address: Some("a:1".into()) }),
             is_writer_active: false,
             is_writer_silent: true,
+            is_writer_assumed: true,
             is_writer_address_unconfirmed: true,
             retention: Retention { horizon: Lsn(60), pins },
         };

@@ -364,3 +364,20 @@ async fn starting_primary_waits_for_the_expiry_of_a_node_unless_that_appends() {
         assert_eq!(next.get_status().is_primary, has_exited);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn starting_primary_waits_for_as_long_as_the_log_only_assumes_a_writer() {
+    for has_exited in [true, false] {
+        let cluster = Cluster::new();
+        let _writer = cluster.start_primary().await;
+        cluster.log.set_writer_assumed(true);
+        let next = cluster.spawn_node("next", |config| {
+            config.start_role = porthold_compute::StartRole::PrimaryIfVacant;
+        });
+        sleep(Duration::from_secs(5)).await;
+        cluster.log.set_writer_assumed(false);
+        cluster.log.set_writer_active(!has_exited);
+        next.wait_until_ready(create_deadline()).await.unwrap();
+        assert_eq!(next.get_status().is_primary, has_exited);
+    }
+}

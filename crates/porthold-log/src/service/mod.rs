@@ -190,6 +190,7 @@ impl LogService {
         let (mut due_lsn, mut due_at) = (view.committed.end_lsn, Instant::now());
         loop {
             let writer_state = self.presence.get_writer_state(&view)?;
+            let is_writer_assumed = writer_state == presence::WriterState::Assumed;
             // A copy of the disks names the original's primary, which never connects to the copy.
             let is_writer_address_unconfirmed = !self.presence.has_writer_connected(&view)
                 && (view.get_writer().and_then(|writer| writer.claim.as_ref()?.address.as_ref()))
@@ -201,7 +202,9 @@ impl LogService {
                 end_lsn: view.committed.end_lsn,
                 lineage: sent_epochs.take_update(shared),
                 state: (view.committed.state).map(|state| LogState { gaps: Vec::new(), ..state }),
-                is_writer_active: writer_state == presence::WriterState::Active,
+                is_writer_active: is_writer_assumed
+                    || writer_state == presence::WriterState::Active,
+                is_writer_assumed,
                 is_writer_silent: writer_state == presence::WriterState::Silent,
                 down_shards: self.shards.list_down_shards(shared.cluster.shard_count),
                 expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),

@@ -19,6 +19,8 @@ const WRITER_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriterState {
     Active,
+    /// It has had no time to reach this leader, and counts as active.
+    Assumed,
     /// It sends nothing but has not closed: it is stalled, cut off, or its machine is lost.
     Silent,
     /// It has closed, or its process has ended.
@@ -111,7 +113,7 @@ impl WriterPresence {
         } else if (view.get_epoch() > view.get_closed_epoch() || is_node)
             && leadership.changed_at.elapsed() < WRITER_TIMEOUT
         {
-            WriterState::Active
+            WriterState::Assumed
         } else if view.is_writer_open() && !is_restore() {
             WriterState::Silent
         } else {
@@ -267,7 +269,7 @@ mod tests {
     #[test]
     fn new_leader_gives_a_closed_node_time_to_take_its_role_again() {
         for (address, expected) in
-            [(None, WriterState::Absent), (Some("replica:6379".into()), WriterState::Active)]
+            [(None, WriterState::Absent), (Some("replica:6379".into()), WriterState::Assumed)]
         {
             let claim = Some(LogWriterClaim { epoch: 1, address, ..LogWriterClaim::default() });
             let writer = Some(Writer { claim, ..Writer::default() });

@@ -138,6 +138,7 @@ async fn lagging_and_empty_nodes_receive_what_outlives_truncation() {
         status,
         porthold_core::LogStatus {
             is_writer_active: status.is_writer_active,
+            is_writer_assumed: status.is_writer_assumed,
             is_writer_address_unconfirmed: status.is_writer_address_unconfirmed,
             ..expected
         }

@@ -48,6 +48,7 @@ async fn every_node_serves_the_appended_records_and_their_ids() {
         writer,
         is_writer_active: true,
         is_writer_silent: false,
+        is_writer_assumed: false,
         retention,
     };
     assert_eq!(log.read_status(create_deadline()).await, Ok(expected));
