@@ -7,4 +7,6 @@ returned an LSN. A new replica then got `page 390000000 is not in shard 0 of 390
 
 **Cause.** The log checks the cluster file's `page_count`, and commits check that of `ComputeConfig`. `ClusterHandle::open` does not compare the two.
 
-**Test.** `embedded_primary_refuses_a_page_past_the_page_count_of_the_cluster`, which is expected to fail.
+**Fix.** `open` limits `page_count` to the cluster's, so that commit gets `Invalid`. To refuse the open would break programs that set `u64::MAX` and stay in range.
+
+**Test.** `embedded_primary_refuses_a_page_past_the_page_count_of_the_cluster`.

@@ -6,4 +6,6 @@
 
 **Cause.** `ClusterHandle::open` and `BlockingCompute::create_deadline` add the timeout to the current instant without a bound.
 
-**Test.** `embedded_compute_accepts_the_largest_timeout`, which is expected to fail.
+**Fix.** Both use the client's `compute_deadline`, now in `porthold-core`, which counts a longer timeout as a year.
+
+**Test.** `embedded_compute_accepts_the_largest_timeout`.

@@ -62,6 +62,11 @@ pub const PAGE_SIZE: usize = 8192;
 /// The instant at which a request fails. It follows Tokio's clock, which a simulation controls.
 pub type Deadline = tokio::time::Instant;
 
+/// Returns the instant `timeout` from now. A timeout of over a year counts as a year.
+pub fn compute_deadline(timeout: std::time::Duration) -> Deadline {
+    Deadline::now() + timeout.min(std::time::Duration::from_secs(365 * 24 * 3600))
+}
+
 /// Computes the CRC-32C used by every record, message and file.
 pub fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)

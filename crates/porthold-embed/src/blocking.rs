@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use porthold_compute::{Compute, PageGuard, Position, ReadOptions, Slice, Snapshot, Transaction};
-use porthold_core::{Deadline, Error, Lsn, PageId, Result};
+use porthold_core::{Deadline, Error, Lsn, PageId, Result, compute_deadline};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Replay, the log's and the page service's connections, and fetches each keep at most about one
@@ -78,7 +78,7 @@ impl BlockingCompute {
 
     /// Returns the deadline of a call that starts now.
     pub fn create_deadline(&self) -> Deadline {
-        Deadline::now() + self.timeout
+        compute_deadline(self.timeout)
     }
 
     /// Runs any future of the async interface on the caller's thread.

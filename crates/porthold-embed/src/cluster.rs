@@ -8,7 +8,7 @@ use porthold_client::LogClient;
 use porthold_client::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role};
-use porthold_core::{Deadline, Error, LsnGaps, Result};
+use porthold_core::{Deadline, Error, LsnGaps, Result, compute_deadline};
 use porthold_net::{Credentials, Transport};
 use porthold_protocol::CallError;
 use rand::rngs::OsRng;
@@ -39,7 +39,8 @@ pub enum OpenMode {
 #[derive(Clone, Debug)]
 pub struct ClusterHandle {
     /// The compute's configuration: by default the cluster's settings. Change
-    /// `config.cache.capacity_bytes` to size the cache. Opening adds a random suffix to the name.
+    /// `config.cache.capacity_bytes` to size the cache. Opening adds a random suffix to the name,
+    /// and limits `page_count` to the cluster's.
     pub config: ComputeConfig,
     /// The time allowed for opening, and for each call on a [`BlockingCompute`]. Default: 10 s.
     pub timeout: Duration,
@@ -304,7 +305,8 @@ impl ClusterHandle {
     pub async fn open(mut self, mode: OpenMode) -> Result<Compute> {
         // Forked processes would draw the same suffix from the thread's generator.
         self.config.identity.name += &format!("-{:08x}", OsRng.unwrap_err().random::<u32>());
-        let deadline = Deadline::now() + self.timeout;
+        self.config.page_count = self.config.page_count.min(self.cluster.page_count);
+        let deadline = compute_deadline(self.timeout);
         let cluster = Arc::new(self.get_current_cluster());
         let (name, transport) = (&self.config.identity.name, Transport::new(self.credentials));
         let log = Arc::new(LogClient::new(cluster.clone(), transport.clone(), name)?);

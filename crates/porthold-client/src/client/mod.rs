@@ -22,9 +22,8 @@ use std::time::Duration;
 use porthold_config::ClusterConfig;
 #[cfg(doc)]
 use porthold_core::Error;
-use porthold_core::{DatabaseId, Result};
+use porthold_core::{DatabaseId, Result, compute_deadline};
 use porthold_net::Credentials;
-use tokio::time::Instant;
 use tokio_util::sync::DropGuard;
 
 pub use commit::Commit;
@@ -212,9 +211,4 @@ impl Client {
     pub fn get_statistics(&self) -> ClientStatistics {
         self.shared.state.lock().statistics
     }
-}
-
-/// Returns the instant `timeout` from now. A timeout of over a year counts as a year.
-fn compute_deadline(timeout: Duration) -> Instant {
-    Instant::now() + timeout.min(Duration::from_secs(365 * 24 * 3600))
 }

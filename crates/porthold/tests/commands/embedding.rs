@@ -107,7 +107,6 @@ fn replica_found_by_address_reads_a_large_commit() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is unreadable")]
 fn embedded_primary_refuses_a_page_past_the_page_count_of_the_cluster() {
     let (_workspace, cluster) = start_cluster();
     let mut sparse_cluster = cluster.clone();
@@ -133,7 +132,6 @@ fn embedded_primary_refuses_a_page_past_the_page_count_of_the_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "overflow when adding duration to instant")]
 fn embedded_compute_accepts_the_largest_timeout() {
     let (_workspace, mut cluster) = start_cluster();
     cluster.timeout = Duration::MAX;
