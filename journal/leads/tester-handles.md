@@ -13,9 +13,7 @@
 
 ## Leads
 
-- Seen once: if a queued function owns the last `Arc` of its queue, the writer thread panics as it joins itself. The transaction committed. By the code, that drop in the committer would deadlock.
 - Seen: `Commit::resume` with an invalid operation, or with other operations than the id committed, gives `Unknown`, which no resend can settle.
 - Seen: `consistency=latest`, appended to the URI of a `Database` with `lsn`, still reads at `lsn`. An appended `role=primary` overrides its `mode=ro`.
 - Seen: `list_pins` after `shut_down` gives `Timeout`, not `Unavailable`.
-- Read: a queued transaction that writes only an attached local file commits it before its group has an outcome.
 - Not run: TLS, address changes, restores, and `commit_after` and chains under faults.

@@ -70,7 +70,16 @@ pub(crate) struct Pipeline {
     pub has_discarded_changes: bool,
     /// The first failure of a file operation in the current transaction.
     pub failure: Option<VfsError>,
+    /// Whether the current transaction has written a temporary or attached database.
+    pub writes_other_database: bool,
+    /// Runs once `group` has the transaction's changes, before SQLite commits its other databases.
+    /// An error rolls those back.
+    pub commit_hook: Option<CommitHook>,
+    /// The result of `commit_hook`, once it has run.
+    pub hook_outcome: Option<Result<Lsn, Error>>,
 }
+
+pub(crate) type CommitHook = Box<dyn FnOnce(&mut Session<'_>) -> Result<Lsn, Error> + Send>;
 
 impl<'a> Session<'a> {
     pub fn new(store: &'a Store, options: ConnectionOptions) -> Self {
@@ -114,6 +123,11 @@ impl<'a> Session<'a> {
     /// Returns the view, for the writer queue to maintain.
     pub fn view_mut(&mut self) -> &mut View {
         &mut self.view
+    }
+
+    /// Panics unless a writer queue holds the write lock.
+    pub fn pipeline_mut(&mut self) -> &mut Pipeline {
+        self.pipeline.as_mut().expect("the queue holds the write lock")
     }
 
     /// Makes SQLite drop its page cache, and the next transaction reload the view.
@@ -177,6 +191,10 @@ impl<'a> Session<'a> {
         let snapshot = self.store.take_read_snapshot(position, timeout)?;
         let commit_lsn = self.store.read_version(snapshot, timeout)?.commit_lsn;
         if self.commit_lsn == Some(commit_lsn) { Ok(()) } else { Err(VfsError::StaleSnapshot) }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.changes.is_some()
     }
 
     /// Returns whether a write transaction is open outside a writer queue.
@@ -352,6 +370,13 @@ impl<'a> Session<'a> {
         result.inspect_err(|_| self.is_page_cache_stale = true)
     }
 
+    /// Runs the pipeline's `commit_hook`, if it has one.
+    pub fn run_commit_hook(&mut self) -> Result<(), Error> {
+        let Some(hook) = self.pipeline_mut().commit_hook.take() else { return Ok(()) };
+        let outcome = hook(self);
+        self.pipeline_mut().hook_outcome.insert(outcome).clone().map(drop)
+    }
+
     fn try_commit_changes(&mut self) -> VfsResult<()> {
         let Some(changes) = &mut self.changes else { return Ok(()) };
         if let Some(pipeline) = &mut self.pipeline {
@@ -359,7 +384,7 @@ impl<'a> Session<'a> {
                 return Err(VfsError::Refused("a queued transaction must not commit".into()));
             }
             pipeline.group.absorb_changes(changes);
-            return Ok(());
+            return Ok(self.run_commit_hook()?);
         }
         let writer = self.writer.as_mut().expect("a write transaction has a writer or a pipeline");
         if !changes.is_unchanged(writer.committed_size) {

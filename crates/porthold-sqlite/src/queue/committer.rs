@@ -1,6 +1,7 @@
 //! Sends groups of transactions to the log in order, and replies when each is durable.
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -8,6 +9,7 @@ use parking_lot::Mutex;
 use porthold_core::{Error, Lsn};
 use porthold_embed::CommitChain;
 use tokio::sync::mpsc::Receiver;
+use tokio::sync::oneshot;
 
 use super::job::Job;
 use super::writer::Message;
@@ -21,11 +23,17 @@ pub(super) struct Group {
     /// The file without `changes`.
     pub base: View,
     pub changes: Arc<WriteSet>,
+    /// The longest timeout of the transactions.
+    pub timeout: Duration,
     pub jobs: Vec<Job>,
+    /// Present if the writer thread is blocked until the group has an outcome.
+    pub waiter: Option<Waiter>,
 }
 
+type Waiter = oneshot::Sender<Result<Lsn, Error>>;
+
 /// The jobs of a group, and its outcome.
-pub(super) struct Replies(Vec<Job>, Result<Lsn, Error>);
+pub(super) struct Replies(pub Vec<Job>, pub Result<Lsn, Error>);
 
 impl Replies {
     pub fn send_all(self) {
@@ -60,31 +68,38 @@ impl Committer {
         let mut pending_groups = FuturesOrdered::new();
         loop {
             tokio::select! {
-                            biased;
-                            Some(Group { base, changes, jobs }) = groups.recv() => {
-                                // A group with no changes commits too: that proves its reads were current.
-                                let is_unchanged = changes.is_unchanged(base.file_size);
-                                let encode = if is_unchanged { encode_blocks } else { encode_version };
-                                let transaction = encode(&self.store, &base, self.base_lsn, &changes);
-                                let timeout = jobs.iter().map(|job| job.timeout).max().expect("a group has a job");
-            let deadline = create_commit_deadline(timeout, changes.blocks.len());
-                                match self.chain.submit(transaction, deadline).await {
-                                    Ok(pending) => {
-                                        self.base_lsn = pending.get_lsn().expect("the chain accepted it");
-                                        pending_groups.push_back(async { (jobs, pending.wait().await) });
-                                    }
-                                    Err(error) => self.finish_group(jobs, Err(error), pending_groups.is_empty()),
-                                }
-                            }
-                            Some((jobs, result)) = pending_groups.next() => {
-                                self.finish_group(jobs, result, pending_groups.is_empty());
-                            }
-                            else => return,
+                biased;
+                Some(Group { base, changes, timeout, jobs, waiter }) = groups.recv() => {
+                    // A group with no changes commits too: that proves its reads were current.
+                    let is_unchanged = changes.is_unchanged(base.file_size);
+                    let encode = if is_unchanged { encode_blocks } else { encode_version };
+                    let transaction = encode(&self.store, &base, self.base_lsn, &changes);
+                    let deadline = create_commit_deadline(timeout, changes.blocks.len());
+                    match self.chain.submit(transaction, deadline).await {
+                        Ok(pending) => {
+                            self.base_lsn = pending.get_lsn().expect("the chain accepted it");
+                            pending_groups.push_back(async { (jobs, waiter, pending.wait().await) });
                         }
+                        Err(error) => {
+                            self.finish_group(jobs, waiter, Err(error), pending_groups.is_empty());
+                        }
+                    }
+                }
+                Some((jobs, waiter, result)) = pending_groups.next() => {
+                    self.finish_group(jobs, waiter, result, pending_groups.is_empty());
+                }
+                else => return,
+            }
         }
     }
 
-    fn finish_group(&self, jobs: Vec<Job>, mut result: Result<Lsn, Error>, is_last: bool) {
+    fn finish_group(
+        &self,
+        jobs: Vec<Job>,
+        waiter: Option<Waiter>,
+        mut result: Result<Lsn, Error>,
+        is_last: bool,
+    ) {
         let mut progress = self.progress.lock();
         match (&mut result, &progress.failure) {
             (Ok(lsn), None) => {
@@ -96,6 +111,9 @@ impl Committer {
                 *error = describe_dependent_failure(cause);
             }
             (_, Some(_)) => {}
+        }
+        if let Some(waiter) = waiter {
+            let _ = waiter.send(result.clone());
         }
         let mut replies = Some(Replies(jobs, result));
         progress.last_replies.extend(replies.take_if(|_| is_last));

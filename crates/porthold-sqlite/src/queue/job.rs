@@ -6,7 +6,7 @@ use std::time::Duration;
 use porthold_core::{Deadline, Lsn};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::Committed;
+use super::{Committed, IS_QUEUE_CONTEXT};
 use crate::ffi::QueueConnection;
 use crate::{Error, Result};
 
@@ -35,7 +35,9 @@ impl Job {
 
     /// Replies with the kept result if its group is durable, and otherwise with the group's error.
     pub fn send_reply(self, durability: porthold_core::Result<Lsn>) {
+        let was_queue_context = IS_QUEUE_CONTEXT.replace(true);
         self.work.send_reply(durability);
+        IS_QUEUE_CONTEXT.set(was_queue_context);
     }
 }
 

@@ -10,6 +10,7 @@ mod fetcher;
 mod job;
 mod writer;
 
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -17,7 +18,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use porthold_core::{Deadline, Error, Lsn};
-use rusqlite::Connection;
+use rusqlite::{Connection, TransactionState};
 use tokio::sync::{Semaphore, oneshot};
 
 use self::job::{Job, TypedWork};
@@ -30,6 +31,12 @@ const MAX_JOB_COUNT: usize = 16_384;
 /// SQLite's own cache only repeats the shared one, and is faster if it fits the CPU's L2 cache
 /// (journal/sqlite-writer-queue.md).
 const CACHE_SIZE_PRAGMA: &CStr = c"PRAGMA main.cache_size=48";
+
+thread_local! {
+    /// Whether a writer may be waiting for this thread: it is the writer's, or is sending a reply.
+    /// Both drop the application's functions and results, which can own the queue.
+    static IS_QUEUE_CONTEXT: Cell<bool> = const { Cell::new(false) };
+}
 
 /// The result of a durable transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,9 +65,22 @@ struct Counters {
     blocking_runs: AtomicU64,
 }
 
+/// Stops the writer when it is dropped. The queue and each job of `execute` share one.
+struct StopGuard(mpsc::Sender<Message>);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        // A writer that has panicked has failed its jobs already.
+        if !ffi::is_forked() {
+            let _ = self.0.send(Message::Stop);
+        }
+    }
+}
+
 /// Runs write transactions one after another on its own connection, and commits them in groups.
 ///
-/// Share it by reference or in an `Arc`. Dropping it waits for the transactions that it has run.
+/// Share it by reference or in an `Arc`. Dropping it waits until every submitted transaction has an
+/// outcome. If a transaction's function drops it, they finish in the background.
 /// Other connections can still write: they take turns with the queue.
 pub struct WriterQueue {
     database: Database,
@@ -69,7 +89,8 @@ pub struct WriterQueue {
     messages: mpsc::Sender<Message>,
     capacity: Arc<Semaphore>,
     counters: Arc<Counters>,
-    thread: Option<JoinHandle<()>>,
+    /// Dropped after `database`, so that no task of the compute drops its last handle.
+    thread: Option<(JoinHandle<()>, Arc<StopGuard>)>,
 }
 
 impl WriterQueue {
@@ -99,16 +120,18 @@ impl WriterQueue {
             .name("porthold-writer".into())
             .spawn(move || {
                 let (store, sender, counters) = arguments;
+                IS_QUEUE_CONTEXT.set(true);
                 run_writer(&connection, &store, &counters, (sender, receiver));
             })
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        let stop_guard = Arc::new(StopGuard(messages.clone()));
         Ok(Self {
             database,
             timeout: options.timeout,
             messages,
             capacity: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
             counters,
-            thread: Some(thread),
+            thread: Some((thread, stop_guard)),
         })
     }
 
@@ -130,10 +153,21 @@ impl WriterQueue {
         T: Send + 'static,
         Function: FnMut(&Connection) -> rusqlite::Result<T> + Send + 'static,
     {
-        self.submit_job(self.timeout, move |connection| transaction(connection.get_linked())).await
+        let stop_guard = self.thread.as_ref().map(|(_, stop_guard)| stop_guard.clone());
+        let run_transaction = move |connection: &QueueConnection| {
+            let _captured = &stop_guard;
+            let value = transaction(connection.get_linked())?;
+            if writes_other_database(connection.get_linked()) {
+                connection
+                    .with_session(|session| session.pipeline_mut().writes_other_database = true);
+            }
+            Ok(value)
+        };
+        self.submit_job(self.timeout, run_transaction).await
     }
 
-    /// Like [`Self::execute`]. After `timeout`, the transaction is not run again.
+    /// Like [`Self::execute`]. After `timeout`, or a drop of the queue, the transaction is not run again.
+    /// It must write only the main database.
     pub(crate) async fn submit_job<T: Send + 'static>(
         &self,
         timeout: Duration,
@@ -180,12 +214,21 @@ impl WriterQueue {
 
 impl Drop for WriterQueue {
     fn drop(&mut self) {
-        let thread = self.thread.take().expect("the queue is dropped once");
+        if IS_QUEUE_CONTEXT.get() {
+            return;
+        }
+        let (thread, stop_guard) = self.thread.take().expect("the queue is dropped once");
         if ffi::is_forked() {
             return std::mem::forget(thread);
         }
-        // A writer that has panicked has failed its jobs already.
-        let _ = self.messages.send(Message::Stop);
+        drop(stop_guard);
         let _ = thread.join();
     }
+}
+
+/// Returns whether `connection` has a write transaction on a database other than `main`.
+fn writes_other_database(connection: &Connection) -> bool {
+    (1..).map_while(|index| connection.db_name(index).ok()).any(|name| {
+        connection.transaction_state(Some(name.as_str())) == Ok(TransactionState::Write)
+    })
 }

@@ -2,10 +2,12 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, PageId};
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::oneshot;
 
 use super::Counters;
 use super::committer::{Committer, Group, Progress, Replies, describe_dependent_failure};
@@ -13,7 +15,7 @@ use super::fetcher::spawn_fetcher;
 use super::job::Job;
 use crate::error::VfsError;
 use crate::ffi::QueueConnection;
-use crate::session::Pipeline;
+use crate::session::{CommitHook, Pipeline, Session};
 use crate::store::Store;
 use crate::write_lock::WriteGuard;
 use crate::write_set::WriteSet;
@@ -107,9 +109,12 @@ impl Writer<'_> {
                 may_fetch: false,
                 has_discarded_changes: false,
                 failure: None,
+                writes_other_database: false,
+                commit_hook: None,
+                hook_outcome: None,
             });
         });
-        // One more for the group that `release_lock` sends.
+        // One more for the group that `release_lock` or a commit hook sends and waits for.
         let (groups, receiver) = tokio::sync::mpsc::channel(MAX_GROUPS_IN_FLIGHT + 1);
         let committer = self.store.runtime().spawn(committer.commit_groups(receiver));
         Ok(LockHold {
@@ -134,9 +139,8 @@ impl Writer<'_> {
                 return false;
             }
             let is_due = message.is_none() || hold.jobs.len() >= GROUP_JOB_COUNT;
-            let sends_group =
-                is_due && !hold.jobs.is_empty() && hold.in_flight_count < MAX_GROUPS_IN_FLIGHT;
-            if sends_group {
+            let earlier_group_count = hold.in_flight_count;
+            if is_due && !hold.jobs.is_empty() && earlier_group_count < MAX_GROUPS_IN_FLIGHT {
                 self.send_group(hold);
             }
             if message.is_none() && hold.in_flight_count == 0 {
@@ -148,7 +152,7 @@ impl Writer<'_> {
                 Message::CheckProgress => {}
                 Message::Stop => return true,
             }
-            if sends_group && hold.guard.has_waiters() {
+            if hold.in_flight_count > earlier_group_count && hold.guard.has_waiters() {
                 return false;
             }
         }
@@ -172,20 +176,15 @@ impl Writer<'_> {
 
     fn send_group(&self, hold: &mut LockHold) {
         let jobs = std::mem::replace(&mut hold.jobs, Vec::with_capacity(GROUP_JOB_COUNT));
-        let group = self.connection.with_session(|session| {
-            let group = &mut get_pipeline(&mut session.pipeline).group;
-            let mut next_group = WriteSet::new(group.file_size);
-            next_group.blocks.reserve(group.blocks.len().min(4 * GROUP_JOB_COUNT));
-            let changes = Arc::new(std::mem::replace(group, next_group));
-            let view = session.view_mut();
-            let base = view.clone();
-            view.file_size = changes.file_size;
-            view.layers.push_back(changes.clone());
-            Group { base, changes, jobs }
-        });
+        let timeout = jobs.iter().map(|job| job.timeout).max().expect("a group has a job");
+        let group = self.connection.with_session(|session| seal_group(session, timeout));
+        self.count_group(hold);
+        submit_group(&hold.groups, Group { jobs, ..group });
+    }
+
+    fn count_group(&self, hold: &mut LockHold) {
         hold.in_flight_count += 1;
         self.counters.groups.fetch_add(1, Ordering::Relaxed);
-        assert!(hold.groups.try_send(group).is_ok(), "the committer has room for every group");
     }
 
     /// Waits for every group, so that the next holder of the lock starts from a durable state.
@@ -228,39 +227,58 @@ impl Writer<'_> {
         let timeout = job.timeout;
         self.connection.with_session(|session| {
             session.options.timeout = timeout;
-            let pipeline = get_pipeline(&mut session.pipeline);
+            let pipeline = session.pipeline_mut();
             (pipeline.may_fetch, pipeline.has_discarded_changes) = (may_fetch, false);
         });
-        let result = self.run_transaction(&mut job);
+        let result = self.run_transaction(hold, &mut job);
         let has_ended = self.connection.roll_back_transaction();
         assert!(has_ended, "the queue cannot continue: SQLite has no memory to roll back");
-        let failure = self.with_pipeline(|pipeline| {
-            pipeline.may_commit = false;
-            pipeline.failure.take()
+        let (failure, hook_outcome) = self.with_pipeline(|pipeline| {
+            (pipeline.may_commit, pipeline.writes_other_database) = (false, false);
+            pipeline.commit_hook = None;
+            (pipeline.failure.take(), pipeline.hook_outcome.take())
         });
         match (failure, result) {
-            (Some(VfsError::Miss(page)), _) => return self.restart_job(job, page),
+            (Some(VfsError::Miss(page)), _) if hook_outcome.is_none() => {
+                return self.restart_job(job, page);
+            }
             (Some(failure), _) => job.work.set_error(failure.into()),
             (None, Err(error)) => job.work.set_error(error),
             (None, Ok(())) => {}
         }
         hold.jobs.push(job);
+        if let Some(outcome) = hook_outcome {
+            self.count_group(hold);
+            hold.replies.push(Replies(std::mem::take(&mut hold.jobs), outcome));
+        }
     }
 
-    fn run_transaction(&self, job: &mut Job) -> crate::Result<()> {
+    fn run_transaction(&self, hold: &LockHold, job: &mut Job) -> crate::Result<()> {
         self.connection.validate_schema()?;
         self.connection.execute_script(c"BEGIN", &[])?;
         let has_succeeded = job.work.run_function(self.connection);
         // The function may have ignored the error of a failed read.
-        let may_commit = self.with_pipeline(|pipeline| {
+        let (may_commit, writes_other_database) = self.with_pipeline(|pipeline| {
             if has_succeeded && pipeline.has_discarded_changes {
                 let text = "a queued transaction must not continue after a rollback";
                 pipeline.failure.get_or_insert(VfsError::Refused(text.into()));
             }
             pipeline.may_commit = has_succeeded && pipeline.failure.is_none();
-            pipeline.may_commit
+            (pipeline.may_commit, pipeline.writes_other_database)
         });
-        if may_commit { self.connection.commit_transaction() } else { Ok(()) }
+        if !may_commit {
+            return Ok(());
+        }
+        // No other database can roll back after `COMMIT`, so the group must be durable first.
+        if writes_other_database {
+            let hook = create_commit_hook(hold, job.timeout);
+            self.connection.with_session(|session| {
+                session.pipeline_mut().commit_hook = Some(hook);
+                // SQLite does not tell a file that it has only read of the commit.
+                if session.is_writing() { Ok(()) } else { session.run_commit_hook() }
+            })?;
+        }
+        self.connection.commit_transaction()
     }
 
     /// Has `job` queued again once `page` is cached. The queue goes on meanwhile.
@@ -271,7 +289,7 @@ impl Writer<'_> {
     }
 
     fn with_pipeline<T>(&self, access: impl FnOnce(&mut Pipeline) -> T + Send) -> T {
-        self.connection.with_session(|session| access(get_pipeline(&mut session.pipeline)))
+        self.connection.with_session(|session| access(session.pipeline_mut()))
     }
 
     fn send_message(&self, message: Message) {
@@ -279,6 +297,31 @@ impl Writer<'_> {
     }
 }
 
-fn get_pipeline(pipeline: &mut Option<Pipeline>) -> &mut Pipeline {
-    pipeline.as_mut().expect("the queue holds the write lock")
+/// Makes the open group a layer of the view, and returns it without its jobs.
+fn seal_group(session: &mut Session<'_>, timeout: Duration) -> Group {
+    let group = &mut session.pipeline_mut().group;
+    let mut next_group = WriteSet::new(group.file_size);
+    next_group.blocks.reserve(group.blocks.len().min(4 * GROUP_JOB_COUNT));
+    let changes = Arc::new(std::mem::replace(group, next_group));
+    let view = session.view_mut();
+    let base = view.clone();
+    view.file_size = changes.file_size;
+    view.layers.push_back(changes.clone());
+    Group { base, changes, timeout, jobs: Vec::new(), waiter: None }
+}
+
+fn submit_group(groups: &tokio::sync::mpsc::Sender<Group>, group: Group) {
+    assert!(groups.try_send(group).is_ok(), "the committer has room for every group");
+}
+
+/// Returns a hook that sends the open group and waits for its outcome. The jobs stay in `hold`.
+fn create_commit_hook(hold: &LockHold, timeout: Duration) -> CommitHook {
+    let timeout = hold.jobs.iter().map(|job| job.timeout).fold(timeout, Duration::max);
+    let groups = hold.groups.clone();
+    Box::new(move |session| {
+        let (sender, outcome) = oneshot::channel();
+        submit_group(&groups, Group { waiter: Some(sender), ..seal_group(session, timeout) });
+        let outcome = session.store.block_on(outcome);
+        outcome.unwrap_or_else(|_| Err(Error::Unknown("the committer has stopped".into())))
+    })
 }

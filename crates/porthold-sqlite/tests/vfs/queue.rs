@@ -217,7 +217,6 @@ fn refuses_transactions_while_a_leaked_statement_holds_the_shared_lock() {
 }
 
 #[test]
-#[should_panic(expected = "the transaction was discarded")]
 fn dropped_queue_commits_a_transaction_that_missed_the_cache() {
     let cluster = Cluster::new();
     cluster.start_primary().create_accounts(1_000);
@@ -243,7 +242,6 @@ fn dropped_queue_commits_a_transaction_that_missed_the_cache() {
 }
 
 #[test]
-#[should_panic(expected = "the failed transaction changed the temporary table")]
 fn failed_queued_commit_rolls_back_temporary_tables() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
@@ -276,4 +274,101 @@ fn failed_queued_commit_rolls_back_temporary_tables() {
     assert_eq!(count_rows(), 0);
     queue.execute_blocking(move_rows).unwrap();
     assert_eq!(count_rows(), 1, "the failed transaction changed the temporary table");
+}
+
+#[test]
+fn other_databases_keep_no_data_of_a_lost_commit() {
+    for schema in ["temp", "local"] {
+        let cluster = Cluster::new();
+        let primary = cluster.start_primary();
+        let connection = primary.create_accounts(10);
+        assert_eq!(get_total(&connection), 1_000);
+        let sql = format!("ATTACH ':memory:' AS local; CREATE TABLE {schema}.copies (balance)");
+        connection.execute_batch(&sql).unwrap();
+        let queue = WriterQueue::start(connection).unwrap();
+        let appends = &primary.log.gates().append.requests;
+        appends.hold_if(is_commit);
+        thread::scope(|scope| {
+            let first =
+                scope.spawn(|| queue.execute_blocking(|connection| deposit(connection, 1, 5)));
+            let append = primary.block_on(appends.wait_for_held());
+            let (sender, row_counts) = mpsc::channel();
+            let second = scope.spawn(|| {
+                queue.execute_blocking(move |connection| {
+                    let sql = "INSERT INTO copies SELECT balance FROM accounts";
+                    connection.execute(sql, []).map(|row_count| sender.send(row_count).unwrap())
+                })
+            });
+            assert_eq!(row_counts.recv(), Ok(10));
+            cluster.start_primary();
+            appends.open();
+            append.release();
+            first.join().unwrap().unwrap_err();
+            second.join().unwrap().unwrap_err();
+        });
+        wait_until(|| !primary.database.compute().get_status().is_primary);
+        let _primary = primary.promote();
+        let count_rows = |connection: &Connection| {
+            connection.query_row("SELECT count(*) FROM copies", [], |row| row.get::<_, i64>(0))
+        };
+        assert_eq!(queue.execute_blocking(count_rows).unwrap().value, 0, "{schema}");
+    }
+}
+
+#[test]
+fn transactions_with_temporary_changes_commit_among_others() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(1_000);
+    let primary = cluster.start_primary();
+    let connection = primary.connect();
+    let schema = "PRAGMA foreign_keys=ON; CREATE TEMP TABLE audit (id);
+        CREATE TABLE cards (id REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)";
+    connection.execute_batch(schema).unwrap();
+    let queue = WriterQueue::start(connection).unwrap();
+    let results = primary.block_on(join_all((0..400).map(|id| {
+        queue.execute(move |connection| {
+            if id % 4 != 0 {
+                deposit(connection, id, 1)?;
+            }
+            if id % 4 != 1 {
+                connection.execute("INSERT INTO audit VALUES (?)", [id])?;
+            }
+            if id % 4 == 2 {
+                connection.execute("INSERT INTO cards VALUES (-1)", [])?;
+            }
+            Ok(())
+        })
+    })));
+    for (id, result) in results.iter().enumerate() {
+        assert_eq!(result.is_ok(), id % 4 != 2, "{id}: {result:?}");
+    }
+    let committed =
+        queue.execute_blocking(|connection| connection.execute("DELETE FROM audit", []));
+    let reader = cluster.start_replica().connect();
+    assert_eq!((committed.unwrap().value, get_total(&reader)), (200, 100_200));
+    check_integrity(&reader);
+}
+
+#[test]
+fn transaction_can_own_the_last_reference_to_its_queue() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let writer = primary.create_accounts(10);
+    assert_eq!(get_total(&primary.connect()), 1_000);
+    let queue = std::sync::Arc::new(WriterQueue::start(primary.connect()).unwrap());
+    let appends = &primary.log.gates().append.requests;
+    appends.hold_if(is_commit);
+    let owned_queue = queue.clone();
+    let owner = move |connection: &Connection| {
+        deposit(connection, 1, 1).map(|_| owned_queue.get_counters())
+    };
+    queue.execute(owner).now_or_never();
+    wait_until(|| appends.get_held_count() == 1);
+    // With a later group in flight, the committer sends the first reply.
+    queue.execute(|connection| deposit(connection, 2, 1)).now_or_never();
+    wait_until(|| queue.get_counters().group_count == 2);
+    drop(queue);
+    appends.open();
+    writer.execute_batch("UPDATE accounts SET balance = balance + 1 WHERE id = 3").unwrap();
+    assert_eq!(get_total(&writer), 1_003);
 }
