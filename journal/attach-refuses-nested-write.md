@@ -6,5 +6,5 @@
   With `autocommit_returning=1`, so does its `INSERT ... RETURNING`, with nothing attached. Nothing commits.
 - **Cause:** sqlite-vec runs an `UPDATE` while it has a writable blob open, both inside `xUpdate`. `may_suspend_write` holds for more than two schemas, or a statement with rows,
   so `check_file` checks that `UPDATE`. `is_commit_deferred` then counts the blob, although the outer statement is still executing and commits both.
-- **Fix:** None yet.
-- **Test:** `tests/bugs/open/attach_refuses_nested_write.py`, where an SQL function does the same.
+- **Fix:** A nested write is checked only while the lock's owner has returned a row, or a write awaits a retry after `SQLITE_BUSY`.
+- **Test:** `executing_write_can_open_a_blob_and_run_a_nested_write`, and `tests/bugs/manual/attach_refuses_nested_write.py`. In both, an SQL function does what sqlite-vec does.

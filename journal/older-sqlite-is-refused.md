@@ -6,5 +6,5 @@
   and for apsw 3.39.4 and 3.44.2. Debian's 3.40.1, which CI uses, has `SQLITE_OMIT_LOOKASIDE` and opens.
 - **Cause:** `Flag::locate_bit` sets `query_only` to 1, 0, 0, 1, 1, 0. Bit 1 of a counter follows that pattern too. On 3.45.3 the candidates are the flag, at offset 48, and
   bit 1 at offset 424, which disappears with lookaside off. `query_only` used to be optional, and is now required. Later versions escape only by the counter's values.
-- **Fix:** None yet. A patched build with the pattern 1001101011100010 opened, with statement checks, on all seven conda-forge builds.
-- **Test:** `tests/bugs/manual/older_sqlite_is_refused.py`. It is deterministic, but needs a SQLite that CI does not install.
+- **Fix:** The sequence has runs of one to four equal values, which no bit of a counter follows. Thirteen conda-forge builds from 3.39.4 to 3.54.1 then opened, with statement checks.
+- **Test:** `tells_a_flag_from_the_bits_of_a_counter`, and `tests/bugs/manual/older_sqlite_is_refused.py`, which needs a SQLite that CI does not install.

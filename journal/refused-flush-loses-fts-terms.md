@@ -7,5 +7,9 @@
   A `SELECT` from an `fts5vocab` table fails too, and leaves that corruption error. On 3.54.1 both statements fail, and the index is intact.
 - **Cause:** A statement journal calls each table's `xSavepoint`, and `fts5vocab` flushes its index. `check_file` now refuses these nested writes, since they are outside
   `sqlite3VtabInSync`. The index drops its pending terms after a failed flush, and the refusal leaves the transaction open.
-- **Fix:** None yet.
-- **Test:** `tests/bugs/open/refused_flush_loses_fts_terms.py`. It needs SQLite 3.39 to 3.43: the terms survive on 3.44 and later.
+- **Fix:** Once the transaction has written a virtual table, a nested write to a shadow table is allowed. SQLite does not record who prepared a statement, so it is
+  recognized by the form that FTS3, FTS4 and FTS5 use: `REPLACE INTO 'main'.'notes_data'`.
+- **Cost:** In such a transaction, an SQL function's write of exactly that form passes too, and commits only with the `RETURNING`. Another module that flushes with
+  another form gets `SQLITE_PERM`.
+- **Rejected**, and not built: finding the table in `sqlite_schema`, since a read error inside the callback would roll back the `RETURNING`.
+- **Test:** `full_text_index_flushes_behind_an_unfinished_returning`, and `tests/bugs/manual/refused_flush_loses_fts_terms.py`, which lost the terms only before SQLite 3.44.

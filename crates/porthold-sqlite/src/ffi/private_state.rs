@@ -163,9 +163,13 @@ impl Flag {
             .step_by(size_of::<u32>())
             .flat_map(|offset| (0..u32::BITS).map(move |bit| Self { offset, mask: 1 << bit }))
             .collect();
-        for value in [true, false, false, true, true, false] {
-            set_flag(value)?;
-            candidates.retain(|flag| flag.is_set(scratch) == value);
+        // Each call also advances counters, such as the lookaside's. The runs of a counter's bit differ
+        // in length by at most one, so none follows this sequence.
+        for (value, run_length) in (1..=4).flat_map(|length| [(true, length), (false, length)]) {
+            for _ in 0..run_length {
+                set_flag(value)?;
+                candidates.retain(|flag| flag.is_set(scratch) == value);
+            }
         }
         Ok(get_only_offset(&candidates))
     }
@@ -485,6 +489,11 @@ impl TraceLayout {
             .is_some_and(|state| state.transaction_count > 0 && state.transactions.is_null())
     }
 
+    /// Returns whether the transaction has written a virtual table.
+    pub fn has_virtual_table_writes(&self, connection: RawConnection) -> bool {
+        self.get_virtual_table_state(connection).is_some_and(|state| state.transaction_count > 0)
+    }
+
     /// Returns the field that points to the methods of the module `name`, if it can be read.
     pub fn find_module_methods(
         &self,
@@ -662,4 +671,24 @@ fn locates_every_field_in_the_linked_sqlite() {
     assert!(layout.hooks.is_some() && layout.locking_mode.is_some() && layout.collations.is_some());
     let trace = layout.trace.as_ref().unwrap();
     assert!(trace.interrupt.is_some() && trace.virtual_tables.is_some());
+}
+
+#[test]
+fn tells_a_flag_from_the_bits_of_a_counter() {
+    super::register_vfs().unwrap();
+    let connection = OwnedConnection::open(c":memory:", SQLITE_OPEN_READWRITE).unwrap();
+    let run_sql = |sql| connection.0.query_rows(sql, |_| {});
+    let add_changes = |count| (0..count).try_for_each(|_| run_sql(c"INSERT INTO ids VALUES (1)"));
+    run_sql(c"CREATE TABLE ids (id)").unwrap();
+    for stride in 1..=8 {
+        for _ in 0..8 {
+            add_changes(1).unwrap();
+            let flag = Flag::locate_bit(connection.0, |is_set| {
+                run_sql(c"PRAGMA query_only=0")?;
+                add_changes(stride)?;
+                run_sql(if is_set { c"PRAGMA query_only=1" } else { c"PRAGMA query_only=0" })
+            });
+            assert!(flag.unwrap().is_some(), "stride={stride}");
+        }
+    }
 }

@@ -122,6 +122,11 @@ impl RawConnection {
             .map(|write| write.statement)
     }
 
+    /// Returns whether a write got `SQLITE_BUSY`, and awaits a retry.
+    pub fn has_busy_write(self) -> bool {
+        self.list_running_writes().any(|write| write.is_busy)
+    }
+
     pub fn has_running_write(self) -> bool {
         self.list_running_writes().next().is_some()
     }
@@ -227,6 +232,14 @@ pub(super) fn is_unchecked_serialize(sql: &CStr) -> bool {
         && sql.ends_with(b"\".page_count")
         // SAFETY: the function has no precondition.
         && unsafe { (get_api().libversion_number)() } < CHECKED_SERIALIZE_VERSION_NUMBER
+}
+
+/// Returns whether `sql` has the form in which SQLite's full-text modules write their shadow tables,
+/// such as `REPLACE INTO 'main'.'notes_data'`. SQLite does not record who prepared a statement.
+pub(super) fn is_shadow_table_write(sql: &CStr) -> bool {
+    let parts: Vec<_> = sql.to_bytes().splitn(5, |&byte| byte == b'\'').collect();
+    matches!(parts[..], [keywords, _, b".", table, _] if table.contains(&b'_')
+        && keywords.iter().all(|&byte| byte.is_ascii_uppercase() || byte == b' '))
 }
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.

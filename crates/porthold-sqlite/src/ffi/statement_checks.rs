@@ -8,7 +8,7 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::get_state_for_release;
 use super::open_file::OpenFile;
-use super::refusals::{DEFERRED_COMMIT_REASON, is_unchecked_serialize};
+use super::refusals::{DEFERRED_COMMIT_REASON, is_shadow_table_write, is_unchecked_serialize};
 use super::script::split_keyword;
 use super::statement::Instruction;
 use crate::error::{VfsError, VfsResult};
@@ -34,6 +34,9 @@ pub(super) struct StatementStart {
     pub is_only_statement: bool,
     /// Whether a virtual table is running it as the transaction ends.
     pub is_part_of_commit: bool,
+    pub has_virtual_table_writes: bool,
+    /// Whether the autocommit write that took the write lock has returned a row, and is unfinished.
+    pub is_behind_row: bool,
 }
 
 impl StatementStart {
@@ -89,7 +92,15 @@ impl StatementStart {
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
         }
+        // A write that is nested in the lock's owner commits with it. An index would drop its pending
+        // terms after a refusal, and they belong to the owner's rows.
+        let is_independent_write = || {
+            self.is_outermost_autocommit
+                || (self.is_behind_row || connection.has_busy_write())
+                    && !(self.has_virtual_table_writes && is_shadow_table_write(get_sql()))
+        };
         if may_share_write_lock
+            && is_independent_write()
             && connection.is_commit_deferred()
             && connection.may_open_transaction(file, get_sql(), true)
         {

@@ -292,6 +292,8 @@ impl Tracer {
             is_outermost_autocommit: is_outermost && connection.is_autocommit(),
             is_only_statement: layout.count_running_statements(connection) == 1,
             is_part_of_commit: layout.is_ending_transaction(connection),
+            has_virtual_table_writes: layout.has_virtual_table_writes(connection),
+            is_behind_row: self.pending_commit.get().is_some_and(|commit| commit.has_returned_row),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });

@@ -548,3 +548,49 @@ fn unfinished_returning_allows_temporary_writes_transactions_and_query_only() {
     assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
     assert_eq!(get_total(&reader), 1_006);
 }
+
+#[test]
+fn executing_write_can_open_a_blob_and_run_a_nested_write() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let insert = "INSERT INTO accounts (balance) VALUES (add_account())";
+    for (options, setup, suffix, total) in [
+        ("", "ATTACH ':memory:' AS scratch", "", 1_101),
+        ("&autocommit_returning=1", "", "RETURNING id", 1_202),
+    ] {
+        let connection = primary.try_connect(options).unwrap();
+        connection.execute_batch(setup).unwrap();
+        connection
+            .create_scalar_function("add_account", 0, FunctionFlags::empty(), |context| {
+                // SAFETY: the reference stays on this thread.
+                let connection = unsafe { context.get_connection() }?;
+                let _blob = connection.blob_open("main", "accounts", "padding", 1, false)?;
+                connection.execute_batch("INSERT INTO accounts (balance) VALUES (100)")?;
+                Ok(1)
+            })
+            .unwrap();
+        let mut statement = connection.prepare(&format!("{insert} {suffix}")).unwrap();
+        statement.query_map([], |_| Ok(())).unwrap().for_each(Result::unwrap);
+        assert_eq!(get_total(&reader), total);
+    }
+}
+
+#[test]
+fn full_text_index_flushes_behind_an_unfinished_returning() {
+    for module in ["fts5", "fts4"] {
+        let cluster = Cluster::new();
+        let primary = cluster.start_primary();
+        let (reader, connection) = create_indexed_accounts(&primary);
+        let schema = format!(
+            "DROP TABLE notes; CREATE VIRTUAL TABLE notes USING {module}(text);
+            CREATE TEMP TABLE ids (id UNIQUE)"
+        );
+        connection.execute_batch(&schema).unwrap();
+        // Its statement journal calls `xSavepoint`.
+        let insert = "INSERT INTO ids VALUES (1), (2)";
+        let returning = format!("{DEPOSIT} RETURNING id");
+        connection.query_row(&returning, [], |_| connection.execute_batch(insert)).unwrap();
+        assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_001, 1));
+    }
+}
