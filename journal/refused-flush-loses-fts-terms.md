@@ -8,7 +8,7 @@
 - **Cause:** A statement journal calls each table's `xSavepoint`, and `fts5vocab` flushes its index. `check_file` now refuses these nested writes, since they are outside
   `sqlite3VtabInSync`. The index drops its pending terms after a failed flush, and the refusal leaves the transaction open.
 - **Fix:** Once the transaction has written a virtual table, a nested write to a shadow table is allowed. SQLite does not record who prepared a statement, so it is
-  recognized by the form that FTS3, FTS4 and FTS5 use: `REPLACE INTO 'main'.'notes_data'`.
+  recognized by the form that FTS3, FTS4 and FTS5 use: `REPLACE INTO 'main'.'notes_data'`. The first attempt missed the `flush` command that FTS4 runs since 3.44.
 - **Cost:** In such a transaction, an SQL function's write of exactly that form passes too, and commits only with the `RETURNING`. Another module that flushes with
   another form gets `SQLITE_PERM`.
 - **Rejected**, and not built: finding the table in `sqlite_schema`, since a read error inside the callback would roll back the `RETURNING`.

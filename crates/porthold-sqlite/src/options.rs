@@ -95,12 +95,13 @@ impl UriOptions {
             allows_attach: false,
             allows_export: false,
         };
+        let has_handle = parameters.iter().any(|(key, _)| key == "handle");
         for (index, (key, value)) in parameters.iter().enumerate() {
             if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) {
                 return refuse(&format!("the URI parameter {key} is repeated"));
             }
             let parameter = Parameter { key, value };
-            match key.strip_prefix(INHERITED_PREFIX).unwrap_or(key) {
+            match key.strip_prefix(INHERITED_PREFIX).filter(|_| has_handle).unwrap_or(key) {
                 "dir" | "cluster" => locations.push(Location::Path(value.into())),
                 "address" => locations.push(Location::Address(value.clone())),
                 "credentials" => credentials_directory = Some(value.into()),

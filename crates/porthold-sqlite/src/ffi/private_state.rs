@@ -216,6 +216,10 @@ impl Layout {
             if let Some(set_authorizer) = get_authorizer_setter() {
                 set_authorizer(handle, null(), null_mut());
             }
+            // It may also have begun a transaction, in which the probe table would get no `xSync`.
+            if !scratch.is_autocommit() {
+                scratch.query_rows(c"ROLLBACK", |_| {})?;
+            }
             let offsets = (0..(api.msize)(handle.cast()) as usize / size_of::<usize>())
                 .map(|index| index * size_of::<usize>());
             let locate_callback = |set_callback: &dyn Fn(*const c_void)| {
@@ -691,4 +695,12 @@ fn tells_a_flag_from_the_bits_of_a_counter() {
             assert!(flag.unwrap().is_some(), "stride={stride}");
         }
     }
+}
+
+#[test]
+fn locates_the_trace_fields_after_an_automatic_extension_began_a_transaction() {
+    super::register_vfs().unwrap();
+    let connection = OwnedConnection::open(c":memory:", SQLITE_OPEN_READWRITE).unwrap();
+    connection.0.query_rows(c"BEGIN", |_| {}).unwrap();
+    assert!(Layout::locate_fields(&connection).unwrap().trace.is_some());
 }

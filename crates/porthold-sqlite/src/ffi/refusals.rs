@@ -235,11 +235,13 @@ pub(super) fn is_unchecked_serialize(sql: &CStr) -> bool {
 }
 
 /// Returns whether `sql` has the form in which SQLite's full-text modules write their shadow tables,
-/// such as `REPLACE INTO 'main'.'notes_data'`. SQLite does not record who prepared a statement.
+/// such as `REPLACE INTO 'main'.'notes_data'`, or request a flush. SQLite does not record who
+/// prepared a statement.
 pub(super) fn is_shadow_table_write(sql: &CStr) -> bool {
     let parts: Vec<_> = sql.to_bytes().splitn(5, |&byte| byte == b'\'').collect();
-    matches!(parts[..], [keywords, _, b".", table, _] if table.contains(&b'_')
-        && keywords.iter().all(|&byte| byte.is_ascii_uppercase() || byte == b' '))
+    matches!(parts[..], [keywords, _, b".", table, rest]
+        if (table.contains(&b'_') || rest.ends_with(b" VALUES('flush')"))
+            && keywords.iter().all(|&byte| byte.is_ascii_uppercase() || byte == b' '))
 }
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.

@@ -6,7 +6,7 @@
 //! See journal/sqlite-statement-trace.md.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::rc::Rc;
 
 use porthold_core::Lsn;
@@ -22,6 +22,7 @@ use super::file::find_file;
 use super::fork::is_forked;
 use super::private_state::{Flag, Trace, TraceLayout};
 use super::report::report_error;
+use super::script::split_keyword;
 use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
 use crate::error::VfsError;
 
@@ -250,6 +251,18 @@ impl Tracer {
         }
     }
 
+    /// SQLite applies this pragma as it compiles it, and tells only the file of the pragma's schema.
+    /// If that is another file, [`Self::unblock_writes`] has just cleared the application's value.
+    #[cold]
+    fn repeat_query_only_pragma(&self, sql: &CStr) {
+        if split_keyword(sql.to_bytes()).0 == "PRAGMA"
+            && sql.to_string_lossy().to_ascii_lowercase().contains("query_only")
+            && self.connection.list_instructions(sql.to_bytes()).is_err()
+        {
+            self.layout.query_only.set_bit(self.connection);
+        }
+    }
+
     #[inline]
     fn unblock_writes(&self) {
         if self.is_blocking_writes.take() {
@@ -285,7 +298,11 @@ impl Tracer {
         });
         // The events of a trigger and of a nested statement have another text.
         let is_outermost = text == sql;
-        self.unblock_writes();
+        if self.is_blocking_writes.get() {
+            self.unblock_writes();
+            // SAFETY: the text lives as long as the statement.
+            self.repeat_query_only_pragma(unsafe { borrow_text(sql) }.unwrap_or_default());
+        }
         let start = StatementStart {
             statement,
             may_use_database: layout.has_running_reader(connection),

@@ -332,6 +332,8 @@ fn refuses_bad_uris_with_a_reason() {
     }
     let uri = format!("file:bank?vfs=porthold&dir={}", directory.path().display());
     assert_contains(porthold_sqlite::Database::open(&uri).unwrap_err(), "cluster.toml");
+    let error = Connection::open(format!("{uri}&role=replica&handle_role=primary")).unwrap_err();
+    assert_contains(error, "handle_role=primary is unknown");
 }
 
 #[test]

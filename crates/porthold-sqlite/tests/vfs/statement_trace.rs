@@ -591,6 +591,21 @@ fn full_text_index_flushes_behind_an_unfinished_returning() {
         let insert = "INSERT INTO ids VALUES (1), (2)";
         let returning = format!("{DEPOSIT} RETURNING id");
         connection.query_row(&returning, [], |_| connection.execute_batch(insert)).unwrap();
-        assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_001, 1));
+        let count_matches = "SELECT count(*) FROM notes WHERE notes MATCH 'paid'";
+        assert_eq!((get_total(&reader), query_value(&reader, count_matches)), (1_001, 1));
     }
+}
+
+#[test]
+fn returning_keeps_a_query_only_that_was_set_through_another_schema() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
+    let returning = format!("{DEPOSIT} RETURNING id");
+    for pragma in ["PRAGMA temp.query_only=0", "PRAGMA temp.query_only=1"] {
+        connection.query_row(&returning, [], |_| connection.execute_batch(pragma)).unwrap();
+    }
+    assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
+    assert_eq!(get_total(&reader), 1_002);
 }
