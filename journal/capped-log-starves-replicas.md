@@ -12,4 +12,6 @@ In three other runs of 40 s, the oldest snapshot that a read returned lacked 4.7
 **Not fixed.** To yield to every lagging subscriber would break the promise that slow replicas alone never slow commits. A log node would have to tell its own
 full link from a subscriber's. `experiments/prototypes/paced-commits.diff` is an earlier attempt, and no new one was made.
 
-**Test.** `tests/bugs/manual/capped_log_starves_replicas.py`. The time until it fails varies too much for CI.
+**Test.** `tests/bugs/manual/capped_log_starves_replicas.py`. The time until it fails varies too much for CI, with tighter caps too:
+13 s at 500 kB/s, 5 s twice at 250 kB/s, and 29 s at 125 kB/s. CI runs `tests/bugs/open/capped_follower_starves_replicas.py`, whose subscribers reach only one follower,
+so that they never delay the leader's appends.
