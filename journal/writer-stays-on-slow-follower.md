@@ -1,4 +1,4 @@
-# A writer stays on a slow follower (open)
+# A writer stays on a slow follower
 
 **Found by** the tester of keepalive. It came with 31aa388, the fix of [writer-stays-forwarded.md](writer-stays-forwarded.md).
 
@@ -7,4 +7,9 @@ Before 31aa388 it took 0.9 to 3.1 s. A compute should return to the leader withi
 
 **Cause.** `exchange_packets` ignores `has_shorter_route` while the oldest batch is the same, for however long that batch takes. Every later commit waits behind it.
 
-**Test.** `tests/bugs/manual/writer_stays_on_slow_follower.py`.
+**Fix.** The writer returns inside a batch too, but at most three times until one is acknowledged, since a follower can win each new race.
+The commit then took 1.0 to 3.2 s after the repair, in 4 runs.
+
+**Cost.** A batch can start again three more times.
+
+**Tests.** `forwarded_writer_returns_to_the_leader_inside_a_large_commit` and `tests/bugs/manual/writer_stays_on_slow_follower.py`.

@@ -19,7 +19,7 @@ const LATENCY_GAIN: f64 = 0.125;
 /// A latency with no newer sample is forgotten, so that a slow endpoint is tried again.
 pub(crate) const LATENCY_LIFETIME: Duration = Duration::from_secs(5);
 /// A stall of 300 ms, plus the interval between two heartbeats.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// After this, a connection is replaced: TCP's own retransmission can take minutes.
 pub(crate) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer interval between two checks for silence is a pause of this process.

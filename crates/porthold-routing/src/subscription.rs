@@ -15,6 +15,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use porthold_core::{Error, Lsn, Result};
 use tokio::time::Instant;
 
+use crate::endpoints::MIN_SILENCE_TIMEOUT;
 use crate::{EndpointSet, ErrorClass, Failover, Liveness, run_with_timeout};
 
 /// With no source, the time that the first candidate has before the second is asked too.
@@ -30,6 +31,8 @@ const TRIAL_BACKOFF_FACTOR: u32 = 5;
 const GRACE_PERIOD: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(32);
 /// Each batch or heartbeat shortens it by this much. A few heartbeats can precede a large batch.
 const GRACE_DECREMENT: Duration = Duration::from_millis(400);
+/// An endpoint has one trial in this many grace periods, since the slow link may be the subscriber's.
+const GRACE_PERIODS_PER_TRIAL: u32 = 8;
 
 /// How far a source's bytes reach, even inside a record, and the whole batch that ends there, if
 /// one does. A source's batches have no gaps.
@@ -105,6 +108,8 @@ struct Subscription<S: Sources> {
     openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
     /// For each endpoint, the earliest start of its next trial. `None` while it is being opened.
     trial_times: Vec<Option<Instant>>,
+    /// For each endpoint, when it was last opened for a trial, if that was with a grace period.
+    grace_trial_times: Vec<Option<Instant>>,
     due_lsns: BoxStream<'static, Lsn>,
     due_lsn: Lsn,
     /// For how long the source had been overdue at the last check.
@@ -142,6 +147,7 @@ pub fn follow_sources<S: Sources>(
         grace_period: Duration::ZERO,
         alternative: None,
         openings: FuturesUnordered::new(),
+        grace_trial_times: vec![None; trial_times.len()],
         trial_times,
         due_lsns: due_lsns.boxed(),
         due_lsn: Lsn(0),
@@ -276,13 +282,12 @@ impl<S: Sources> Subscription<S> {
             Some(false) => self.alternative.take().iter().for_each(|it| self.record_loss(it.index)),
             None => {}
         }
-        // An alternative would start the batch again, so a live source finishes it undisturbed.
+        // An alternative would start the batch again, so only a late chunk starts a trial inside one.
         let is_same_batch =
             std::mem::replace(&mut self.checked_lsn, self.position) == self.position;
-        if self.alternative.is_none()
-            && !is_in_grace_period
-            && !(is_inside_batch && is_same_batch && liveness == Liveness::Live)
-        {
+        let is_chunk_late = liveness != Liveness::Live
+            || (is_in_grace_period && now >= self.heard_at + MIN_SILENCE_TIMEOUT);
+        if self.alternative.is_none() && (is_chunk_late || !(is_inside_batch && is_same_batch)) {
             self.start_trial(index, now);
         }
     }
@@ -291,24 +296,29 @@ impl<S: Sources> Subscription<S> {
     fn start_trial(&mut self, current_index: usize, now: Instant) {
         let candidates = self.rank_candidates(self.lag);
         let endpoints = self.failover.lock_endpoints();
+        let trial_interval = GRACE_PERIODS_PER_TRIAL * self.grace_period;
         let is_eligible = |&index: &usize| {
             let is_preferred =
                 endpoints.get_preference(index) < endpoints.get_preference(current_index);
             index != current_index
                 && self.trial_times[index].is_some_and(|time| time <= now)
+                && self.grace_trial_times[index].is_none_or(|time| time + trial_interval <= now)
                 && (is_preferred || !self.lag.is_zero())
                 && endpoints.get_switch_delay(index, now) <= self.lag
         };
         let Some(index) = candidates.into_iter().find(is_eligible) else { return };
         (self.trial_times[index], self.trial_lag) = (None, self.lag);
         let source = Source::open(self.sources.clone(), index, self.position);
-        let source = run_with_timeout(self.failover.get_attempt_timeout(index), source);
+        let limit = self.failover.get_attempt_timeout(index) + self.grace_period;
+        let source = run_with_timeout(limit, source);
         self.openings.push(source.map(move |source| (index, source)).boxed());
     }
 
     fn finish_opening(&mut self, index: usize, source: Result<Source<S>>) -> Result<()> {
         let now = Instant::now();
         self.trial_times[index] = Some(now);
+        self.grace_trial_times[index] =
+            (source.is_ok() && !self.grace_period.is_zero()).then_some(now);
         match source {
             Err(error) if ErrorClass::from(&error) == ErrorClass::Final => return Err(error),
             // `find_source` has opened the same endpoint meanwhile.

@@ -30,6 +30,8 @@ const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Each new call starts the oldest batch again. So after a call that was silent while it sent one,
 /// the silence timeout doubles, at most this often, until a batch is acknowledged.
 const MAX_SILENCE_DOUBLINGS: u32 = 4;
+/// How often one batch starts again for a shorter route. A follower can win each new call's race.
+const MAX_REROUTE_COUNT: u32 = 3;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A batch, which becomes one Raft entry, and where its result goes.
@@ -131,6 +133,7 @@ impl LogClient {
             unacknowledged: VecDeque::new(),
             sent_count: 0,
             silence_doublings: 0,
+            reroute_count: 0,
             last_acknowledgement: writer.last_acknowledgement.clone(),
         };
         pipeline.acknowledge(first);
@@ -230,6 +233,7 @@ struct Pipeline {
     /// How many of `unacknowledged` were sent on `call`.
     sent_count: usize,
     silence_doublings: u32,
+    reroute_count: u32,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
 }
 
@@ -309,7 +313,11 @@ impl Pipeline {
                         let doublings = self.silence_doublings + u32::from(is_same_batch);
                         self.silence_doublings = doublings.min(MAX_SILENCE_DOUBLINGS);
                         return Err(Error::Unavailable("the log leader is silent".into()));
-                    } else if !is_closing && !is_same_batch && self.call.has_shorter_route() {
+                    } else if !is_closing
+                        && self.reroute_count < MAX_REROUTE_COUNT
+                        && self.call.has_shorter_route()
+                    {
+                        self.reroute_count += u32::from(is_same_batch);
                         return Err(Error::Unavailable("the log leader answers directly".into()));
                     }
                     let header = LogRequest { is_closing, ..LogRequest::default() };
@@ -330,7 +338,7 @@ impl Pipeline {
         let is_durable = |(batch, _): &mut Append| batch.end_lsn() <= durable_lsn;
         while let Some((_, completion)) = self.unacknowledged.pop_front_if(is_durable) {
             self.sent_count = self.sent_count.saturating_sub(1);
-            self.silence_doublings = 0;
+            (self.silence_doublings, self.reroute_count) = (0, 0);
             completion.send(Ok(())).ok();
         }
     }

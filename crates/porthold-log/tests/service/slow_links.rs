@@ -291,3 +291,22 @@ async fn writer_appends_a_commit_that_takes_longer_than_the_time_between_stalls(
         () = stall_links => {}
     }
 }
+
+/// Through a follower, the commit of 1.6 MB would take 11 s.
+#[tokio::test]
+async fn forwarded_writer_returns_to_the_leader_inside_a_large_commit() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let ([leader, followers @ ..], link) = (cluster.list_roles().await, &cluster.client_link);
+    cluster.cut_link(CLIENT, leader);
+    let mut history = History::open(&cluster.connect("primary")).await;
+    for follower in followers {
+        link.nanoseconds_per_byte[follower].store(SLOW_NANOSECONDS_PER_BYTE, Relaxed);
+    }
+    let count_bytes = |index: usize| link.byte_counts[index].load(Relaxed);
+    tokio::join!(write_large_commit(&mut history, 200), async {
+        let is_forwarding = || followers.iter().any(|follower| count_bytes(*follower) > 150_000);
+        wait_until("a follower forwards the commit", is_forwarding).await;
+        cluster.heal_links();
+    });
+    assert!(count_bytes(leader) > 1_600_000, "leader_bytes={}", count_bytes(leader));
+}

@@ -196,6 +196,18 @@ async fn replaces_a_silent_source_although_a_handshake_outlasts_the_attempt_time
     assert_eq!(scenario.run_subscriber().await.selected_indexes.len(), 2);
 }
 
+/// Node 1 sends 50 kB/s, so a record takes it 20 s.
+#[tokio::test(start_paused = true)]
+async fn leaves_a_slow_node_inside_a_record_once_a_partition_ends() {
+    let scenario = Scenario::new(|index, ms| match index {
+        1 => create_capped(20_000),
+        _ => Node { loses_connections: (1000..10_000).contains(&ms), ..Node::default() },
+    });
+    let outcome = Scenario { record_bytes: 1_024_000, ..scenario }.run_subscriber().await;
+    assert!(matches!(outcome.selected_indexes[..], [0, 1, .., 0]), "{outcome:?}");
+    assert!(outcome.max_age < 18 * SECOND, "{outcome:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn leaves_a_second_silent_node_as_soon_as_the_first() {
     let scenario = Scenario::new(|index, ms| create_stalled(ms > [1000, 3000, u64::MAX][index]));
