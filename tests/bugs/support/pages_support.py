@@ -6,6 +6,7 @@ import json
 import os
 import random
 import secrets
+import shutil
 import subprocess
 import sys
 import time
@@ -139,3 +140,27 @@ def read_uncached(nodes, name, page, timeout=15):
         nodes, name, "PAGE.READ", "FORMAT", "I64", page, 0, 8, timeout=timeout
     )
     return reply if isinstance(reply, cluster.ReplyError) else int(reply[1][1])
+
+
+def restore_after_flush(nodes):
+    """Returns whether the durable LSN of `page-0` is unconfirmed. If so, that node stays stopped."""
+    lsn = write_pages(nodes, 1000, 1, 7)
+    while (durable_lsn := get_metric(nodes, "page-0", "durable_lsn")) < lsn:
+        write_pages(nodes, 1000, 1, 7)
+    source_name = nodes.find_log_leader()
+    if source_name is None:
+        return False
+    for process in nodes.processes.values():
+        process.kill()
+    support.kill_nodes(nodes, nodes.nodes)
+    for name in set(nodes.logs) - {source_name}:
+        shutil.rmtree(f"{nodes.directory}/{name}/data")
+        shutil.copytree(f"{nodes.directory}/{source_name}/data", f"{nodes.directory}/{name}/data")
+    support.mark_restored(nodes)
+    support.start_nodes(nodes, set(nodes.nodes) - {"page-0"})
+    assert cluster.wait_until(nodes.find_primary, 60) is not None, "no primary"
+    if str(support.read_number(nodes, "primary", 1000, "MIN", durable_lsn)).startswith("TOOOLD"):
+        return True
+    nodes.start_node("page-0")
+    assert nodes.wait_ready(60) is not None, nodes.list_unready()
+    return False
