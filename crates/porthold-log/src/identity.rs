@@ -4,13 +4,13 @@
 //! addresses counts as down until the caller knows that its own log has that node's last restore.
 
 use porthold_config::{Role, shares_address_majority};
-use porthold_core::{Error, Result};
+use porthold_core::{Epoch, Error, Result, encode_epoch_after_gap};
 use porthold_protocol::log_codec::describe_unconfirmed_restore;
 use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogIdentity, LogManifest, LogObservation, LogRestore, LogSummary,
 };
 
-use crate::restore::{has_joined_restore, has_unused_mark};
+use crate::restore::{has_joined_restore, has_unused_mark, has_used_mark};
 use crate::shared::Shared;
 
 const MAX_KNOWN_ADDRESSES: usize = 32;
@@ -70,7 +70,10 @@ impl Shared {
         let manifest = self.storage.get().map(|storage| storage.manifest.get_contents());
         let addresses = self.list_known_addresses(&manifest.unwrap_or_default());
         let has_observed_positions = self.has_observed_positions(observation);
-        LogIdentity { addresses, restore: self.get_restore(), has_observed_positions }
+        let clients = self.cluster.nodes.iter().filter(|node| node.role != Role::Log);
+        let client_addresses = clients.map(|it| (it.name.clone(), it.address.clone())).collect();
+        let restore = self.get_restore();
+        LogIdentity { addresses, restore, has_observed_positions, client_addresses }
     }
 
     /// Fails if a client that `expected` this may mean another log.
@@ -109,16 +112,64 @@ fn lacks_restore(node: &LogSummary, other: &LogSummary) -> bool {
     has_other_gap || other.marked_gaps.last().is_some_and(|gap| !has_joined_restore(node, gap))
 }
 
+/// Returns whether the disk of `node` shows that its `gap` was committed.
+fn is_gap_committed(node: &LogSummary, gap: &LogGap) -> bool {
+    let skipped_count = gap.through_lsn.saturating_sub(gap.after_lsn);
+    let record_bytes = encode_epoch_after_gap(&mut Vec::new(), Epoch(0), skipped_count) as u64;
+    let tail = node.restore_mark.as_ref().and_then(|mark| mark.tail.as_ref());
+    // A leader accepts no other record until it has committed the gap.
+    node.end_lsn.saturating_sub(gap.through_lsn) > record_bytes
+        || tail.is_some_and(|tail| tail.committed_lsn > gap.through_lsn)
+        || node.restore.as_ref().is_some_and(|restore| restore.epoch_id == gap.epoch_id)
+}
+
+/// Returns whether two disks have committed different restores. Equal terms then do not imply equal
+/// entries, so neither log may continue the other.
+fn have_diverged(left: &LogSummary, right: &LogSummary) -> bool {
+    left.marked_gaps.iter().zip(&right.marked_gaps).any(|(left_gap, right_gap)| {
+        left_gap.epoch_id != right_gap.epoch_id
+            && is_gap_committed(left, left_gap)
+            && is_gap_committed(right, right_gap)
+    })
+}
+
+/// Fails if two of `nodes` have committed different restores.
+pub(crate) fn check_single_history(nodes: &[(&str, &LogSummary)]) -> Result<()> {
+    for (name, node) in nodes {
+        if let Some((other_name, _)) = nodes.iter().find(|(_, other)| have_diverged(node, other)) {
+            return Err(Error::Unavailable(format!(
+                "the disks of {name} and {other_name} are from different restores: restore log \
+                 disks of one history"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether the disk of `node` has a restore that the other disks lack, and not because they are
 /// older. `nodes` are all log nodes, including `node`.
 pub(crate) fn has_abandoned_restore(node: &LogSummary, nodes: &[&LogSummary]) -> bool {
-    let others = || nodes.iter().filter(|other| other.node_id != node.node_id);
-    node.is_recovering
-        && !nodes.iter().all(|summary| has_unused_mark(summary))
+    let others = || nodes.iter().copied().filter(|other| other.node_id != node.node_id);
+    let is_minority = others().all(|other| {
+        have_diverged(node, other) && !others().any(|third| have_diverged(other, third))
+    });
+    let has_pending_mark = |summary: &LogSummary| {
+        (summary.restore_mark.as_ref())
+            .is_some_and(|mark| !nodes.iter().any(|it| has_used_mark(it, mark.id)))
+    };
+    // A damaged disk cannot be marked, so the damage hides the gap of its mark.
+    let has_hidden_gap = node.condition() != LogDiskCondition::Intact
+        && has_pending_mark(node)
+        && others().all(|it| it.condition() == LogDiskCondition::Intact && !has_pending_mark(it));
+    // Only a node whose restart record proves its disk current lists start ids.
+    let is_current = |summary: &LogSummary| !summary.peer_start_ids.is_empty();
+    let has_unshared_gap = !nodes.iter().all(|summary| has_unused_mark(summary))
         && others().all(|other| lacks_restore(other, node))
         // No node runs through a restore.
         && (others().any(|other| !other.is_recovering)
-            || others().all(|other| lacks_restore(node, other)))
+            || others().all(|other| is_current(other) && !has_pending_mark(other))
+            || others().all(|other| lacks_restore(node, other)));
+    node.is_recovering && (is_minority || has_hidden_gap || has_unshared_gap)
 }
 
 /// Fails if `peer` has other addresses than `own`, and either has a marked restore that no other node

@@ -161,7 +161,7 @@ fn find_confirmed_lsn(mut tails: Vec<&LogMarkedTail>) -> u64 {
     committed_lsns.chain(majority_lsn.copied()).max().unwrap_or(0)
 }
 
-fn has_used_mark(summary: &LogSummary, id: u64) -> bool {
+pub(crate) fn has_used_mark(summary: &LogSummary, id: u64) -> bool {
     summary.marked_gaps.iter().any(|gap| gap.mark_ids.contains(&id))
 }
 
@@ -239,8 +239,9 @@ pub(crate) fn check_not_abandoned(own: &LogSummary, best: &LogSummary) -> Result
     let Some(gap) = best.marked_gaps.last() else { return Ok(()) };
     if own.condition() == LogDiskCondition::Intact && !has_joined_restore(own, gap) {
         return Err(Error::Unavailable(format!(
-            "this disk is from before the restore at lsn={}: delete its directory, and the node \
-             rebuilds it",
+            "this disk is from before the restore at lsn={}, which another log node has. If that is \
+             a restore of this cluster, delete its directory, and the node rebuilds it. If it is of a \
+             copy of this cluster, keep this disk and delete the copy's",
             gap.after_lsn
         )));
     }

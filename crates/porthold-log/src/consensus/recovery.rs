@@ -28,8 +28,8 @@ use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_summary::TermEnd;
 use porthold_protocol::wire::{
-    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogStartAnnouncement,
-    LogSummary, decode_status,
+    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogRestoreMark,
+    LogSnapshot, LogStartAnnouncement, LogSummary, decode_status,
 };
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -38,12 +38,12 @@ use tonic::{Response, Status};
 use super::messages::{check_node_id, decode_entries};
 use super::snapshot::fetch_snapshot;
 use crate::commit_ids::remove_outcomes_after;
-use crate::identity::{check_peer_identity, has_abandoned_restore};
+use crate::identity::{check_peer_identity, check_single_history, has_abandoned_restore};
 use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
-use crate::restore::{check_not_abandoned, find_pending_gap, has_joined_restore};
+use crate::restore::{check_not_abandoned, find_pending_gap, has_joined_restore, has_unused_mark};
 use crate::shared::Shared;
-use crate::storage::{DiskWriter, Position, RestartRecord, Storage, WriteRequest};
+use crate::storage::{DiskWriter, Position, RestartRecord, Storage, WriteRequest, list_files};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -206,10 +206,19 @@ fn exclude_abandoned_restore(own: &LogSummary, answers: &mut [PeerAnswer]) -> Re
         ));
     }
     if let Some(index) = nodes.iter().position(|node| has_abandoned_restore(node, &nodes)) {
-        let LogSummary { node_id, start_id, .. } = answers[index].summary;
-        let condition = LogDiskCondition::Rebuilding.into();
-        answers[index].summary =
-            LogSummary { node_id, start_id, condition, is_recovering: true, ..Default::default() };
+        // The mark still completes a restore of all disks, but confirms none of their entries.
+        let is_restoring = nodes.iter().all(|node| has_unused_mark(node));
+        let summary = &mut answers[index].summary;
+        let mark = summary.restore_mark.take().filter(|_| is_restoring);
+        *summary = LogSummary {
+            node_id: summary.node_id,
+            start_id: summary.start_id,
+            condition: LogDiskCondition::Rebuilding.into(),
+            is_recovering: true,
+            restore_mark: mark.map(|it| LogRestoreMark { tail: Some(Default::default()), ..it }),
+            highest_lsn: summary.highest_lsn.max(summary.end_lsn),
+            ..LogSummary::default()
+        };
     }
     Ok(())
 }
@@ -356,6 +365,7 @@ fn check_history(
 ) -> Result<Option<LogGap>> {
     let mut lost_after_lsn = shared.observations.lost_after_lsn.lock();
     *lost_after_lsn = None;
+    check_single_history(nodes)?;
     let (own, best) = (nodes[nodes.len() - 1].1, find_best_summary(nodes));
     if let Some(gap) = find_pending_gap(nodes, best)? {
         shared.set_restore(Some(&gap));
@@ -443,23 +453,34 @@ async fn free_truncated_segments(
     free_segments.await
 }
 
-/// Removes what this disk has recorded about the entries after `index`, which may be of the history that
-/// the restore of `gap` has abandoned.
+/// Replaces what this disk has recorded about the entries after `index`, which may be of a history that
+/// a restore has abandoned. The node behind `stub` has the same entries through `index`.
 async fn forget_entries_after(
     shared: &Arc<Shared>,
     disk: &mut DiskWriter,
     index: u64,
-    gap: &LogGap,
+    stub: &mut LogPeerClient<Channel>,
 ) -> Result<()> {
-    let shared_lsn = gap.after_lsn.min(gap.restored_lsn);
     let number = disk.submit(WriteRequest::default());
     disk.wait_until_durable(number).await?;
+    let manifest = shared.get_storage()?.manifest.get_contents();
+    let has_files = manifest.snapshot.iter().flat_map(list_files).next().is_some();
+    let source = if has_files { Some(fetch_snapshot(shared, stub).await?) } else { None };
     let update = shared.run_blocking(move |_, storage| {
-        let end_lsn = storage.table.read().get_end_lsn(index).max(shared_lsn);
+        let end_lsn = storage.table.read().get_end_lsn(index);
         storage.manifest.update(|manifest| {
             manifest.committed_lsn = manifest.committed_lsn.min(end_lsn);
-            (manifest.snapshot.iter_mut())
-                .try_for_each(|it| remove_outcomes_after(&storage.directory, it, Lsn(end_lsn)))
+            let Some((own, source)) = manifest.snapshot.as_mut().zip(source.as_deref()) else {
+                return Ok(());
+            };
+            let last_file = source.commit_id_files.last();
+            let saved_lsn = last_file.map_or(0, |file| file.through_lsn.max(file.import_lsn));
+            // The files must reach this disk's checkpoint, since it has no earlier records.
+            if own.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.end_lsn > saved_lsn) {
+                return remove_outcomes_after(&storage.directory, own, Lsn(end_lsn));
+            }
+            *own = LogSnapshot { checkpoint: own.checkpoint.take(), ..source.clone() };
+            Ok(())
         })
     });
     update.await
@@ -484,10 +505,13 @@ async fn copy_log(
     }
     let (mut previous_index, previous_term) = match common {
         Some(common @ (index, _)) => {
-            // Only a damaged disk gets here without the last restore. It may be from before that.
-            let gaps = source.marked_gaps.iter().rev();
-            if let Some(gap) = gaps.take_while(|gap| !has_joined_restore(&own, gap)).last() {
-                forget_entries_after(shared, disk, index, gap).await?;
+            // Damage can hide the gap of any history, so the mark of a damaged disk proves nothing.
+            let has_restore = |gap| match own.condition() {
+                LogDiskCondition::Intact => has_joined_restore(&own, gap),
+                _ => own.marked_gaps.contains(gap),
+            };
+            if !source.marked_gaps.iter().all(has_restore) {
+                forget_entries_after(shared, disk, index, &mut stub).await?;
             }
             common
         }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, Deadline, Epoch, Error, FileFormat, LogBatch, LogIndex, LogService, LogWriter, Lsn,
-    MAX_ABOVE_LSN, PageId, Record, Shard, encode_commit,
+    CommitId, Deadline, Epoch, Error, FileFormat, LogBatch, LogIndex, LogPosition, LogService,
+    LogWriter, Lsn, MAX_ABOVE_LSN, PageId, Record, Shard, encode_commit,
 };
 use porthold_log::RestoredDisk;
 use porthold_net::Transport;
@@ -223,6 +223,34 @@ async fn old_cluster_file_reaches_the_log_through_the_only_node_that_has_not_mov
     cluster.start_all().await;
     let log = LogClient::new(Arc::new(config), Transport::default(), "reader").unwrap();
     assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, end_lsn);
+}
+
+#[tokio::test]
+async fn partly_proxied_node_starts_through_one_log_node_only_at_its_own_address() {
+    let cluster = TestCluster::start().await;
+    let (_, lsn) = write_commits(&cluster, 1).await[0];
+    wait_until("the node has the commit", || cluster.get_status(0).lsn == lsn).await;
+    let log = cluster.connect("reader");
+    log.read_status(create_deadline()).await.unwrap();
+    let position = log.get_lineage().locate(lsn).unwrap();
+    let mut config = cluster.create_config(CLIENT);
+    config.nodes[0] = cluster.create_config(0).nodes[0].clone();
+    (1..NODE_COUNT).for_each(|index| cluster.cut_link(CLIENT, index));
+    let mut moved = config.clone();
+    moved.nodes.iter_mut().find(|node| node.name == "page-0").unwrap().address.push('0');
+    let read_status = async |config, name, position, deadline| {
+        let log = LogClient::new(Arc::new(config), Transport::default(), name).unwrap();
+        log.observe_durable_position(position);
+        log.read_status(deadline).await.is_ok()
+    };
+    let deadline = Deadline::now() + REFUSAL_PERIOD;
+    let results = tokio::join!(
+        read_status(config, "page-0", LogPosition::default(), create_deadline()),
+        read_status(moved.clone(), "page-1", position, create_deadline()),
+        read_status(moved.clone(), "page-1", LogPosition::default(), deadline),
+        read_status(moved, "page-0", position, deadline),
+    );
+    assert_eq!(results, (true, true, false, false));
 }
 
 /// Starts both clusters, and then restarts two nodes of `copy` with node 0 of `original` as their third.
@@ -456,6 +484,112 @@ async fn damaged_disk_from_before_a_restore_drops_the_ids_of_the_lost_history() 
     let search = log.find_commit_id(lost.outcome.id, end_lsn, create_deadline()).await;
     assert_eq!(search.unwrap().entry, None);
     assert!(read_commit_ids(&log, Lsn(0), end_lsn).await == kept);
+}
+
+/// Stops the cluster once every disk has `lsn`, and returns copies of the disks.
+async fn save_disks_at(cluster: &mut TestCluster, lsn: Lsn) -> [TempDir; NODE_COUNT] {
+    cluster.wait_until_running().await;
+    let has_lsn = |index| read_manifest(cluster, index).committed_lsn >= lsn.0;
+    wait_until("every disk has the lsn", || (0..NODE_COUNT).all(has_lsn)).await;
+    cluster.stop_all().await;
+    std::array::from_fn(|index| cluster.save_disk(index))
+}
+
+fn restore_disks(cluster: &TestCluster, disks: &[TempDir; NODE_COUNT]) {
+    (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &disks[index]));
+}
+
+#[tokio::test]
+async fn restore_excludes_a_marked_disk_of_another_restore() {
+    for shares_marks in [false, true] {
+        let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+        let mut commits = write_commits(&cluster, 1).await;
+        let mut copies = save_disks_at(&mut cluster, commits[0].1).await;
+        (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 40));
+        if shares_marks {
+            copies = std::array::from_fn(|index| cluster.save_disk(index));
+        }
+        cluster.start_all().await;
+        let (_, lost_lsn) = write_commits(&cluster, 10).await[9];
+        let abandoned = save_disks_at(&mut cluster, lost_lsn).await;
+        restore_disks(&cluster, &copies);
+        if !shares_marks {
+            (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 41));
+        }
+        cluster.start_all().await;
+        commits.extend(write_commits(&cluster, 1).await);
+        save_disks_at(&mut cluster, commits[1].1).await;
+
+        cluster.restore_disk(2, &abandoned[2]);
+        restart_with_marks(&mut cluster, 1 << 42).await;
+        for _ in 0..2 {
+            cluster.start_all().await;
+            commits.extend(write_commits(&cluster, 1).await);
+            check_reads(&cluster.connect("reader"), &commits).await;
+            assert_eq!(cluster.get_status(2).state, NodeState::Loading);
+            cluster.stop_all().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn mark_of_a_damaged_disk_of_an_earlier_restore_is_not_pending() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let mut commits = write_commits(&cluster, 1).await;
+    let copies = save_disks_at(&mut cluster, commits[0].1).await;
+    restart_with_marks(&mut cluster, 1 << 41).await;
+    let abandoned = save_disks_at(&mut cluster, Lsn(1 << 41)).await;
+    restore_disks(&cluster, &copies);
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    save_disks_at(&mut cluster, Lsn(1 << 40)).await;
+
+    cluster.restore_disk(2, &abandoned[2]);
+    std::fs::remove_file(&cluster.list_files(2, "segment")[0]).unwrap();
+    cluster.start_all().await;
+    commits.extend(write_commits(&cluster, 1).await);
+    check_reads(&cluster.connect("reader"), &commits).await;
+}
+
+#[tokio::test]
+async fn damaged_disk_of_an_earlier_restore_gets_the_ids_of_a_later_copy() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    let early = save_disks_at(&mut cluster, history.get_end_lsn()).await;
+    cluster.start_all().await;
+    write_outcomes(&mut history, 2000).await;
+    let (end_lsn, expected) = (history.get_end_lsn(), history.commits.clone());
+    drop((log, history));
+    let late = save_disks_at(&mut cluster, end_lsn).await;
+    restore_disks(&cluster, &early);
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    write_commits(&cluster, 140).await;
+    wait_until("the ids are in a file", || read_manifest(&cluster, 0).snapshot.is_some()).await;
+    cluster.stop_all().await;
+    // As on a disk that was rebuilt after the restore.
+    edit_manifest(&cluster, 0, |manifest| manifest.restore_mark = None);
+    std::fs::remove_file(&cluster.list_files(0, "segment")[0]).unwrap();
+    let damaged = cluster.save_disk(0);
+    restore_disks(&cluster, &late);
+    restart_with_marks(&mut cluster, 1 << 41).await;
+    save_disks_at(&mut cluster, Lsn(1 << 41)).await;
+
+    cluster.restore_disk(0, &damaged);
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+    assert!(read_commit_ids(&cluster.connect_to_node(0), Lsn(0), end_lsn).await == expected);
+}
+
+#[tokio::test]
+async fn current_disks_start_beside_a_disk_of_a_marked_copy() {
+    let mut original = TestCluster::start_with(TestCluster::share_addresses).await;
+    let mut commits = write_commits(&original, 1).await;
+    original.wait_until_running().await;
+    let mut copy = copy_cluster(&mut original).await;
+    restart_with_marks(&mut copy, 1 << 45).await;
+    original.restore_disk(2, &save_disks_at(&mut copy, Lsn(1 << 45)).await[2]);
+    original.start_all().await;
+    commits.extend(write_commits(&original, 1).await);
+    check_reads(&original.connect("reader"), &commits).await;
+    assert_eq!(original.get_status(2).state, NodeState::Loading);
 }
 
 #[tokio::test]
