@@ -7,4 +7,4 @@
 - **Cause:** The main file has a write lock, so the commit hook waits for `SQLITE_FCNTL_COMMIT_PHASETWO`. A WAL file has committed in phase one.
   `check_commit` does not refuse the transaction, since a file with no changed page gets no `SQLITE_FCNTL_SYNC`.
 - **Open.** A fix to try: before `COMMIT`, refuse a transaction that has write locks on `main` and on a named file.
-- **Test:** `tests/bugs/manual/failed_queued_commit_keeps_wal_changes.py`, which builds a Rust program.
+- **Test:** `tests/bugs/manual/failed_queued_commit_keeps_wal_changes.py`, which builds a Rust program, and `failed_queued_commit_rolls_back_an_attached_wal_file`, which is expected to fail.

@@ -372,3 +372,36 @@ fn transaction_can_own_the_last_reference_to_its_queue() {
     writer.execute_batch("UPDATE accounts SET balance = balance + 1 WHERE id = 3").unwrap();
     assert_eq!(get_total(&writer), 1_003);
 }
+
+#[test]
+#[should_panic(expected = "the failed transaction changed the WAL file")]
+fn failed_queued_commit_rolls_back_an_attached_wal_file() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.create_accounts(10);
+    assert_eq!(get_total(&connection), 1_000);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("local.db");
+    let local = Connection::open(&path).unwrap();
+    local.execute_batch("PRAGMA journal_mode=WAL; CREATE TABLE outbox AS SELECT 1 AS id").unwrap();
+    connection.execute("ATTACH ? AS local", [path.to_str()]).unwrap();
+    let queue = WriterQueue::start(connection).unwrap();
+    let (start_sender, starts) = mpsc::channel();
+    let (resume_sender, resumes) = mpsc::channel::<()>();
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| {
+            queue.execute_blocking(move |connection| {
+                connection.execute_batch("DELETE FROM accounts WHERE 0; DELETE FROM outbox")?;
+                start_sender.send(()).unwrap();
+                let _ = resumes.recv();
+                Ok(())
+            })
+        });
+        starts.recv().unwrap();
+        cluster.start_primary();
+        drop(resume_sender);
+        caller.join().unwrap().unwrap_err();
+    });
+    let row_count = local.query_row("SELECT count(*) FROM outbox", [], |row| row.get::<_, i64>(0));
+    assert_eq!(row_count.unwrap(), 1, "the failed transaction changed the WAL file");
+}
