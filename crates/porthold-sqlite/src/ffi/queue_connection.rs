@@ -81,6 +81,11 @@ impl QueueConnection {
         self.raw.is_autocommit()
     }
 
+    /// Refuses a transaction that has written a named database other than `main`.
+    pub fn check_other_databases(&self) -> Result<()> {
+        Ok(self.get_raw().check_other_databases(self.get_raw().get_file(c"main"))?)
+    }
+
     pub fn set_foreign_keys(&self, is_enforced: bool) {
         self.raw.configure_foreign_keys(Some(is_enforced));
     }

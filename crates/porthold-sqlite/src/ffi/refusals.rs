@@ -60,29 +60,35 @@ impl RawConnection {
 
     /// Refuses a commit of `file` that would not be atomic.
     pub fn check_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
-        let api = get_api();
-        for schema in self.list_schemas() {
-            // SAFETY: see `RawConnection::new`.
-            if unsafe { (api.txn_state)(self.as_ptr(), schema.as_ptr()) } != SQLITE_TXN_WRITE {
-                continue;
+        for schema in self.list_written_schemas().filter(|schema| self.get_file(schema) == file) {
+            let journal: *mut sqlite3_file = self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
+            // SAFETY: a pager always has a journal object, whose methods are null if closed.
+            if unsafe { (*journal).pMethods.is_null() } {
+                return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
             }
-            if self.get_file(schema) == file {
-                let journal: *mut sqlite3_file =
-                    self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
-                // SAFETY: a pager always has a journal object, whose methods are null if closed.
-                if unsafe { (*journal).pMethods.is_null() } {
-                    return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
-                }
-                continue;
-            }
+        }
+        self.check_other_databases(file)
+    }
+
+    /// Refuses a write transaction on any named database but `file`.
+    pub fn check_other_databases(self, file: *mut sqlite3_file) -> VfsResult<()> {
+        for schema in self.list_written_schemas().filter(|schema| self.get_file(schema) != file) {
             // SAFETY: see `RawConnection::new`.
-            let path = unsafe { borrow_text((api.db_filename)(self.as_ptr(), schema.as_ptr())) };
+            let path =
+                unsafe { borrow_text((get_api().db_filename)(self.as_ptr(), schema.as_ptr())) };
             // Temporary and in-memory databases have no name, and promise no atomicity.
             if path.is_some_and(|path| !path.is_empty()) {
                 return Err(VfsError::Refused(MULTIPLE_DATABASES_REASON.into()));
             }
         }
         Ok(())
+    }
+
+    fn list_written_schemas<'a>(self) -> impl Iterator<Item = &'a CStr> {
+        self.list_schemas().filter(move |schema| {
+            // SAFETY: see `RawConnection::new`.
+            unsafe { (get_api().txn_state)(self.as_ptr(), schema.as_ptr()) == SQLITE_TXN_WRITE }
+        })
     }
 
     /// Returns the reason to refuse a write that reports success before its commit, which can still fail.

@@ -271,6 +271,10 @@ impl Writer<'_> {
         }
         // No other database can roll back after `COMMIT`, so the group must be durable first.
         if writes_other_database {
+            // A WAL file commits before the hook runs, and an unchanged `main` gets no earlier call.
+            if self.connection.with_session(|session| session.is_writing()) {
+                self.connection.check_other_databases()?;
+            }
             let hook = create_commit_hook(hold, job.timeout);
             self.connection.with_session(|session| {
                 session.pipeline_mut().commit_hook = Some(hook);

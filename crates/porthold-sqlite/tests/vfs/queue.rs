@@ -277,6 +277,25 @@ fn failed_queued_commit_rolls_back_temporary_tables() {
 }
 
 #[test]
+fn queued_write_to_a_wal_file_is_refused_even_if_its_write_to_main_changes_nothing() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let primary = cluster.start_primary();
+    let (connection, path) = (primary.create_accounts(10), directory.path().join("inbox.db"));
+    let inbox = Connection::open(&path).unwrap();
+    inbox.execute_batch("PRAGMA journal_mode=WAL; CREATE TABLE orders AS SELECT 1").unwrap();
+    connection
+        .execute("ATTACH ?1 AS inbox", [format!("file:{}?vfs=unix", path.display())])
+        .unwrap();
+    let queue = WriterQueue::start(connection).unwrap();
+    let run_script = |sql| queue.execute_blocking(move |connection| connection.execute_batch(sql));
+    let error = run_script("DELETE FROM accounts WHERE id < 0; DELETE FROM orders").unwrap_err();
+    assert!(error.to_string().contains("writes several databases"), "{error}");
+    assert_eq!(query_value::<i64>(&inbox, "SELECT count(*) FROM orders"), 1);
+    run_script("DELETE FROM orders").unwrap();
+    assert_eq!(query_value::<i64>(&inbox, "SELECT count(*) FROM orders"), 0);
+}
+
+#[test]
 fn other_databases_keep_no_data_of_a_lost_commit() {
     for schema in ["temp", "local"] {
         let cluster = Cluster::new();
@@ -374,7 +393,6 @@ fn transaction_can_own_the_last_reference_to_its_queue() {
 }
 
 #[test]
-#[should_panic(expected = "the failed transaction changed the WAL file")]
 fn failed_queued_commit_rolls_back_an_attached_wal_file() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
