@@ -5,5 +5,5 @@
   A build from before `99c7249` refuses. So does this one if the restored primary and page node run, but the only current disk then asks for its deletion.
 - **Cause:** The old paths keep their restart records, so `has_abandoned_restore` counts the restored disk as lost, and drops its observation.
   The disks equal [an original's beside one of a copy](marked-copy-disk-stops-original.md).
-- **Fix:** None yet.
+- **Fix:** That rule was undone, which reopens the outage.
 - **Test:** `tests/bugs/manual/old_directories_resume_lost_history.py`.

@@ -70,10 +70,7 @@ impl Shared {
         let manifest = self.storage.get().map(|storage| storage.manifest.get_contents());
         let addresses = self.list_known_addresses(&manifest.unwrap_or_default());
         let has_observed_positions = self.has_observed_positions(observation);
-        let clients = self.cluster.nodes.iter().filter(|node| node.role != Role::Log);
-        let client_addresses = clients.map(|it| (it.name.clone(), it.address.clone())).collect();
-        let restore = self.get_restore();
-        LogIdentity { addresses, restore, has_observed_positions, client_addresses }
+        LogIdentity { addresses, restore: self.get_restore(), has_observed_positions }
     }
 
     /// Fails if a client that `expected` this may mean another log.
@@ -161,13 +158,10 @@ pub(crate) fn has_abandoned_restore(node: &LogSummary, nodes: &[&LogSummary]) ->
     let has_hidden_gap = node.condition() != LogDiskCondition::Intact
         && has_pending_mark(node)
         && others().all(|it| it.condition() == LogDiskCondition::Intact && !has_pending_mark(it));
-    // Only a node whose restart record proves its disk current lists start ids.
-    let is_current = |summary: &LogSummary| !summary.peer_start_ids.is_empty();
     let has_unshared_gap = !nodes.iter().all(|summary| has_unused_mark(summary))
         && others().all(|other| lacks_restore(other, node))
         // No node runs through a restore.
         && (others().any(|other| !other.is_recovering)
-            || others().all(|other| is_current(other) && !has_pending_mark(other))
             || others().all(|other| lacks_restore(node, other)));
     node.is_recovering && (is_minority || has_hidden_gap || has_unshared_gap)
 }

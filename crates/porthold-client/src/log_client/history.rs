@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use porthold_config::{NodeConfig, Role};
 use porthold_core::{EpochId, Error, Lineage, Lsn, Result};
 use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
 use porthold_protocol::wire::{LogIdentity, LogLineage, LogMethod, LogRestore};
@@ -110,7 +109,7 @@ impl Nodes {
             let limit = if fallback.is_some() { CONFIRMATION_TIMEOUT } else { Duration::MAX };
             let Ok(Some(answer)) = timeout(limit, answers.next()).await else { return fallback };
             let Ok(Ok((_, (identity, _)))) = answer else { continue };
-            let Some(restore) = identity.restore.clone() else { continue };
+            let Some(restore) = identity.restore else { continue };
             restores.push(restore.clone());
             let shared_count =
                 own.addresses.iter().filter(|address| identity.addresses.contains(address)).count();
@@ -125,25 +124,12 @@ impl Nodes {
                     Some(LogRestore { epoch_id: 0, ..restore })
                 } else {
                     // A client that starts behind proxies may reach one node only. Nothing here suggests a copy.
-                    let is_proxied = identity.has_observed_positions
-                        && (shared_count == 0 || self.matches_client_addresses(&identity));
+                    let is_proxied = shared_count == 0 && identity.has_observed_positions;
                     let is_only_restore = restores.len() == 1 && own.restore.is_none();
                     (is_proxied && is_only_restore && restore.mark_ids.is_empty())
                         .then_some(restore)
                 };
         }
-    }
-
-    /// Returns whether the node with `identity` has the same address for this client and, unless this
-    /// client has a saved position, for every compute and page node. A copy beside its original differs.
-    fn matches_client_addresses(&self, identity: &LogIdentity) -> bool {
-        let observation = self.observation.encode();
-        let is_shared =
-            |node: &NodeConfig| identity.client_addresses.get(&node.name) == Some(&node.address);
-        let own = self.cluster.nodes.iter().find(|node| node.name == observation.client);
-        let has_position = observation.position_lsn.max(observation.durable_lsn) > 0;
-        let mut clients = self.cluster.nodes.iter().filter(|node| node.role != Role::Log);
-        own.is_some_and(is_shared) && (has_position || clients.all(is_shared))
     }
 
     fn decode_lineage(&self, message: &LogLineage) -> LineagePart {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, Deadline, Epoch, Error, FileFormat, LogBatch, LogIndex, LogPosition, LogService,
-    LogWriter, Lsn, MAX_ABOVE_LSN, PageId, Record, Shard, encode_commit,
+    CommitId, Deadline, Epoch, Error, FileFormat, LogBatch, LogIndex, LogService, LogWriter, Lsn,
+    MAX_ABOVE_LSN, PageId, Record, Shard, encode_commit,
 };
 use porthold_log::RestoredDisk;
 use porthold_net::Transport;
@@ -223,34 +223,6 @@ async fn old_cluster_file_reaches_the_log_through_the_only_node_that_has_not_mov
     cluster.start_all().await;
     let log = LogClient::new(Arc::new(config), Transport::default(), "reader").unwrap();
     assert_eq!(log.read_status(create_deadline()).await.unwrap().end_lsn, end_lsn);
-}
-
-#[tokio::test]
-async fn partly_proxied_node_starts_through_one_log_node_only_at_its_own_address() {
-    let cluster = TestCluster::start().await;
-    let (_, lsn) = write_commits(&cluster, 1).await[0];
-    wait_until("the node has the commit", || cluster.get_status(0).lsn == lsn).await;
-    let log = cluster.connect("reader");
-    log.read_status(create_deadline()).await.unwrap();
-    let position = log.get_lineage().locate(lsn).unwrap();
-    let mut config = cluster.create_config(CLIENT);
-    config.nodes[0] = cluster.create_config(0).nodes[0].clone();
-    (1..NODE_COUNT).for_each(|index| cluster.cut_link(CLIENT, index));
-    let mut moved = config.clone();
-    moved.nodes.iter_mut().find(|node| node.name == "page-0").unwrap().address.push('0');
-    let read_status = async |config, name, position, deadline| {
-        let log = LogClient::new(Arc::new(config), Transport::default(), name).unwrap();
-        log.observe_durable_position(position);
-        log.read_status(deadline).await.is_ok()
-    };
-    let deadline = Deadline::now() + REFUSAL_PERIOD;
-    let results = tokio::join!(
-        read_status(config, "page-0", LogPosition::default(), create_deadline()),
-        read_status(moved.clone(), "page-1", position, create_deadline()),
-        read_status(moved.clone(), "page-1", LogPosition::default(), deadline),
-        read_status(moved, "page-0", position, deadline),
-    );
-    assert_eq!(results, (true, true, false, false));
 }
 
 /// Starts both clusters, and then restarts two nodes of `copy` with node 0 of `original` as their third.
@@ -576,20 +548,6 @@ async fn damaged_disk_of_an_earlier_restore_gets_the_ids_of_a_later_copy() {
     cluster.start_all().await;
     cluster.wait_until_running().await;
     assert!(read_commit_ids(&cluster.connect_to_node(0), Lsn(0), end_lsn).await == expected);
-}
-
-#[tokio::test]
-async fn current_disks_start_beside_a_disk_of_a_marked_copy() {
-    let mut original = TestCluster::start_with(TestCluster::share_addresses).await;
-    let mut commits = write_commits(&original, 1).await;
-    original.wait_until_running().await;
-    let mut copy = copy_cluster(&mut original).await;
-    restart_with_marks(&mut copy, 1 << 45).await;
-    original.restore_disk(2, &save_disks_at(&mut copy, Lsn(1 << 45)).await[2]);
-    original.start_all().await;
-    commits.extend(write_commits(&original, 1).await);
-    check_reads(&original.connect("reader"), &commits).await;
-    assert_eq!(original.get_status(2).state, NodeState::Loading);
 }
 
 #[tokio::test]
