@@ -6,4 +6,4 @@
 - **Cause:** The old paths keep their restart records, so `has_abandoned_restore` counts the restored disk as lost, and drops its observation.
   The disks equal [an original's beside one of a copy](marked-copy-disk-stops-original.md).
 - **Fix:** That rule was undone, which reopens the outage.
-- **Test:** `tests/bugs/manual/old_directories_resume_lost_history.py`.
+- **Test:** `tests/bugs/fixed/old_directories_resume_lost_history.py`.
