@@ -130,7 +130,7 @@ impl Nodes {
 
     /// Makes one attempt, on `open_call` or else on a new call by `route`. The caller bounds it.
     pub async fn send_request<Reply: Message + Default>(
-        &self,
+        self: &Arc<Self>,
         route: usize,
         open_call: Option<Call<Reply>>,
         mut request: Packet<LogRequest>,

@@ -83,13 +83,19 @@ impl Nodes {
 
     /// Call it after a node has refused `refused`. That node may be of a copy, or of the original of this
     /// client's log. Returns whether the client now has another restore to present.
-    pub async fn update_restore(&self, refused: Option<LogRestore>) -> bool {
-        let _query = self.restore_query.lock().await;
+    pub async fn update_restore(self: &Arc<Self>, refused: Option<LogRestore>) -> bool {
+        let query = self.restore_query.clone().lock_owned().await;
         let is_changed = || *self.restore.lock() != refused;
-        if !is_changed()
-            && let Some(restore) = self.fetch_restore().await
-        {
-            *self.restore.lock() = Some(restore);
+        if !is_changed() {
+            // It is a task, since the timeout of the caller's attempt would discard a slow answer.
+            let nodes = self.clone();
+            let task = tokio::spawn(async move {
+                let _query = query;
+                if let Some(restore) = nodes.fetch_restore().await {
+                    *nodes.restore.lock() = Some(restore);
+                }
+            });
+            task.await.ok();
         }
         is_changed()
     }

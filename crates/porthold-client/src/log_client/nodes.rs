@@ -32,7 +32,7 @@ pub(super) struct Nodes {
     /// Notified when a node refuses this client's history.
     pub divergence_found: Notify,
     /// Held while the nodes are asked for their restore.
-    pub restore_query: tokio::sync::Mutex<()>,
+    pub restore_query: Arc<tokio::sync::Mutex<()>>,
     /// The last marked restore of this client's log, once that is known.
     pub restore: Mutex<Option<LogRestore>>,
     pub statuses: Rounds<(), Result<LogStatus>>,
