@@ -30,6 +30,8 @@ const BULK_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The time that the leader has to answer before followers are asked. With the silence timeout, it
 /// is well below the second after which the log reports a writer as inactive.
 const FORWARD_DELAY: Duration = Duration::from_millis(100);
+/// If a client's first call takes this long, it queries the log's restore without waiting for a refusal.
+const RESTORE_QUERY_DELAY: Duration = Duration::from_millis(400);
 /// The pause between two rounds of [`Nodes::wait_for_leader`].
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -144,9 +146,21 @@ impl Nodes {
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
         let restore = self.restore.lock().clone();
-        let answer = self.start_call(route, request.clone()).await;
+        let (started_at, is_restore_unknown) = (Instant::now(), restore.is_none());
+        let query_restore = async {
+            sleep(RESTORE_QUERY_DELAY).await;
+            Box::pin(self.update_restore(None)).await;
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.start_call(route, request.clone()) => answer,
+            never = query_restore, if is_restore_unknown => never,
+        };
         if answer.as_ref().is_err_and(is_unconfirmed_restore)
             && Box::pin(self.update_restore(restore)).await
+            // Otherwise the second call needs the whole timeout of the next attempt.
+            && started_at.elapsed() < ATTEMPT_TIMEOUT / 2
         {
             return self.start_call(route, request).await;
         }

@@ -88,11 +88,12 @@ impl Nodes {
         let is_changed = || *self.restore.lock() != refused;
         if !is_changed() {
             // It is a task, since the timeout of the caller's attempt would discard a slow answer.
-            let nodes = self.clone();
+            let (nodes, refused) = (self.clone(), refused.clone());
             let task = tokio::spawn(async move {
-                let _query = query;
-                if let Some(restore) = nodes.fetch_restore().await {
-                    *nodes.restore.lock() = Some(restore);
+                let (_query, fetched) = (query, nodes.fetch_restore().await);
+                let mut restore = nodes.restore.lock();
+                if fetched.is_some() && *restore == refused {
+                    *restore = fetched;
                 }
             });
             task.await.ok();
