@@ -260,7 +260,8 @@ impl Cache {
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if `capacity_bytes` exceeds the machine's memory.
+    /// [`Error::Invalid`] if `capacity_bytes` exceeds the machine's memory, now or when the
+    /// process opened its first cache.
     pub fn resize(&self, capacity_bytes: u64) -> Result<()> {
         check_memory_size("cache_size", capacity_bytes)?;
         let _resize_guard = self.0.resize_lock.lock();

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use porthold_core::{DatabaseId, Error, PAGE_SIZE, Result};
 
@@ -97,7 +98,11 @@ impl CacheConfig {
     }
 }
 
-pub(crate) fn get_physical_memory_bytes() -> u64 {
+/// The size for which every cache of this process reserves address space. A virtual machine's
+/// memory can change later.
+pub(crate) static INITIAL_MEMORY_BYTES: LazyLock<u64> = LazyLock::new(get_physical_memory_bytes);
+
+fn get_physical_memory_bytes() -> u64 {
     let info = rustix::system::sysinfo();
     info.totalram * u64::from(info.mem_unit)
 }
@@ -107,6 +112,13 @@ pub(crate) fn check_memory_size(name: &str, bytes: u64) -> Result<()> {
     if bytes > limit {
         return Err(Error::Invalid(format!(
             "{name}={bytes} exceeds the machine's {limit} bytes of memory"
+        )));
+    }
+    let limit = *INITIAL_MEMORY_BYTES;
+    if bytes > limit {
+        return Err(Error::Invalid(format!(
+            "{name}={bytes} exceeds the {limit} bytes of memory that the machine had when this \
+             process started: restart it to use the added memory"
         )));
     }
     let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();

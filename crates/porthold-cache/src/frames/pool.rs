@@ -18,7 +18,7 @@ use super::table::{BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameTable};
 use super::undo::MAX_UNDO_BYTES;
 use super::writer::FrameWriter;
 use crate::CacheConfig;
-use crate::config::get_physical_memory_bytes;
+use crate::config::INITIAL_MEMORY_BYTES;
 use crate::eviction::{EvictionPolicy, FrameUsage, Usage};
 
 /// The undo log takes at most this fraction of the capacity.
@@ -67,7 +67,7 @@ pub(crate) struct FramePool {
 
 /// Returns how many frames the machine's memory could hold.
 pub(super) fn count_max_frames(page_size: usize) -> usize {
-    (get_physical_memory_bytes() / page_size as u64).min(MAX_FRAME_COUNT) as usize
+    (*INITIAL_MEMORY_BYTES / page_size as u64).min(MAX_FRAME_COUNT) as usize
 }
 
 impl FramePool {
