@@ -186,10 +186,11 @@ impl Cache {
     ///
     /// # Errors
     ///
-    /// [`Error::Timeout`] at the deadline.
+    /// [`Error::Timeout`] at the deadline, and [`Error::Diverged`] instead of any result once the
+    /// cache has [diverged](Self::get_divergence_latch).
     pub async fn wait_for_lsn(&self, lsn: Lsn, deadline: Deadline) -> Result<()> {
-        if self.visible_lsn() >= lsn {
-            return Ok(());
+        if self.visible_lsn() >= lsn || self.0.divergence.get_error().is_some() {
+            return self.0.divergence.check_result(Ok(()));
         }
         let wait = async {
             loop {
@@ -200,7 +201,8 @@ impl Cache {
                 publication.await;
             }
         };
-        tokio::time::timeout_at(deadline, wait).await.map_err(|_| self.describe_replay_timeout(lsn))
+        let outcome = tokio::time::timeout_at(deadline, wait).await;
+        self.0.divergence.check_result(outcome.map_err(|_| self.describe_replay_timeout(lsn)))
     }
 
     /// Returns the error of a miss at `lsn`, below the page service's `service_horizon`. It is `TooOld`

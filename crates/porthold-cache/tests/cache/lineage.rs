@@ -1,9 +1,10 @@
 //! Cached pages are used only within the history that they came from (invariant 12).
 
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use porthold_cache::{CacheConfig, Slice};
-use porthold_core::{DatabaseId, FileFormat, Lsn, LsnGaps, PageId};
+use porthold_core::{DatabaseId, Deadline, Error, FileFormat, Lsn, LsnGaps, PageId};
 use porthold_memory::{MemoryLog, MemoryPages};
 
 use crate::fixture::{Fixture, create_config, create_lineage, create_options, wait_until_idle};
@@ -194,4 +195,21 @@ async fn every_read_reports_an_import_as_the_last_change_of_an_unwritten_page() 
     assert_eq!(actual, [lsns[1]; 6]);
     assert_eq!(fixture.read_value(0, lsns[2]).await.unwrap().1, lsns[2]);
     assert_eq!(fixture.read_value(1, lsns[0]).await.unwrap().1, Lsn(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_lsn_fails_after_a_divergence() {
+    let services = Services::create_warm().await;
+    let fixture = services.start(1);
+    let (cache, deadline) = (&fixture.cache, Deadline::now() + Duration::from_secs(1));
+    let (visible_lsn, next_lsn) = (cache.visible_lsn(), Lsn(cache.visible_lsn().0 + 1));
+    assert_eq!(cache.wait_for_lsn(visible_lsn, deadline).await, Ok(()));
+    let diverged = Err(Error::Diverged("injected".into()));
+    let (outcome, _) = tokio::join!(biased; cache.wait_for_lsn(next_lsn, deadline), async {
+        cache.get_divergence_latch().check_result(diverged.clone())
+    });
+    assert_eq!(outcome, diverged);
+    for lsn in [visible_lsn, next_lsn] {
+        assert_eq!(cache.wait_for_lsn(lsn, deadline).await, diverged);
+    }
 }
