@@ -14,6 +14,8 @@
 ## Leads
 
 - Seen: `Commit::resume` with an invalid operation, or with other operations than the id committed, gives `Unknown`, which no resend can settle.
+  A developer repeated both, and left them: `ERR` says nothing of an earlier attempt. An id that had committed got the same `ERR` for an invalid operation as one that had not,
+  so a definite failure could cause a second payment. A resume with the first attempt's operations returned its LSN. For an unused id, one with a failing check returned `Conflict`.
 - Seen: `consistency=latest`, appended to the URI of a `Database` with `lsn`, still reads at `lsn`. An appended `role=primary` overrides its `mode=ro`.
 - Seen: `list_pins` after `shut_down` gives `Timeout`, not `Unavailable`.
 - Not run: TLS, address changes, restores, and `commit_after` and chains under faults.
