@@ -310,3 +310,27 @@ async fn a_copy_of_another_history_keeps_the_runs_after_a_damaged_one() {
     service.wait_for_state(0, NodeState::Failed).await;
     assert_eq!(list_runs(&service.locate_directory(0)), paths[1..]);
 }
+
+#[tokio::test]
+async fn a_copy_of_another_history_does_not_rebuild_before_the_history_check() {
+    let mut service = Service::start(|_| ()).await;
+    let restored_lsn = service.write_pages(10);
+    service.stop_node(1).await;
+    let lost_lsn = service.write_pages(10);
+    service.stop_node(0).await;
+    let paths = list_runs(&service.locate_directory(0));
+    service.log = service.log.restore_above(restored_lsn, lost_lsn);
+    let lsn = service.write_pages(10);
+    service.start_node(1).await;
+    wait_until(|| service.get_metric(1, "durable_lsn") == lsn.0).await;
+    service.log.truncate(lsn);
+    let connection = service.log.connect();
+    let requests = &connection.gates().status.requests;
+    requests.fail_all(Error::Unavailable("the log has no leader".into()));
+    service.start_node_with_connection(0, connection.clone()).await;
+    wait_until(|| requests.get_count() >= 30).await;
+    assert_eq!(list_runs(&service.locate_directory(0)), paths);
+    requests.open();
+    service.wait_for_state(0, NodeState::Failed).await;
+    assert_eq!(list_runs(&service.locate_directory(0)), paths);
+}

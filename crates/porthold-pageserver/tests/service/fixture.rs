@@ -9,7 +9,8 @@ use std::time::Duration;
 use porthold_client::PageClient;
 use porthold_config::{ClusterConfig, ClusterSpec, Role};
 use porthold_core::{
-    DatabaseId, Deadline, Lsn, PageId, PageImage, PageRequest, PageService, Priority, Result,
+    DatabaseId, Deadline, LogService, Lsn, PageId, PageImage, PageRequest, PageService, Priority,
+    Result,
 };
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_net::Transport;
@@ -112,7 +113,7 @@ impl Service {
         self.start_node_with_connection(index, self.log.connect()).await;
     }
 
-    pub async fn start_node_with_connection(&mut self, index: usize, connection: MemoryLog) {
+    pub async fn start_node_with_connection(&mut self, index: usize, connection: impl LogService) {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let transport = Transport::default();
         std::fs::create_dir_all(self.locate_directory(index)).unwrap();

@@ -2,6 +2,7 @@
 
 mod failures;
 mod fixture;
+mod forgotten_epochs;
 mod listing;
 mod protocol;
 mod reads;
