@@ -76,7 +76,8 @@ impl Database {
     }
 
     /// Returns a URI that opens this database in this process, with any SQLite driver.
-    /// It has the connection parameters of [`Self::open`], such as `lsn`. Appended ones replace them.
+    /// It has the connection parameters of [`Self::open`], such as `lsn`. Appended ones replace those
+    /// of the same name, but none makes a read-only database writable.
     pub fn get_uri(&self) -> String {
         let name: String = self.store().name().bytes().map(|byte| format!("%{byte:02x}")).collect();
         let parameters = self

@@ -169,7 +169,16 @@ impl UriOptions {
             (_, true) => OpenMode::TakeOver,
             (_, false) => OpenMode::Replica,
         };
-        let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)));
+        let get_value = |key: &str| {
+            parameters.iter().find(|(other, _)| other == key).map(|(_, value)| value.as_str())
+        };
+        // The connection would read at the handle's LSN.
+        if lsn.is_some() && get_value("lsn").is_none() && get_value("consistency") == Some("latest")
+        {
+            return refuse("consistency=latest cannot replace the lsn of a Database");
+        }
+        let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)))
+            && get_value(&format!("{INHERITED_PREFIX}role")) != Some("replica");
         connection.is_read_only = !is_writable || lsn.is_some();
         connection.position = lsn.map_or(connection.position, Position::At);
         let uses_tls = uses_tls.unwrap_or(true);

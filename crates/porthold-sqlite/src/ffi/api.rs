@@ -67,6 +67,7 @@ declare_api! {
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
     30 column_name / sqlite3_column_name (*mut sqlite3_stmt, c_int) -> *const c_char;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
+    39 column_value / sqlite3_column_value (*mut sqlite3_stmt, c_int) -> *mut sqlite3_value;
     40 commit_hook / sqlite3_commit_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     48 data_count / sqlite3_data_count (*mut sqlite3_stmt) -> c_int;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;

@@ -9,7 +9,7 @@ use super::api::{allocate_message, borrow_text, get_table};
 use super::connection::RawConnection;
 use super::fork::{check_process, is_forked};
 use super::open_file::OpenFile;
-use super::refusals::find_pragma_refusal;
+use super::refusals::{LATER_CURSOR_REASON, find_pragma_refusal};
 use super::report::{format_message, get_last_error, report_error};
 use super::vfs::VFS_NAME;
 use crate::error::{VfsError, VfsResult};
@@ -322,7 +322,14 @@ unsafe extern "C" fn control_file(
                         file.has_listed_tables |= !file.get_connection().is_autocommit();
                     }
                 }
-                let refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
+                let mut refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
+                // SQLite counts it as a write. Only an interrupt, which rolls back, could stop it later.
+                if borrow_text(*name)
+                    .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"journal_mode"))
+                    && get_state(file).as_ref().is_ok_and(OpenFile::has_unfinished_returning)
+                {
+                    refusal.get_or_insert(LATER_CURSOR_REASON);
+                }
                 let Some(reason) = refusal else { return SQLITE_NOTFOUND };
                 *message = allocate_message(get_table(), &format_message(reason));
                 SQLITE_ERROR

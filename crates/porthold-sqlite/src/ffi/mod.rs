@@ -7,6 +7,7 @@ mod extension;
 mod failed_statements;
 mod file;
 mod fork;
+mod full_text;
 mod functions;
 mod import;
 mod journal;

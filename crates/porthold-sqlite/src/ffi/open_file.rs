@@ -249,6 +249,13 @@ impl OpenFile {
         self.session.get_snapshot_lsn().is_some() && self.get_connection().is_autocommit()
     }
 
+    /// Returns whether the application has control ahead of a commit that `autocommit_returning` allows.
+    pub fn has_unfinished_returning(&self) -> bool {
+        self.session.options.allows_autocommit_returning
+            && self.get_tracer().is_some_and(|tracer| tracer.is_application_behind_row())
+            && self.get_connection().is_autocommit()
+    }
+
     /// Records the failure of a file method, whose code is `code`, and returns the code for SQLite.
     pub fn record_failure(&mut self, error: VfsError, code: c_int) -> c_int {
         if !error.is_busy() {

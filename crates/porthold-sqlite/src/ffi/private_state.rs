@@ -2,7 +2,7 @@
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
 //! scratch connection and finding the change. Only the result code of a halted statement, each
-//! [`Flag`] and the methods of the R-tree modules are ever written.
+//! [`Flag`], the row of `PRAGMA query_only` and the methods of the R-tree modules are ever written.
 //! See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
@@ -582,6 +582,25 @@ impl TraceLayout {
             *code = new_code;
         }
         is_match
+    }
+}
+
+/// Stores `new_integer` in `value`, if it is `old_integer` and has that in its first field.
+///
+/// # Safety
+///
+/// `value` is an integer column of a current row, and this thread has its connection.
+pub(super) unsafe fn replace_integer(
+    value: *mut sqlite3_value,
+    old_integer: i64,
+    new_integer: i64,
+) {
+    let field = value.cast::<i64>();
+    // SAFETY: guaranteed by the caller. The structure has an integer, so it is at least that large.
+    unsafe {
+        if (get_api().value_int64)(value) == old_integer && field.read_unaligned() == old_integer {
+            field.write_unaligned(new_integer);
+        }
     }
 }
 

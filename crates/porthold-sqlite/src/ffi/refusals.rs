@@ -220,6 +220,9 @@ pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes sever
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
     PRAGMA or EXPLAIN, or a write that has rows left or got SQLITE_BUSY, is reset, where drivers \
     ignore a failure; first close that statement's cursor, and any writable blob";
+pub(super) const LATER_CURSOR_REASON: &str = "a cursor on PRAGMA journal_mode, or on a write that \
+    returns rows, would defer the commit of an unfinished write; first close that write's cursor, \
+    and any writable blob";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
@@ -238,16 +241,6 @@ pub(super) fn is_unchecked_serialize(sql: &CStr) -> bool {
         && sql.ends_with(b"\".page_count")
         // SAFETY: the function has no precondition.
         && unsafe { (get_api().libversion_number)() } < CHECKED_SERIALIZE_VERSION_NUMBER
-}
-
-/// Returns whether `sql` has the form in which SQLite's full-text modules write their shadow tables,
-/// such as `REPLACE INTO 'main'.'notes_data'`, or request a flush. SQLite does not record who
-/// prepared a statement.
-pub(super) fn is_shadow_table_write(sql: &CStr) -> bool {
-    let parts: Vec<_> = sql.to_bytes().splitn(5, |&byte| byte == b'\'').collect();
-    matches!(parts[..], [keywords, _, b".", table, rest]
-        if (table.contains(&b'_') || rest.ends_with(b" VALUES('flush')"))
-            && keywords.iter().all(|&byte| byte.is_ascii_uppercase() || byte == b' '))
 }
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.

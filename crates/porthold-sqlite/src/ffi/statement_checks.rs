@@ -8,7 +8,7 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::get_state_for_release;
 use super::open_file::OpenFile;
-use super::refusals::{DEFERRED_COMMIT_REASON, is_shadow_table_write, is_unchecked_serialize};
+use super::refusals::{DEFERRED_COMMIT_REASON, LATER_CURSOR_REASON, is_unchecked_serialize};
 use super::script::split_keyword;
 use super::statement::Instruction;
 use crate::error::{VfsError, VfsResult};
@@ -72,6 +72,8 @@ impl StatementStart {
         // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;
+        let is_behind_returning =
+            self.is_behind_row && state.session.options.allows_autocommit_returning;
         let may_serialize = is_locked && state.may_serialize;
         // Any other write is checked as it takes the write lock.
         let may_share_write_lock = state.session.has_write_lock()
@@ -97,14 +99,14 @@ impl StatementStart {
         let is_independent_write = || {
             self.is_outermost_autocommit
                 || (self.is_behind_row || connection.has_busy_write())
-                    && !(self.has_virtual_table_writes && is_shadow_table_write(get_sql()))
+                    && !(self.has_virtual_table_writes && connection.may_be_index_flush(get_sql()))
         };
-        if may_share_write_lock
-            && is_independent_write()
-            && connection.is_commit_deferred()
-            && connection.may_open_transaction(file, get_sql(), true)
-        {
-            return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
+        if may_share_write_lock && is_independent_write() && connection.is_commit_deferred() {
+            if connection.may_open_transaction(file, get_sql(), true) {
+                return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
+            } else if is_behind_returning && connection.is_write_with_rows(get_sql()) {
+                return Err(VfsError::Refused(LATER_CURSOR_REASON.into()));
+            }
         }
         match may_serialize && is_unchecked_serialize(get_sql()) {
             true => get_state().map_or(Ok(()), OpenFile::preload_image),
@@ -156,6 +158,20 @@ pub(super) unsafe fn release_unused_lock(file: *mut sqlite3_file) {
 }
 
 impl RawConnection {
+    /// Returns whether `sql` writes any database and returns rows. While it is at one, no other
+    /// write commits as it ends.
+    #[cold]
+    fn is_write_with_rows(self, sql: &CStr) -> bool {
+        self.list_instructions(sql.to_bytes()).is_ok_and(|(instructions, _)| {
+            instructions.iter().any(|instruction| instruction.opcode == "ResultRow")
+                && instructions.iter().any(
+                    |Instruction { opcode, operands: [_, mode, ..], .. }| {
+                        opcode == "Transaction" && *mode != 0
+                    },
+                )
+        })
+    }
+
     /// Returns whether `sql` may use `file`, or with `is_write`, may write it.
     #[cold]
     fn may_open_transaction(self, file: *mut sqlite3_file, sql: &CStr, is_write: bool) -> bool {

@@ -20,7 +20,7 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::find_file;
 use super::fork::is_forked;
-use super::private_state::{Flag, Trace, TraceLayout};
+use super::private_state::{Flag, Trace, TraceLayout, replace_integer};
 use super::report::report_error;
 use super::script::split_keyword;
 use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
@@ -228,11 +228,22 @@ impl Tracer {
         was_blocked
     }
 
+    /// Returns whether the write of the pending commit has returned a row, and is unfinished.
+    #[inline]
+    fn is_behind_row(&self) -> bool {
+        self.pending_commit.get().is_some_and(|commit| commit.has_returned_row)
+    }
+
+    /// Like [`Self::is_behind_row`], but false for the library's own statements.
+    pub fn is_application_behind_row(&self) -> bool {
+        self.is_behind_row() && !self.is_suspended.get()
+    }
+
     /// Blocks writes, if control is returning to the application ahead of a pending commit.
     #[inline]
     fn update_write_block(&self) {
         let Self { connection, layout, .. } = *self;
-        if !self.pending_commit.get().is_some_and(|commit| commit.has_returned_row) {
+        if !self.is_behind_row() {
             return;
         }
         if !connection.is_autocommit() || layout.is_ending_transaction(connection) {
@@ -275,6 +286,10 @@ impl Tracer {
             commit.has_returned_row |= commit.statement == statement;
             self.pending_commit.set(Some(commit));
             self.update_write_block();
+            if self.is_blocking_writes.get() && commit.statement != statement {
+                // SAFETY: the statement is that of a row event.
+                unsafe { correct_query_only_row(statement) };
+            }
         }
     }
 
@@ -310,7 +325,7 @@ impl Tracer {
             is_only_statement: layout.count_running_statements(connection) == 1,
             is_part_of_commit: layout.is_ending_transaction(connection),
             has_virtual_table_writes: layout.has_virtual_table_writes(connection),
-            is_behind_row: self.pending_commit.get().is_some_and(|commit| commit.has_returned_row),
+            is_behind_row: self.is_behind_row(),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
@@ -440,6 +455,26 @@ impl Tracer {
 impl Drop for Tracer {
     fn drop(&mut self) {
         self.remove_callback();
+    }
+}
+
+/// Makes a read of `PRAGMA query_only` return 0. SQLite has compiled the tracer's value into it, unless
+/// the pragma's schema is a Porthold file.
+///
+/// # Safety
+///
+/// `statement` is at a row, and this thread has its connection.
+#[cold]
+unsafe fn correct_query_only_row(statement: *mut sqlite3_stmt) {
+    let api = get_api();
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        if borrow_text((api.sql)(statement))
+            .is_some_and(|sql| split_keyword(sql.to_bytes()).0 == "PRAGMA")
+            && borrow_text((api.column_name)(statement, 0)) == Some(c"query_only")
+        {
+            replace_integer((api.column_value)(statement, 0), 1, 0);
+        }
     }
 }
 

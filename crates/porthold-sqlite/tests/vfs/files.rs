@@ -175,7 +175,12 @@ fn connections_of_a_database_have_the_parameters_of_its_uri() {
     assert_eq!(get_total(&historical.connect().unwrap()), 1_000);
     let uri = format!("{}&timeout_ms=59000&lsn={}", historical.get_uri(), get_token(&writer));
     assert_eq!(get_total(&Connection::open(uri).unwrap()), 1_001);
-    assert_fails(&open_database(&primary, "mode=ro").connect().unwrap(), DEPOSIT, SQLITE_READONLY);
+    let read_only = open_database(&primary, "mode=ro");
+    assert_fails(&read_only.connect().unwrap(), DEPOSIT, SQLITE_READONLY);
+    let uri = format!("{}&role=primary", read_only.get_uri());
+    assert_fails(&Connection::open(uri).unwrap(), DEPOSIT, SQLITE_READONLY);
+    let uri = format!("{}&consistency=latest", historical.get_uri());
+    assert_contains(Connection::open(uri).unwrap_err(), "consistency=latest cannot replace");
 
     let latest = open_database(&replica, "consistency=latest").connect().unwrap();
     let error = porthold_core::Error::Invalid("the log was asked".into());

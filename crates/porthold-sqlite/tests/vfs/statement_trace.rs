@@ -609,3 +609,111 @@ fn returning_keeps_a_query_only_that_was_set_through_another_schema() {
     assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
     assert_eq!(get_total(&reader), 1_002);
 }
+
+#[test]
+fn refuses_a_nested_write_that_only_resembles_a_flush() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = create_indexed_accounts(&primary);
+    connection
+        .create_scalar_function("run_sql", 1, FunctionFlags::empty(), |context| {
+            // SAFETY: the reference stays on this thread.
+            let connection = unsafe { context.get_connection() }?;
+            let result = connection.execute_batch(&context.get::<String>(0)?);
+            Ok(result.err().and_then(|error| error.sqlite_extended_error_code()))
+        })
+        .unwrap();
+    let tables = ["card_payments", "card_data", "accounts_data", "notes_stat", "places_data"];
+    connection.execute_batch(&CREATE_RTREE.replace("temp", "main")).unwrap();
+    for table in tables {
+        connection.execute_batch(&format!("CREATE TABLE {table} ({table})")).unwrap();
+        for columns in [String::new(), format!("('{table}')")] {
+            let sql = format!("INSERT INTO 'main'.'{table}'{columns} VALUES('flush')");
+            let run_sql = || connection.query_row("SELECT run_sql(?)", [&sql], |row| row.get(0));
+            let code = connection.query_row(&format!("{DEPOSIT} RETURNING id"), [], |_| run_sql());
+            assert_eq!(code, Ok(Some(SQLITE_PERM)), "{sql}");
+            assert_eq!(run_sql(), Ok(None));
+        }
+    }
+    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_010, 10));
+}
+
+#[test]
+fn full_text_index_with_a_quote_in_its_name_flushes_under_an_authorizer() {
+    for module in ["fts5", "fts4"] {
+        for select_result in [Authorization::Allow, Authorization::Ignore, Authorization::Deny] {
+            let cluster = Cluster::new();
+            let primary = cluster.start_primary();
+            let reader = primary.create_accounts(10);
+            let mut connection = primary.try_connect("&autocommit_returning=1").unwrap();
+            let schema = format!(
+                r#"CREATE VIRTUAL TABLE "payer's_notes" USING {module}(text);
+                CREATE TEMP TABLE ids (id UNIQUE)"#
+            );
+            connection.execute_batch(&schema).unwrap();
+            let authorize = move |context: AuthContext<'_>| match context.action {
+                AuthAction::Read { table_name: "payer's_notes", .. } => select_result,
+                _ => Authorization::Allow,
+            };
+            connection.authorizer(Some(authorize)).unwrap();
+            let returning = r#"INSERT INTO "payer's_notes" VALUES ('paid') RETURNING 1"#;
+            let insert = "INSERT INTO ids VALUES (1), (2)";
+            connection.query_row(returning, [], |_| connection.execute_batch(insert)).unwrap();
+            let count_matches = r#"SELECT count(*) FROM "payer's_notes" WHERE text MATCH 'paid'"#;
+            assert_eq!(query_value::<i64>(&reader, count_matches), 1);
+        }
+    }
+}
+
+#[test]
+fn refuses_a_cursor_that_would_defer_the_commit_of_a_returning() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let (reader, connection) = create_indexed_accounts(&primary);
+    connection.execute_batch("CREATE TEMP TABLE ids (id)").unwrap();
+    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+    let later_statements = [
+        "PRAGMA journal_mode",
+        "SELECT * FROM pragma_journal_mode",
+        "INSERT INTO ids VALUES (1) RETURNING id",
+        "PRAGMA temp.incremental_vacuum",
+    ];
+    for (sql, total) in later_statements.into_iter().zip(1_001..) {
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        assert!(connection.execute_batch(sql).is_err(), "{sql}");
+        assert!(rows.next().unwrap().is_none());
+        assert_eq!(get_total(&reader), total);
+        connection.execute_batch(sql).unwrap();
+        // An explicit transaction reports its own commit.
+        connection.execute_batch("BEGIN").unwrap();
+        let returning = "UPDATE accounts SET balance = balance RETURNING id";
+        connection.query_row(returning, [], |_| connection.execute_batch(sql)).unwrap();
+        connection.execute_batch("ROLLBACK").unwrap();
+    }
+    assert_eq!(query_value::<i64>(&reader, COUNT_NOTES), 4);
+}
+
+#[test]
+fn query_only_has_the_value_of_the_application_behind_a_returning() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let connection = Connection::open_in_memory().unwrap();
+    let uri = format!("{}&allow_attach=1&autocommit_returning=1", primary.database.get_uri());
+    connection.execute("ATTACH ? AS bank", [uri]).unwrap();
+    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap().unwrap();
+    for expected in [0, 1, 0] {
+        for sql in
+            ["PRAGMA query_only", "pragma bank.QUERY_ONLY", "SELECT * FROM pragma_query_only"]
+        {
+            assert_eq!(query_value::<i64>(&connection, sql), expected, "{sql}");
+        }
+        assert_eq!(query_value::<i64>(&connection, "SELECT 1 AS query_only"), 1);
+        connection.pragma_update(None, "query_only", 1 - expected).unwrap();
+    }
+    assert!(rows.next().unwrap().is_none());
+    assert_eq!(get_total(&reader), 1_001);
+}
