@@ -8,6 +8,6 @@
 - **Fix:** A damaged disk that lacks a marked gap of its source takes the source's id files, whatever its mark. If those end before its own checkpoint, it cuts its files at the last common entry instead.
 - **Rejected, by reading:** Always cutting there. An imported file would keep its `import_lsn`, so its ids would not be recorded again.
 - **Cost:** Such a recovery copies the id files that differ.
-- **Not covered, by reading:** A damaged disk that was rebuilt in a marked copy, in an original that was never restored. It shows neither a mark nor a gap.
-  A rebuilt disk also keeps its `observed_lsn`, which counts as lost records if the abandoned gap ended higher.
+- **Not covered, by reading:** A damaged disk that was rebuilt in a marked copy, in an original that was never restored. It shows neither a mark nor a gap ([fixed later](damaged-copy-disk-keeps-ids.md)).
+  A rebuilt disk also keeps its `observed_lsn`, which counts as lost records if the abandoned gap ended higher ([fixed later](damaged-restore-disk-fails-log.md)).
 - **Tests:** `damaged_disk_of_an_earlier_restore_gets_the_ids_of_a_later_copy` and `tests/bugs/manual/damaged_restore_disk_forgets_ids.py`.

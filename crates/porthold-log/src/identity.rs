@@ -101,11 +101,17 @@ impl Shared {
     }
 }
 
+/// Returns whether two disks can have the same last marked restore, or `None` if one does not show it.
+pub(crate) fn compare_restores(left: &LogSummary, right: &LogSummary) -> Option<bool> {
+    Some(left.restore.as_ref()?.matches(right.restore.as_ref()?))
+}
+
 /// Returns whether the disk of `node` shows no part in the last marked restore of `other`.
 fn lacks_restore(node: &LogSummary, other: &LogSummary) -> bool {
     // Two copies of marked disks have the same marks, and commit different gaps.
     let has_other_gap = (node.restore.as_ref().zip(other.restore.as_ref()))
-        .is_some_and(|(left, right)| left.shares_marks(right) && !left.matches(right));
+        .is_some_and(|(left, right)| left.shares_marks(right) && !left.matches(right))
+        && [node, other].iter().all(|it| it.condition() == LogDiskCondition::Intact);
     has_other_gap || other.marked_gaps.last().is_some_and(|gap| !has_joined_restore(node, gap))
 }
 
@@ -158,12 +164,21 @@ pub(crate) fn has_abandoned_restore(node: &LogSummary, nodes: &[&LogSummary]) ->
     let has_hidden_gap = node.condition() != LogDiskCondition::Intact
         && has_pending_mark(node)
         && others().all(|it| it.condition() == LogDiskCondition::Intact && !has_pending_mark(it));
+    // No node runs through a restore.
+    let has_running_peer = others().any(|other| !other.is_recovering);
+    // The running log would take the `observed_lsn` of another history for lost commits.
+    let has_foreign_observation = node.condition() != LogDiskCondition::Intact
+        && has_running_peer
+        && others().all(|other| {
+            other.condition() == LogDiskCondition::Intact
+                && compare_restores(node, other) == Some(false)
+                && node.observed_lsn > other.end_lsn
+        });
     let has_unshared_gap = !nodes.iter().all(|summary| has_unused_mark(summary))
         && others().all(|other| lacks_restore(other, node))
-        // No node runs through a restore.
-        && (others().any(|other| !other.is_recovering)
-            || others().all(|other| lacks_restore(node, other)));
-    node.is_recovering && (is_minority || has_hidden_gap || has_unshared_gap)
+        && (has_running_peer || others().all(|other| lacks_restore(node, other)));
+    node.is_recovering
+        && (is_minority || has_hidden_gap || has_foreign_observation || has_unshared_gap)
 }
 
 /// Fails if `peer` has other addresses than `own`, and either has a marked restore that no other node

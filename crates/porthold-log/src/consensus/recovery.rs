@@ -28,8 +28,8 @@ use porthold_protocol::log_codec::{PacketReader, encode_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_summary::TermEnd;
 use porthold_protocol::wire::{
-    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogRestoreMark,
-    LogSnapshot, LogStartAnnouncement, LogSummary, decode_status,
+    LogDiskCondition, LogEntries, LogEntriesRequest, LogGap, LogRequest, LogRestore,
+    LogRestoreMark, LogSnapshot, LogStartAnnouncement, LogSummary, decode_status,
 };
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -38,7 +38,9 @@ use tonic::{Response, Status};
 use super::messages::{check_node_id, decode_entries};
 use super::snapshot::fetch_snapshot;
 use crate::commit_ids::remove_outcomes_after;
-use crate::identity::{check_peer_identity, check_single_history, has_abandoned_restore};
+use crate::identity::{
+    check_peer_identity, check_single_history, compare_restores, has_abandoned_restore,
+};
 use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
 use crate::restore::{check_not_abandoned, find_pending_gap, has_joined_restore, has_unused_mark};
@@ -68,7 +70,10 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     let is_current = !is_recovering || record.matches_disk();
     let peer_start_ids = if is_current { record.list_peer_start_ids() } else { Default::default() };
     let (start_id, highest_lsn) = (record.get_start_id(), record.get_highest_lsn());
-    let restore = shared.get_restore();
+    let restore = match manifest.condition() {
+        LogDiskCondition::Intact => shared.get_restore(),
+        _ => manifest.restore.clone(),
+    };
     let table = storage.table.read();
     Ok(LogSummary {
         restore,
@@ -272,8 +277,9 @@ async fn try_recover(
             *stalled_id = (!is_full && started_at.elapsed() >= FRAGMENT_TIMEOUT).then_some(id);
         })?;
     }
-    let recovered_start_id = Some(start_id);
-    let number = disk.submit(WriteRequest { recovered_start_id, ..WriteRequest::default() });
+    let (recovered_start_id, restore) = (Some(start_id), shared.get_restore());
+    let number =
+        disk.submit(WriteRequest { recovered_start_id, restore, ..WriteRequest::default() });
     disk.wait_until_durable(number).await?;
     tracing::info!(term, used_restart_record = peer_error.is_some(), "the log node has recovered");
     Ok(restore_gap)
@@ -453,25 +459,32 @@ async fn free_truncated_segments(
     free_segments.await
 }
 
-/// Replaces what this disk has recorded about the entries after `index`, which may be of a history that
-/// a restore has abandoned. The node behind `stub` has the same entries through `index`.
+/// Replaces what this disk has recorded about the entries after `index`, which may be of another
+/// history. The node behind `stub` has the same entries through `index`, and `restore` in its summary.
 async fn forget_entries_after(
     shared: &Arc<Shared>,
     disk: &mut DiskWriter,
     index: u64,
     stub: &mut LogPeerClient<Channel>,
+    restore: Option<LogRestore>,
 ) -> Result<()> {
     let number = disk.submit(WriteRequest::default());
     disk.wait_until_durable(number).await?;
     let manifest = shared.get_storage()?.manifest.get_contents();
-    let has_files = manifest.snapshot.iter().flat_map(list_files).next().is_some();
-    let source = if has_files { Some(fetch_snapshot(shared, stub).await?) } else { None };
+    let end_lsn = shared.get_storage()?.table.read().get_end_lsn(index);
+    let is_intact = manifest.condition() == LogDiskCondition::Intact;
+    // An intact disk keeps its entries if the copy fails, so its files must fit both histories. But a
+    // file that is cut inside an import would keep its `import_lsn`.
+    let needs_source = (manifest.snapshot.iter().flat_map(list_files))
+        .any(|file| !is_intact || file.import_lsn > end_lsn);
+    let source = if needs_source { Some(fetch_snapshot(shared, stub).await?) } else { None };
     let update = shared.run_blocking(move |_, storage| {
-        let end_lsn = storage.table.read().get_end_lsn(index);
         storage.manifest.update(|manifest| {
             manifest.committed_lsn = manifest.committed_lsn.min(end_lsn);
-            let Some((own, source)) = manifest.snapshot.as_mut().zip(source.as_deref()) else {
-                return Ok(());
+            manifest.restore = restore;
+            let Some(own) = &mut manifest.snapshot else { return Ok(()) };
+            let Some(source) = source.as_deref() else {
+                return remove_outcomes_after(&storage.directory, own, Lsn(end_lsn));
             };
             let last_file = source.commit_id_files.last();
             let saved_lsn = last_file.map_or(0, |file| file.through_lsn.max(file.import_lsn));
@@ -510,8 +523,11 @@ async fn copy_log(
                 LogDiskCondition::Intact => has_joined_restore(&own, gap),
                 _ => own.marked_gaps.contains(gap),
             };
-            if !source.marked_gaps.iter().all(has_restore) {
-                forget_entries_after(shared, disk, index, &mut stub).await?;
+            let hides_restore = own.condition() != LogDiskCondition::Intact
+                && compare_restores(&own, source) != Some(true);
+            if hides_restore || !source.marked_gaps.iter().all(has_restore) {
+                forget_entries_after(shared, disk, index, &mut stub, source.restore.clone())
+                    .await?;
             }
             common
         }
@@ -523,8 +539,8 @@ async fn copy_log(
                 return Err(Error::Unavailable("the source's checkpoint has moved".into()));
             }
             let start = storage.table.write().install_checkpoint(checkpoint);
-            let snapshot = Some((snapshot, start));
-            disk.submit(WriteRequest { snapshot, ..WriteRequest::default() });
+            let (snapshot, restore) = (Some((snapshot, start)), source.restore.clone());
+            disk.submit(WriteRequest { snapshot, restore, ..WriteRequest::default() });
             (index, term)
         }
     };

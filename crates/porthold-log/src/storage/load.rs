@@ -36,8 +36,8 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     {
         reject_foreign_file(&error, &directory.locate_commit_ids(file))?;
         tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
-        let manifest = LogManifest { term: manifest.term, ..Default::default() };
-        return load_storage(directory, manifest);
+        let LogManifest { term, restore, .. } = manifest;
+        return load_storage(directory, LogManifest { term, restore, ..Default::default() });
     }
     let checkpoint = snapshot.checkpoint.unwrap_or_default();
     let start = Position(manifest.start_position);

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 
 use porthold_core::{Error, Result};
 use porthold_net::retry_open;
-use porthold_protocol::wire::LogDiskCondition;
+use porthold_protocol::wire::{LogDiskCondition, LogRestore};
 use tokio::sync::watch;
 
 use super::directory::describe_io;
@@ -26,6 +26,8 @@ pub(crate) struct WriteRequest {
     pub vote: Option<(u64, u64)>,
     /// The start id of this process, whose recovery has made the disk intact.
     pub recovered_start_id: Option<u64>,
+    /// With `recovered_start_id` or `snapshot`, the last marked restore of their history.
+    pub restore: Option<LogRestore>,
     /// A snapshot whose files are on this disk, and the position of the frames after it.
     pub snapshot: Option<(PinnedSnapshot, Position)>,
     pub frames: Vec<Frame>,
@@ -159,6 +161,7 @@ impl<'a> SegmentOutput<'a> {
                 // Every entry is durable by now.
                 manifest.committed_lsn = manifest.committed_lsn.max(committed_lsn);
             }
+            manifest.restore = request.restore.clone().or(manifest.restore.take());
             manifest.synced_position = self.end.0;
             if let Some((snapshot, start)) = &request.snapshot {
                 (manifest.snapshot, manifest.start_position) =

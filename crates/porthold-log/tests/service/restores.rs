@@ -26,6 +26,7 @@ use crate::cluster::{
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
 use crate::history::{create_identity, create_patch, read_commit_ids};
 use crate::page_index::create_request;
+use crate::recovery::assert_refuses_service;
 
 pub fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
     let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
@@ -38,7 +39,7 @@ pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
     cluster.start_all().await;
 }
 
-const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 4 };
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 5 };
 
 fn read_manifest(cluster: &TestCluster, index: usize) -> LogManifest {
     let bytes = std::fs::read(cluster.locate_directory(index).join("manifest")).unwrap();
@@ -550,6 +551,149 @@ async fn damaged_disk_of_an_earlier_restore_gets_the_ids_of_a_later_copy() {
     assert!(read_commit_ids(&cluster.connect_to_node(0), Lsn(0), end_lsn).await == expected);
 }
 
+/// Runs a restore of the stopped `cluster`, and returns a disk that was rebuilt in it and has id files.
+async fn save_rebuilt_disk(cluster: &mut TestCluster, above_lsn: u64) -> TempDir {
+    restart_with_marks(cluster, above_lsn).await;
+    save_disks_at(cluster, Lsn(above_lsn)).await;
+    cluster.wipe_disk(0);
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+    let (_, lsn) = write_commits(cluster, 20).await[19];
+    let has_ids =
+        || read_manifest(cluster, 0).snapshot.is_some_and(|it| it.archived_lsn > above_lsn);
+    wait_until("the ids are in a file", has_ids).await;
+    let [disk, ..] = save_disks_at(cluster, lsn).await;
+    disk
+}
+
+/// Gives the stopped node 0 `disk`, without its first file with `extension`.
+fn restore_damaged_disk(cluster: &TestCluster, disk: &TempDir, extension: &str) {
+    cluster.restore_disk(0, disk);
+    std::fs::remove_file(&cluster.list_files(0, extension)[0]).unwrap();
+}
+
+#[tokio::test]
+async fn damaged_disk_of_a_marked_copy_gets_the_ids_of_the_original() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let mut commits = write_commits(&cluster, 1).await;
+    let originals = save_disks_at(&mut cluster, commits[0].1).await;
+    let rebuilt = save_rebuilt_disk(&mut cluster, commits[0].1.0 + 100).await;
+    restore_disks(&cluster, &originals);
+    cluster.start_all().await;
+    commits.extend(write_commits(&cluster, 40).await);
+    cluster.wait_until_running().await;
+
+    cluster.stop_node(0).await;
+    restore_damaged_disk(&cluster, &rebuilt, "segment");
+    cluster.start_node(0).await;
+    cluster.wait_until_running().await;
+    check_reads(&cluster.connect_to_node(0), &commits).await;
+}
+
+#[tokio::test]
+async fn damaged_disk_of_another_history_with_higher_lsns_stays_out_of_the_running_log() {
+    for (is_restored, extension) in [(false, "segment"), (true, "segment"), (false, "ids")] {
+        let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+        let mut commits = write_commits(&cluster, 1).await;
+        let originals = save_disks_at(&mut cluster, commits[0].1).await;
+        let rebuilt = save_rebuilt_disk(&mut cluster, 1 << 41).await;
+        restore_disks(&cluster, &originals);
+        if is_restored {
+            (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 40));
+        }
+        cluster.start_all().await;
+        commits.extend(write_commits(&cluster, 1).await);
+        cluster.wait_until_running().await;
+
+        cluster.stop_node(0).await;
+        restore_damaged_disk(&cluster, &rebuilt, extension);
+        cluster.start_node(0).await;
+        sleep(REFUSAL_PERIOD).await;
+        assert_eq!(cluster.get_status(0).state, NodeState::Loading, "{is_restored} {extension}");
+        cluster.stop_node(1).await;
+        cluster.start_node(1).await;
+        commits.extend(write_commits(&cluster, 1).await);
+
+        cluster.stop_node(0).await;
+        cluster.wipe_disk(0);
+        cluster.start_node(0).await;
+        cluster.wait_until_running().await;
+        check_reads(&cluster.connect_to_node(0), &commits).await;
+    }
+}
+
+#[tokio::test]
+async fn damaged_disk_of_a_restore_keeps_two_disks_from_before_it_loading() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let (_, lsn) = write_commits(&cluster, 1).await[0];
+    let old_disks = save_disks_at(&mut cluster, lsn).await;
+    let rebuilt = save_rebuilt_disk(&mut cluster, 1 << 40).await;
+    restore_disks(&cluster, &old_disks);
+    restore_damaged_disk(&cluster, &rebuilt, "segment");
+    cluster.start_all().await;
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn damaged_disk_of_the_same_restore_stops_a_running_log_that_has_lost_commits() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    restart_with_marks(&mut cluster, 1 << 40).await;
+    let old_disks = save_disks_at(&mut cluster, Lsn(1 << 40)).await;
+    cluster.start_all().await;
+    let (_, lost_lsn) = write_commits(&cluster, 5).await[4];
+    let has_heard = || read_manifest(&cluster, 0).observed_lsn >= lost_lsn.0;
+    wait_until("the disk has the observation", has_heard).await;
+    let [current, ..] = save_disks_at(&mut cluster, lost_lsn).await;
+    restore_disks(&cluster, &old_disks);
+    cluster.start_all().await;
+    cluster.wait_until_running().await;
+
+    cluster.stop_node(0).await;
+    restore_damaged_disk(&cluster, &current, "segment");
+    cluster.start_node(0).await;
+    let log = cluster.connect("reader");
+    let deadline = create_deadline();
+    while (0..NODE_COUNT).all(|index| cluster.get_status(index).state != NodeState::Failed) {
+        assert!(Deadline::now() < deadline, "no node has failed for lost_lsn={lost_lsn}");
+        log.read_status(Deadline::now() + Duration::from_millis(100)).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn marked_disk_keeps_its_ids_if_the_copy_from_a_disk_of_a_later_restore_fails() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let mut commits = write_commits(&cluster, 1).await;
+    let early = save_disks_at(&mut cluster, commits[0].1).await;
+    cluster.start_all().await;
+    commits.extend(write_commits(&cluster, 20).await);
+    let has_ids = |index| read_manifest(&cluster, index).snapshot.is_some();
+    wait_until("the ids are in a file", || (0..NODE_COUNT).all(has_ids)).await;
+    let late = save_disks_at(&mut cluster, commits[20].1).await;
+    restore_disks(&cluster, &early);
+    let restored = save_rebuilt_disk(&mut cluster, 1 << 40).await;
+    restore_disks(&cluster, &late);
+    cluster.restore_disk(0, &restored);
+    (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 41));
+    let snapshots = [0, 1, 2].map(|index| read_manifest(&cluster, index).snapshot);
+
+    // Node 0 serves its id files, and then fails on the first entry that another node asks for.
+    cluster.start_node(0).await;
+    wait_until("the disk is loaded", || cluster.get_metric(0, "log_segments") > 0).await;
+    let segment = std::fs::File::create(&cluster.list_files(0, "segment")[0]).unwrap();
+    segment.set_len(64 << 10).unwrap();
+    cluster.start_all().await;
+    let has_changed = |index: usize| read_manifest(&cluster, index).snapshot != snapshots[index];
+    wait_until("a node has changed its id files", || has_changed(1) || has_changed(2)).await;
+    cluster.stop_all().await;
+
+    cluster.restore_disk(0, &late[0]);
+    restart_with_marks(&mut cluster, 1 << 42).await;
+    commits.extend(write_commits(&cluster, 1).await);
+    for index in [1, 2] {
+        check_reads(&cluster.connect_to_node(index), &commits).await;
+    }
+}
+
 #[tokio::test]
 async fn rebuilt_disk_is_intact_only_with_its_committed_lsn() {
     let mut cluster = TestCluster::start().await;
@@ -595,7 +739,7 @@ async fn restore_drops_the_ids_that_a_disk_has_past_its_log() {
     write_outcomes(&mut history, 20_000).await;
     let database = cluster.config.database;
     let [source, target] = [leader, lagging].map(|index| cluster.locate_directory(index));
-    let format = FileFormat { magic: *b"PHLOGMAN", version: 4 };
+    let format = FileFormat { magic: *b"PHLOGMAN", version: 5 };
     let read_manifest = |directory: &Path| {
         let bytes = std::fs::read(directory.join("manifest")).unwrap();
         LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap()

@@ -51,15 +51,15 @@ fn shows_the_protocol_and_file_versions() {
     let version = env!("CARGO_PKG_VERSION");
     assert_eq!(
         workspace.run("--version"),
-        format!("porthold {version}\nprotocol versions 6-6\nfile versions 1-4\n")
+        format!("porthold {version}\nprotocol versions 6-6\nfile versions 1-5\n")
     );
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
         assert_eq!(node["protocol_versions"], json!({"min": 6, "max": 6}));
-        assert_eq!(node["file_versions"], json!({"min": 1, "max": 4}));
+        assert_eq!(node["file_versions"], json!({"min": 1, "max": 5}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
-    assert!(table.ends_with(&format!("{version} 6-6 1-4")), "{table}");
+    assert!(table.ends_with(&format!("{version} 6-6 1-5")), "{table}");
 }
 
 #[test]
