@@ -33,6 +33,9 @@ pub(crate) enum VfsError {
     /// A use of SQLite that could give a wrong result.
     #[error("{0}")]
     Refused(String),
+    /// Like `Refused`, for a statement that ends a transaction, and that `query_only` would not stop.
+    #[error("{0}")]
+    RefusedCommit(&'static str),
     /// An earlier statement's commit failed with the result code `code`, after its rows were returned.
     #[error(
         "this statement did not run, because the commit of an earlier one with RETURNING failed: {reason}"

@@ -240,7 +240,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     let lock = |file: &mut OpenFile| match level {
         SQLITE_LOCK_SHARED => file.acquire_shared_lock(),
         SQLITE_LOCK_RESERVED => file.acquire_reserved_lock(),
-        // Readers have snapshots, so an exclusive lock has nobody to wait for.
+        SQLITE_LOCK_EXCLUSIVE => file.acquire_exclusive_lock(),
         _ => Ok(()),
     };
     // SAFETY: SQLite passes an open file. Its state is not borrowed while the pragma calls a method.

@@ -55,6 +55,8 @@ pub(super) struct OpenFile {
     must_invalidate_page_cache: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
+    /// Whether an attached file has taken the exclusive lock, so that its commit will not ask for it.
+    pub has_attached_exclusive_lock: bool,
     /// Whether the autocommit write that has the lock can return before its commit: with a row, or
     /// with `SQLITE_BUSY` from an attached database.
     pub may_suspend_write: bool,
@@ -131,6 +133,7 @@ impl OpenFile {
             mmap_size: 0,
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
+            has_attached_exclusive_lock: false,
             may_suspend_write: false,
             returns_rows_early: false,
             unreported_failure: None,
@@ -446,6 +449,18 @@ impl OpenFile {
         Ok(())
     }
 
+    /// Readers have snapshots, so this lock has nobody to wait for. A commit takes it for every file
+    /// before it commits any, unless `BEGIN EXCLUSIVE` or a full page cache has taken it earlier.
+    pub fn acquire_exclusive_lock(&mut self) -> VfsResult<()> {
+        if self.layout.is_some() {
+            if self.get_connection().is_autocommit() {
+                self.get_connection().check_before_commit(self.object)?;
+            }
+            self.has_attached_exclusive_lock = true;
+        }
+        Ok(())
+    }
+
     /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
@@ -458,7 +473,7 @@ impl OpenFile {
         }
         (self.returns_rows_early, self.is_rollback_pending) = (false, false);
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
-        self.has_failed_write = false;
+        (self.has_failed_write, self.has_attached_exclusive_lock) = (false, false);
         self.has_failed_commit &= keeps_snapshot;
         self.has_inherited_lock &= keeps_snapshot;
         self.has_foreign_rtree &= keeps_snapshot;

@@ -60,14 +60,27 @@ impl RawConnection {
 
     /// Refuses a commit of `file` that would not be atomic.
     pub fn check_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
-        for schema in self.list_written_schemas().filter(|schema| self.get_file(schema) == file) {
-            let journal: *mut sqlite3_file = self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
-            // SAFETY: a pager always has a journal object, whose methods are null if closed.
-            if unsafe { (*journal).pMethods.is_null() } {
-                return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
-            }
+        if self.has_open_journal(file) == Some(false) {
+            return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
         }
         self.check_other_databases(file)
+    }
+
+    /// Refuses a transaction that has changed `file` and locked another named database, before any
+    /// file's commit. A WAL file of an earlier schema commits ahead of [`Self::check_commit`].
+    pub fn check_before_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
+        if self.has_open_journal(file) == Some(true) && self.check_other_databases(file).is_err() {
+            return Err(VfsError::RefusedCommit(MULTIPLE_DATABASES_REASON));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` unless `file` has a write transaction. Its first change opens the journal.
+    fn has_open_journal(self, file: *mut sqlite3_file) -> Option<bool> {
+        let schema = self.list_written_schemas().find(|schema| self.get_file(schema) == file)?;
+        let journal: *mut sqlite3_file = self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
+        // SAFETY: a pager always has a journal object, whose methods are null if closed.
+        Some(unsafe { !(*journal).pMethods.is_null() })
     }
 
     /// Refuses a write transaction on any named database but `file`.

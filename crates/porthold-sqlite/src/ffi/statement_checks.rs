@@ -69,6 +69,12 @@ impl StatementStart {
         }
         let (connection, is_locked) =
             (state.get_connection(), state.session.get_snapshot_lsn().is_some());
+        if state.has_attached_exclusive_lock
+            && ["COMMIT", "END", "RELEASE"]
+                .contains(&split_keyword(get_sql().to_bytes()).0.as_str())
+        {
+            connection.check_before_commit(file)?;
+        }
         // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;

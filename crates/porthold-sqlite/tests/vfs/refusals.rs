@@ -199,6 +199,48 @@ fn refuses_a_transaction_over_two_databases() {
 }
 
 #[test]
+fn refused_transaction_commits_nothing_in_an_earlier_wal_file() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(100);
+    let directory = tempfile::tempdir().unwrap();
+    let connection = Connection::open(directory.path().join("local.db")).unwrap();
+    connection.execute_batch("PRAGMA journal_mode=WAL; CREATE TABLE notes (text)").unwrap();
+    connection.execute("ATTACH ? AS bank", [get_attachable_uri(&primary)]).unwrap();
+    let (note, count_notes) = ("INSERT INTO notes VALUES (1)", "SELECT count(*) FROM notes");
+    let spill = "PRAGMA bank.cache_size=1; UPDATE accounts SET padding = randomblob(20000)";
+    // All but the first two take the exclusive lock before their commit.
+    for sql in [
+        format!("BEGIN; {DEPOSIT}; {note}; COMMIT"),
+        format!(
+            "CREATE TEMP TRIGGER pay AFTER INSERT ON notes WHEN new.text = 2 BEGIN {DEPOSIT}; END;
+            INSERT INTO notes VALUES (2)"
+        ),
+        format!("BEGIN EXCLUSIVE; {note}; {DEPOSIT}; COMMIT"),
+        format!("BEGIN; {DEPOSIT}; {spill}; {note}; end"),
+        format!("SAVEPOINT outer; {note}; {DEPOSIT}; {spill}; RELEASE outer"),
+    ] {
+        assert_fails(&connection, &sql, SQLITE_PERM);
+        assert_last_error("several databases");
+        if !connection.is_autocommit() {
+            assert_fails(&connection, "COMMIT", SQLITE_PERM);
+            connection.execute_batch("ROLLBACK").unwrap();
+        }
+        assert_eq!(
+            (get_total(&reader), query_value(&connection, count_notes)),
+            (10_000, 0),
+            "{sql}"
+        );
+    }
+    // A lock alone is no change, and either database can be written by itself.
+    for mode in ["IMMEDIATE", "EXCLUSIVE"] {
+        connection.execute_batch(&format!("BEGIN {mode}; {note}; COMMIT")).unwrap();
+        connection.execute_batch(&format!("BEGIN; {DEPOSIT}; {spill}; COMMIT")).unwrap();
+    }
+    assert_eq!((get_total(&reader), query_value(&connection, count_notes)), (10_002, 2));
+}
+
+#[test]
 fn refuses_returning_outside_a_transaction() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
