@@ -10,7 +10,7 @@ use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogIdentity, LogManifest, LogObservation, LogRestore, LogSummary,
 };
 
-use crate::restore::{has_joined_restore, has_unused_mark, has_used_mark};
+use crate::restore::{count_marks, has_joined_restore, has_unused_mark, has_used_mark};
 use crate::shared::Shared;
 
 const MAX_KNOWN_ADDRESSES: usize = 32;
@@ -160,12 +160,17 @@ pub(crate) fn has_abandoned_restore(node: &LogSummary, nodes: &[&LogSummary]) ->
         (summary.restore_mark.as_ref())
             .is_some_and(|mark| !nodes.iter().any(|it| has_used_mark(it, mark.id)))
     };
+    // No node runs through a restore.
+    let has_running_peer = others().any(|other| !other.is_recovering);
+    // A disk that continues the history of another has been marked more often.
+    let is_rival = |other: &LogSummary| {
+        !other.marked_gaps.is_empty() && count_marks(other) >= count_marks(node)
+    };
     // A damaged disk cannot be marked, so the damage hides the gap of its mark.
     let has_hidden_gap = node.condition() != LogDiskCondition::Intact
         && has_pending_mark(node)
+        && (has_running_peer || others().any(is_rival))
         && others().all(|it| it.condition() == LogDiskCondition::Intact && !has_pending_mark(it));
-    // No node runs through a restore.
-    let has_running_peer = others().any(|other| !other.is_recovering);
     // The running log would take the `observed_lsn` of another history for lost commits.
     let has_foreign_observation = node.condition() != LogDiskCondition::Intact
         && has_running_peer

@@ -161,6 +161,11 @@ fn find_confirmed_lsn(mut tails: Vec<&LogMarkedTail>) -> u64 {
     committed_lsns.chain(majority_lsn.copied()).max().unwrap_or(0)
 }
 
+/// Returns how many marks have raised the term of `summary`.
+pub(crate) fn count_marks(summary: &LogSummary) -> u64 {
+    summary.term / TERM_INCREMENT
+}
+
 pub(crate) fn has_used_mark(summary: &LogSummary, id: u64) -> bool {
     summary.marked_gaps.iter().any(|gap| gap.mark_ids.contains(&id))
 }

@@ -635,6 +635,27 @@ async fn damaged_disk_of_a_restore_keeps_two_disks_from_before_it_loading() {
 }
 
 #[tokio::test]
+async fn damaged_marked_disk_keeps_two_disks_from_before_its_restore_loading() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let (_, mut lsn) = write_commits(&cluster, 1).await[0];
+    // In the second round, the old disks have a restore too, whose gap the damage also hides.
+    for above_lsn in [1 << 40, 1 << 41] {
+        let old_disks = save_disks_at(&mut cluster, lsn).await;
+        restart_with_marks(&mut cluster, above_lsn).await;
+        (_, lsn) = write_commits(&cluster, 1).await[0];
+        let current_disks = save_disks_at(&mut cluster, lsn).await;
+        restore_disks(&cluster, &old_disks);
+        restore_damaged_disk(&cluster, &current_disks[0], "segment");
+        cluster.start_all().await;
+        assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+        cluster.stop_all().await;
+        restore_disks(&cluster, &current_disks);
+        cluster.start_all().await;
+    }
+}
+
+#[tokio::test]
 async fn damaged_disk_of_the_same_restore_stops_a_running_log_that_has_lost_commits() {
     let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
     restart_with_marks(&mut cluster, 1 << 40).await;
