@@ -1,0 +1,10 @@
+# The import of a very short backup accepts a lost token
+
+- **Found by:** the runbooks' tester, by reading.
+- **Promise:** After an import, an LSN above the backup's and up to `--above` gets `TOOOLD`, so no session goes backwards.
+- **Symptom:** A backup had one commit, and a later one took the balance to 1000 at LSN 203. The target had seen a dozen promotions, of 17 bytes each.
+  After the import, `MIN 203` returned 100. 0.3.0 does the same.
+- **Cause:** `restore_backup` raises the gap's `restored_lsn` above the end of the target's own log, and every LSN up to that counts as restored.
+  A target may have up to `MAX_UNUSED_LOG_LSN`, 1 MiB, and usually has under 100 bytes.
+- **Fix:** None yet. Refusing a target whose log is longer than the backup's would also refuse the backup of an empty database.
+- **Test:** `tests/bugs/open/short_backup_accepts_lost_token.py`.
