@@ -262,6 +262,7 @@ async fn try_recover(
     let disk = disk.get_or_insert_with(|| DiskWriter::start(shared));
     // A vote for itself, in a term in which it is not a candidate, withholds the vote.
     disk.submit(WriteRequest { vote: Some((term, shared.id)), ..WriteRequest::default() });
+    remove_outcomes_past_marked_log(shared, disk).await?;
 
     // Of two equal logs, a later attempt may need the other.
     answers.shuffle(&mut rand::rng());
@@ -276,6 +277,7 @@ async fn try_recover(
             let is_full = shared.is_disk_full.load(Ordering::Relaxed);
             *stalled_id = (!is_full && started_at.elapsed() >= FRAGMENT_TIMEOUT).then_some(id);
         })?;
+        remove_outcomes_past_marked_log(shared, disk).await?;
     }
     let (recovered_start_id, restore) = (Some(start_id), shared.get_restore());
     let number =
@@ -457,6 +459,31 @@ async fn free_truncated_segments(
         storage.manifest.remove_obsolete_files()
     });
     free_segments.await
+}
+
+/// Cuts the id files at the log's end while the mark of an intact disk is pending. A snapshot's files
+/// are ahead of its checkpoint, and the restore may continue without the disk that has the rest.
+async fn remove_outcomes_past_marked_log(
+    shared: &Arc<Shared>,
+    disk: &mut DiskWriter,
+) -> Result<()> {
+    let condition = shared.get_storage()?.manifest.get_contents().condition();
+    if condition != LogDiskCondition::Intact || !shared.has_pending_mark() {
+        return Ok(());
+    }
+    let number = disk.submit(WriteRequest::default());
+    disk.wait_until_durable(number).await?;
+    let update = shared.run_blocking(|_, storage| {
+        let end_lsn = {
+            let table = storage.table.read();
+            Lsn(table.get_end_lsn(table.get_last_index()))
+        };
+        storage.manifest.update(|manifest| {
+            let Some(snapshot) = &mut manifest.snapshot else { return Ok(()) };
+            remove_outcomes_after(&storage.directory, snapshot, end_lsn)
+        })
+    });
+    update.await
 }
 
 /// Replaces what this disk has recorded about the entries after `index`, which may be of another

@@ -680,6 +680,55 @@ async fn damaged_disk_of_the_same_restore_stops_a_running_log_that_has_lost_comm
     }
 }
 
+/// Starts every node. Node 0 serves its id files, and fails on the first entry that another asks for.
+async fn start_with_unreadable_entries(cluster: &mut TestCluster) {
+    cluster.start_node(0).await;
+    wait_until("the disk is loaded", || cluster.get_metric(0, "log_segments") > 0).await;
+    for path in cluster.list_files(0, "segment") {
+        let length = path.metadata().unwrap().len() as usize;
+        std::fs::write(path, vec![0; length]).unwrap();
+    }
+    cluster.start_all().await;
+}
+
+#[tokio::test]
+async fn marked_disk_drops_the_ids_of_a_snapshot_whose_source_is_lost() {
+    let mut cluster =
+        TestCluster::start_with(|cluster| cluster.config.settings.log_retention = Duration::ZERO)
+            .await;
+    let mut commits = write_commits(&cluster, 1).await;
+    let early = save_disks_at(&mut cluster, commits[0].1).await;
+    cluster.start_all().await;
+    commits.extend(write_commits(&cluster, 80).await);
+    let log = cluster.connect("reader");
+    ["page-0", "page-1"].into_iter().for_each(|name| log.report_durable_lsn(name, commits[40].1));
+    let is_ready = || {
+        let snapshot = read_manifest(&cluster, 0).snapshot.unwrap_or_default();
+        snapshot.checkpoint.is_some() && snapshot.archived_lsn > commits[60].1.0
+    };
+    wait_until("the ids are ahead of the checkpoint", is_ready).await;
+    drop(log);
+    cluster.stop_all().await;
+    (1..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &early[index]));
+    (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 40));
+
+    start_with_unreadable_entries(&mut cluster).await;
+    let has_snapshot = |index| read_manifest(&cluster, index).snapshot.is_some();
+    wait_until("a node has the snapshot", || has_snapshot(1) || has_snapshot(2)).await;
+    cluster.stop_all().await;
+    cluster.restore_disk(0, &early[0]);
+    mark_disk(&cluster, 0, 1 << 40);
+    cluster.start_all().await;
+    let (_, end_lsn) = write_commits(&cluster, 1).await[0];
+    let (after_lsn, _) = list_gaps(&cluster).await[0];
+    commits.retain(|(_, lsn)| lsn.0 <= after_lsn);
+    let expected = Vec::from_iter(commits.iter().map(|(_, lsn)| *lsn).chain([end_lsn]));
+    for index in 0..NODE_COUNT {
+        let entries = read_commit_ids(&cluster.connect_to_node(index), Lsn(0), end_lsn).await;
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.lsn)), expected);
+    }
+}
+
 #[tokio::test]
 async fn marked_disk_keeps_its_ids_if_the_copy_from_a_disk_of_a_later_restore_fails() {
     let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
@@ -697,12 +746,7 @@ async fn marked_disk_keeps_its_ids_if_the_copy_from_a_disk_of_a_later_restore_fa
     (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 41));
     let snapshots = [0, 1, 2].map(|index| read_manifest(&cluster, index).snapshot);
 
-    // Node 0 serves its id files, and then fails on the first entry that another node asks for.
-    cluster.start_node(0).await;
-    wait_until("the disk is loaded", || cluster.get_metric(0, "log_segments") > 0).await;
-    let segment = std::fs::File::create(&cluster.list_files(0, "segment")[0]).unwrap();
-    segment.set_len(64 << 10).unwrap();
-    cluster.start_all().await;
+    start_with_unreadable_entries(&mut cluster).await;
     let has_changed = |index: usize| read_manifest(&cluster, index).snapshot != snapshots[index];
     wait_until("a node has changed its id files", || has_changed(1) || has_changed(2)).await;
     cluster.stop_all().await;
