@@ -8,6 +8,7 @@
 - **Fix:** [The manifest names its restore](damaged-copy-disk-keeps-ids.md). A damaged disk counts as abandoned if another node runs, both other disks are intact and have another restore,
   and its `observed_lsn` is past their ends. An intact disk was already refused there. While all three nodes recover, the observation still keeps them `loading`.
 - **Rejected, by reading:** Dropping the observation of every damaged disk beside two running nodes. A disk of the same history may be the only witness of lost commits.
+  Dropping it while all three recover, if the other two have a restore of their own. The same files result if theirs is the abandoned one, and the observation is then all that refuses them.
 - **Cost:** The node stays `loading` until its directory is deleted, or the log has passed its observation. Two nodes that already run on disks from before a restore are not stopped by a damaged disk from after it, as they were not by an intact one.
 - **Not covered:** A manifest from before version 5 names no restore, so its observation counts.
 - **Tests:** `damaged_disk_of_another_history_with_higher_lsns_stays_out_of_the_running_log`, `tests/bugs/manual/damaged_restore_disk_fails_log.py` and `tests/bugs/manual/damaged_copy_disk_fails_original.py`.

@@ -200,8 +200,7 @@ impl DataDirectory {
     ///
     /// [`Error::Failed`] if a file cannot be synced.
     pub fn sync_files(&self) -> Result<()> {
-        let paths = NODE_ENTRIES.iter().map(|name| self.path.join(name));
-        paths.filter(|path| path.exists()).try_for_each(|path| sync_tree(&path))
+        sync_node_files(&self.path)
     }
 
     /// Records the owner, and returns the existing subdirectory for the role's own files.
@@ -218,8 +217,7 @@ impl DataDirectory {
         if !self.has_identity {
             write_file(&self.path.join(IDENTITY_FILE), &self.identity, true)?;
         }
-        sync_parent(&role_directory)?;
-        sync_parent(&fs::canonicalize(&self.path).describe("resolve", &self.path)?)?;
+        sync_node_directory(&self.path)?;
         Ok(role_directory)
     }
 }
@@ -233,6 +231,7 @@ pub struct StoppedDirectory {
     pub node_name: String,
     /// The subdirectory of the role's own files.
     pub role_path: PathBuf,
+    path: PathBuf,
     _lock: File,
 }
 
@@ -247,8 +246,29 @@ impl StoppedDirectory {
         let reason = format!("is not a node's directory: it has no valid {IDENTITY_FILE:?} file");
         let (database, node_name) = owner.ok_or_else(|| describe_refusal(path, &reason))?;
         let role_path = path.join(ROLE_DIRECTORY);
-        Ok(Self { database, node_name, role_path, _lock: lock_directory(path)? })
+        Ok(Self { database, node_name, role_path, path: path.into(), _lock: lock_directory(path)? })
     }
+
+    /// Makes the directory and its files durable. Those that an operator has just copied are not.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Failed`] if a file cannot be synced.
+    pub fn sync_files(&self) -> Result<()> {
+        sync_node_files(&self.path)?;
+        sync_node_directory(&self.path)
+    }
+}
+
+fn sync_node_files(path: &Path) -> Result<()> {
+    let paths = NODE_ENTRIES.iter().map(|name| path.join(name));
+    paths.filter(|path| path.exists()).try_for_each(|path| sync_tree(&path))
+}
+
+/// Makes the entries of the node directory `path` durable, and its own entry in its parent.
+fn sync_node_directory(path: &Path) -> Result<()> {
+    sync_parent(&path.join(ROLE_DIRECTORY))?;
+    sync_parent(&fs::canonicalize(path).describe("resolve", path)?)
 }
 
 fn describe_refusal(path: &Path, reason: &str) -> Error {

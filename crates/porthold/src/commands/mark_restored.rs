@@ -34,6 +34,7 @@ fn mark_directories(paths: &[PathBuf], requested_lsn: Option<Lsn>) -> Result<Lsn
     for path in paths {
         let directory = StoppedDirectory::lock(path)?;
         let disk = RestoredDisk::open(&directory.role_path, directory.database)?;
+        directory.sync_files()?;
         disks.push((directory, disk));
     }
     let end_lsn = disks.iter().map(|(_, disk)| disk.get_end_lsn()).max().unwrap_or_default();
