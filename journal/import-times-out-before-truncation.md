@@ -7,5 +7,7 @@
 - **Cause:** An import appends as fast as the log accepts records, and the log keeps them for `log_retention`, which is 120 s. If the disks become low
   in the first minute, `ImportWriter::append_record` reaches its `STALL_TIMEOUT` of 60 s before the first truncation.
   `CommitWriter::commit_batch` has the same timeout for raw pages.
-- **Fix:** None yet.
-- **Test:** `tests/bugs/manual/import_times_out_before_truncation.py`. It needs no race, but takes over a minute.
+- **Fix:** Both wait for `log_retention` plus 60 s while the log is overloaded. Other failures keep 60 s.
+- **Cost:** An import into a log that stays full fails that much later.
+- **Tests:** `append_waits_for_a_full_log_beyond_log_retention`, and `tests/bugs/manual/import_times_out_before_truncation.py`, which takes minutes.
+  Only the script, with `RAW=1`, covers raw pages.

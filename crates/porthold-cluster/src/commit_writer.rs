@@ -8,12 +8,13 @@ use porthold_protocol::resp::{Reply, RespBuffer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::retry::STALL_TIMEOUT;
+use crate::retry::{STALL_TIMEOUT, compute_capacity_timeout};
 use crate::{Cluster, Error, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const POOL_CONNECTIONS: usize = 16;
 const COMMIT_TIMEOUT_MS: &[u8] = b"10000";
+const OVERLOADED_CODE: &str = "OVERLOADED";
 
 /// The operations of one commit, encoded.
 #[derive(Default)]
@@ -118,7 +119,8 @@ impl CommitWriter {
         encode: impl Fn(usize, &mut Vec<u8>),
     ) -> Result<Vec<Lsn>> {
         let mut lsns = vec![None; count];
-        let (mut pending_count, mut deadline) = (count, Instant::now() + STALL_TIMEOUT);
+        let (mut pending_count, mut progress_at, mut timeout) =
+            (count, Instant::now(), STALL_TIMEOUT);
         loop {
             let error = match self.send_pending(&mut lsns, &encode).await {
                 Ok(()) => return Ok(lsns.into_iter().flatten().collect()),
@@ -127,10 +129,15 @@ impl CommitWriter {
             };
             let remaining_count = lsns.iter().filter(|lsn| lsn.is_none()).count();
             if remaining_count < pending_count {
-                (pending_count, deadline) = (remaining_count, Instant::now() + STALL_TIMEOUT);
-            } else if Instant::now() >= deadline {
+                (pending_count, progress_at, timeout) =
+                    (remaining_count, Instant::now(), STALL_TIMEOUT);
+            } else if matches!(&error, Error::Unavailable(text) if text.starts_with(OVERLOADED_CODE))
+            {
+                timeout = compute_capacity_timeout(self.cluster.config.settings.log_retention);
+            }
+            if progress_at.elapsed() >= timeout {
                 return Err(Error::Unavailable(format!(
-                    "no commit succeeded in {STALL_TIMEOUT:?}: {error}"
+                    "no commit succeeded in {timeout:?}: {error}"
                 )));
             }
             sleep(RETRY_DELAY).await;
@@ -161,7 +168,7 @@ impl CommitWriter {
         let mut result = Ok(());
         for lsn in lsns.iter_mut().filter(|lsn| lsn.is_none()) {
             match connection.receive().await? {
-                Reply::Error(text) if text.starts_with("OVERLOADED") => {
+                Reply::Error(text) if text.starts_with(OVERLOADED_CODE) => {
                     result = Err(Error::Unavailable(text.into()))
                 }
                 // Any other error drops the connection, so the retry looks for the primary again.

@@ -252,7 +252,14 @@ impl Cluster {
                     None => expire_dated_ids(self).await?,
                 };
                 let ImportFile { id_record_count, record_bytes, .. } = *input;
-                let plan = RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age };
+                let log_retention = self.config.settings.log_retention;
+                let plan = RestorePlan {
+                    above_lsn,
+                    id_record_count,
+                    record_bytes,
+                    forgotten_age,
+                    log_retention,
+                };
                 let report_progress =
                     |done| on_progress(TransferProgress { done, total: record_bytes });
                 let reader = input.read_backup()?;

@@ -18,7 +18,7 @@ use porthold_protocol::wire::LogGap;
 use tokio::time::{Instant, timeout};
 
 use super::format::BackupReader;
-use crate::retry::{STALL_TIMEOUT, retry_until};
+use crate::retry::{STALL_TIMEOUT, compute_capacity_timeout, retry_until};
 use crate::{Error, Result};
 
 const MAX_APPENDS_IN_FLIGHT: usize = 16;
@@ -35,17 +35,20 @@ pub(super) struct RestorePlan {
     pub(super) record_bytes: u64,
     /// For a backup without commit ids: an age that none of them exceeds.
     pub(super) forgotten_age: IdAge,
+    /// The target's setting.
+    pub(super) log_retention: Duration,
 }
 
 struct ImportWriter {
     writer: Box<dyn LogWriter>,
     end_lsn: Lsn,
     appends: FuturesOrdered<BoxFuture<'static, porthold_core::Result<()>>>,
+    log_retention: Duration,
 }
 
 impl ImportWriter {
-    fn new(writer: Box<dyn LogWriter>) -> Self {
-        Self { end_lsn: writer.start_lsn(), writer, appends: FuturesOrdered::new() }
+    fn new(writer: Box<dyn LogWriter>, log_retention: Duration) -> Self {
+        Self { end_lsn: writer.start_lsn(), writer, appends: FuturesOrdered::new(), log_retention }
     }
 
     /// Opens the next epoch, after a gap.
@@ -60,23 +63,24 @@ impl ImportWriter {
         let (epoch, identity) = (self.writer.epoch(), create_identity());
         let gap = LogGap { restored_lsn, through_lsn, changes_all_pages, ..LogGap::default() };
         let open = log.open_writer_after_gap(epoch, identity, gap, create_deadline());
-        *self = Self::new(open.await?);
+        *self = Self::new(open.await?, self.log_retention);
         Ok(())
     }
 
     /// Queues `record` once the log has capacity for it.
     async fn append_record(&mut self, record: Vec<u8>) -> Result<()> {
         self.wait_for_appends(MAX_APPENDS_IN_FLIGHT - 1).await?;
-        let writer = &self.writer;
+        let (writer, capacity_timeout) =
+            (&self.writer, compute_capacity_timeout(self.log_retention));
         let check_capacity = || async {
             if writer.is_overloaded() {
                 return Err(Error::Unavailable(format!(
-                    "the log has had no room for records for {STALL_TIMEOUT:?}"
+                    "the log has had no room for records for {capacity_timeout:?}"
                 )));
             }
             Ok(())
         };
-        retry_until(create_deadline(), check_capacity).await?;
+        retry_until(Instant::now() + capacity_timeout, check_capacity).await?;
         let batch = LogBatch { start_lsn: self.end_lsn, bytes: record.into() };
         self.end_lsn = batch.end_lsn();
         self.appends.push_back(writer.append(batch));
@@ -139,8 +143,9 @@ pub(super) async fn restore_backup(
     plan: RestorePlan,
     mut on_progress: impl FnMut(u64),
 ) -> Result<()> {
-    let RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age } = plan;
-    let mut writer = ImportWriter::new(writer);
+    let RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age, log_retention } =
+        plan;
+    let mut writer = ImportWriter::new(writer, log_retention);
     let build_horizon = |horizon| {
         build_record(|output| encode_retention(output, &Retention { horizon, pins: Vec::new() }))
     };
@@ -188,4 +193,42 @@ pub(super) async fn restore_backup(
     let deadline = create_deadline() + RECORDING_TIMEOUT_PER_BATCH * id_record_count;
     log.read_commit_ids(backup_lsn, end_lsn, deadline).try_next().await?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOG_RETENTION: Duration = Duration::from_secs(120);
+
+    /// The writer of a log that is full until the instant.
+    struct FullLogWriter(Instant);
+
+    impl LogWriter for FullLogWriter {
+        fn epoch(&self) -> Epoch {
+            Epoch(1)
+        }
+
+        fn start_lsn(&self) -> Lsn {
+            Lsn(0)
+        }
+
+        fn append(&self, _: LogBatch) -> BoxFuture<'static, porthold_core::Result<()>> {
+            Box::pin(async { Ok(()) })
+        }
+
+        fn is_overloaded(&self) -> bool {
+            Instant::now() < self.0
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn append_waits_for_a_full_log_beyond_log_retention() {
+        for (full_seconds, expected_end_lsn) in [(125, Lsn(8)), (185, Lsn(0))] {
+            let log_writer = FullLogWriter(Instant::now() + Duration::from_secs(full_seconds));
+            let mut writer = ImportWriter::new(Box::new(log_writer), LOG_RETENTION);
+            let result = writer.append_record(vec![0; 8]).await;
+            assert_eq!(writer.end_lsn, expected_end_lsn, "{result:?}");
+        }
+    }
 }
