@@ -132,6 +132,12 @@ impl Transport {
         *self.redirects.lock() = redirects;
     }
 
+    /// Returns a clone that no redirect applies to, for an address that is already current.
+    #[must_use]
+    pub fn clone_without_redirects(&self) -> Self {
+        Self { redirects: Arc::default(), ..self.clone() }
+    }
+
     /// Returns a channel to `address` (`host:port`) that connects on first use and reconnects.
     ///
     /// # Errors

@@ -49,11 +49,15 @@ struct Connections {
 
 impl Connections {
     /// Connects each of `lanes` to `node`, as its next endpoint.
-    fn connect_node<R: WireRequest>(&mut self, lanes: &[Arc<Lane<R>>], node: &NodeConfig) {
+    fn connect_node<R: WireRequest>(
+        &mut self,
+        lanes: &[Arc<Lane<R>>],
+        node: &NodeConfig,
+        transport: &Transport,
+    ) {
         let index = self.nodes.len();
         for (lane, runtime) in lanes.iter().zip(&self.runtimes) {
-            let task =
-                maintain_connection(lane.clone(), index, node.clone(), self.transport.clone());
+            let task = maintain_connection(lane.clone(), index, node.clone(), transport.clone());
             self.tasks.spawn_on(task.instrument(self.span.clone()), runtime);
         }
         self.nodes.push(node.clone());
@@ -132,7 +136,7 @@ impl<R: WireRequest> ReadClient<R> {
             span: tracing::Span::current(),
             tasks,
         };
-        nodes.iter().for_each(|node| connections.connect_node(&lanes, node));
+        nodes.iter().for_each(|node| connections.connect_node(&lanes, node, transport));
         Ok(Self {
             lanes,
             node_count: nodes.len().into(),
@@ -156,9 +160,11 @@ impl<R: WireRequest> ReadClient<R> {
                 "{MAX_ADDED_NODES} copies were added already; restart this node"
             )));
         }
-        connections.transport.connect(&node.address)?;
+        // `node.address` may be the initial address of another node, which has moved.
+        let transport = connections.transport.clone_without_redirects();
+        transport.connect(&node.address)?;
         self.lanes.iter().for_each(|lane| _ = lane.driver.add_endpoint(&node.name));
-        connections.connect_node(&self.lanes, node);
+        connections.connect_node(&self.lanes, node, &transport);
         self.node_count.store(connections.nodes.len(), Relaxed);
         Ok(())
     }
