@@ -6,7 +6,12 @@
   An idle primary kept its role through six pauses, in 3 of 3 runs.
 - **Cause:** `exchange_packets` doubles its silence timeout after each call that was silent inside one batch. At the third pause it is 1.6 s,
   and a new leader assumes a writer for only 1 s. Twelve runs ended at the third or fourth pause.
-  The other two ended at the first, on a busy machine, and c5f2325 fails the script without any doubling. That cause is unknown.
-  A single pause, during a commit of 8 to 24 MB, deposed the primary in 2 of 23 further runs, 1.45 s after it had found the leader silent.
-- **Open.**
-- **Test:** `tests/bugs/open/large_commit_loses_primary_role.py`.
+  The other two ended at the first, as did 2 of 23 runs with a single pause. A second cause fits them: the leader hears a writer once for each whole fragment, which had 1 MiB, and heartbeats
+  queue behind it. Below 1 MB/s, a writer was so reported as inactive with no fault at all.
+- **Fix:** During the time that the doubling adds, the writer asks the other nodes for a status, and reconnects once one answers as the leader.
+  A stalled link to the same leader keeps its call, and so its partial batch. An append's fragments have 64 KiB.
+- **Failed attempt:** Fragments of 64 KiB for every request broke large searches for ids, since a call's first request must fit one fragment.
+- **Cost:** Two more connections in each such silence. The leader copies an append of 64 KiB to 1 MiB once more.
+- **Limits:** Below about 65 kB/s, one fragment still takes over 1 s. A writer that is cut off from a leader that stays, or whose forwarding
+  follower pauses, still waits for the doubled timeout.
+- **Tests:** `writer_stays_active_during_a_large_commit`, `writer_finds_each_new_leader_inside_a_large_commit` and `tests/bugs/manual/large_commit_loses_primary_role.py`.

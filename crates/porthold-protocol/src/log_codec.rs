@@ -18,8 +18,10 @@ use crate::wire::{LogFragment, LogGap, LogPageSet, LogStatusReply, decode_status
 
 /// A client takes each fragment as a sign of life, so one must arrive soon even on a congested link.
 const MAX_REPLY_CHUNK_BYTES: usize = 64 << 10;
-/// An append or a Raft message usually fits one fragment, and is then not copied.
+/// The first request of a call must fit one fragment. A Raft message usually does, and is then not copied.
 const MAX_REQUEST_CHUNK_BYTES: usize = 1 << 20;
+/// The leader reports a writer as inactive after 1 s without a whole fragment.
+const MAX_APPEND_CHUNK_BYTES: usize = 64 << 10;
 /// A record's shard batch can be up to a third larger than the record.
 const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
@@ -121,10 +123,21 @@ pub fn split_packets<Header: Message>(
     database: DatabaseId,
     queue: mpsc::Receiver<Packet<Header>>,
 ) -> impl Stream<Item = LogFragment> {
+    split_call_packets(database, queue, false)
+}
+
+/// As [`split_packets`]. If `is_write`, the packets after the first are appends, with smaller fragments.
+pub fn split_call_packets<Header: Message>(
+    database: DatabaseId,
+    queue: mpsc::Receiver<Packet<Header>>,
+    is_write: bool,
+) -> impl Stream<Item = LogFragment> {
     let database = encode_database(database);
-    ReceiverStream::new(queue).flat_map(move |packet| {
+    ReceiverStream::new(queue).enumerate().flat_map(move |(index, packet)| {
+        let max_chunk_bytes =
+            if is_write && index > 0 { MAX_APPEND_CHUNK_BYTES } else { MAX_REQUEST_CHUNK_BYTES };
         let (database, payload_bytes) = (database.clone(), packet.1.len() as u64);
-        stream::iter(split_into_chunks(database, packet, payload_bytes, MAX_REQUEST_CHUNK_BYTES))
+        stream::iter(split_into_chunks(database, packet, payload_bytes, max_chunk_bytes))
     })
 }
 

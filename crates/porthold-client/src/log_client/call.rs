@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::TrafficClass;
 use porthold_protocol::log_codec::{
-    FORWARD_HEADER, Packet, PacketReader, is_unconfirmed_restore, split_packets,
+    FORWARD_HEADER, Packet, PacketReader, is_unconfirmed_restore, split_call_packets,
 };
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogMethod, LogRequest, LogStatusReply, decode_status};
@@ -181,7 +181,8 @@ impl Nodes {
         request.0.identity = Some(self.get_identity());
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
-        let mut fragments = tonic::Request::new(split_packets(self.cluster.database, receiver));
+        let mut fragments =
+            tonic::Request::new(split_call_packets(self.cluster.database, receiver, is_write));
         let class = if is_urgent { TrafficClass::Urgent } else { TrafficClass::Standard };
         if self.is_forwarded(route) {
             fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
@@ -197,15 +198,33 @@ impl Nodes {
 
     /// After `delay`, presents the observation to every node directly, until the leader accepts it.
     pub async fn wait_for_leader(self: Arc<Self>, delay: Duration) {
-        let probe = |index| {
-            let request = create_request(LogMethod::ReadStatus, Lsn(0), Lsn(0));
-            let answer = self.send_request::<LogStatusReply>(index, None, request);
-            timeout(ATTEMPT_TIMEOUT, answer.map_ok(drop)).map(|result| result == Ok(Ok(())))
-        };
         sleep(delay).await;
-        while !run_probes((0..self.addresses.len()).map(probe)).await {
+        while !run_probes((0..self.addresses.len()).map(|index| self.probe_leader(index))).await {
             sleep(PROBE_INTERVAL).await;
         }
+    }
+
+    /// Resolves once a node other than that of `route` answers as the leader. It never resolves
+    /// for a forwarded `route`, whose follower ends the call when the leader changes.
+    pub async fn wait_for_other_leader(self: Arc<Self>, route: usize) {
+        let indexes = (0..self.addresses.len()).filter(|index| *index != route);
+        let wait_for_node = async |index| {
+            while !self.probe_leader(index).await {
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        if self.is_forwarded(route)
+            || FuturesUnordered::from_iter(indexes.map(wait_for_node)).next().await.is_none()
+        {
+            std::future::pending().await
+        }
+    }
+
+    /// Returns whether node `index` answers as the leader within [`ATTEMPT_TIMEOUT`].
+    async fn probe_leader(self: &Arc<Self>, index: usize) -> bool {
+        let request = create_request(LogMethod::ReadStatus, Lsn(0), Lsn(0));
+        let answer = self.send_request::<LogStatusReply>(index, None, request);
+        matches!(timeout(ATTEMPT_TIMEOUT, answer).await, Ok(Ok(_)))
     }
 }
 
@@ -226,6 +245,8 @@ async fn run_probes(probes: impl IntoIterator<Item = impl Future<Output = bool>>
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogBatch, LogWriter, Lsn, Result, WriterIdentity};
@@ -28,7 +28,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves time to reach the leader by another route, before it reports the writer as inactive.
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Each new call starts the oldest batch again. So after a call that was silent while it sent one,
-/// the silence timeout doubles, at most this often, until a batch is acknowledged.
+/// the silence timeout doubles, at most this often, until a batch is acknowledged. During the added
+/// time, the writer probes the other nodes for a new leader.
 const MAX_SILENCE_DOUBLINGS: u32 = 4;
 /// How often one batch starts again for a shorter route. A follower can win each new call's race.
 const MAX_REROUTE_COUNT: u32 = 3;
@@ -286,11 +287,12 @@ impl Pipeline {
         let (requests, mut checked_lsn) = (self.call.requests.clone(), None);
         let (mut heartbeats, mut received_at) = (interval(HEARTBEAT_INTERVAL), Instant::now());
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut leader_probe: Option<BoxFuture<'static, ()>> = None;
         loop {
             tokio::select! {
                 biased;
                 fragment = self.call.replies.read_fragment() => {
-                    received_at = Instant::now();
+                    (received_at, leader_probe) = (Instant::now(), None);
                     match fragment? {
                         Some((reply, _)) if is_closing && reply.is_closed => return Ok(()),
                         Some((reply, _)) => self.acknowledge(reply),
@@ -308,8 +310,8 @@ impl Pipeline {
                     let oldest_lsn = self.unacknowledged.front().map(|(batch, _)| batch.start_lsn);
                     let is_same_batch = oldest_lsn.is_some() && oldest_lsn == checked_lsn;
                     checked_lsn = oldest_lsn;
-                    let limit = limit.min(MAX_SILENCE_TIMEOUT) * (1 << self.silence_doublings);
-                    if received_at.elapsed() >= limit {
+                    let (limit, silence) = (limit.min(MAX_SILENCE_TIMEOUT), received_at.elapsed());
+                    if silence >= limit * (1 << self.silence_doublings) {
                         let doublings = self.silence_doublings + u32::from(is_same_batch);
                         self.silence_doublings = doublings.min(MAX_SILENCE_DOUBLINGS);
                         return Err(Error::Unavailable("the log leader is silent".into()));
@@ -319,9 +321,15 @@ impl Pipeline {
                     {
                         self.reroute_count += u32::from(is_same_batch);
                         return Err(Error::Unavailable("the log leader answers directly".into()));
+                    } else if silence >= limit && leader_probe.is_none() {
+                        let probe = self.nodes.clone().wait_for_other_leader(self.call.route);
+                        leader_probe = Some(Box::pin(probe));
                     }
                     let header = LogRequest { is_closing, ..LogRequest::default() };
                     requests.try_send((header, Bytes::new())).ok();
+                }
+                Some(()) = OptionFuture::from(leader_probe.as_mut()) => {
+                    return Err(Error::Unavailable("the log has another leader".into()));
                 }
                 Some(append) = self.appends.next() => self.unacknowledged.push_back(append),
             }

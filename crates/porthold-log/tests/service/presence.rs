@@ -22,7 +22,7 @@ async fn open_writer(cluster: &TestCluster) -> History {
 }
 
 /// Returns a client that uses the links of node `index`, so that the writer's can be cut.
-fn connect_observer(cluster: &TestCluster, index: usize) -> LogClient {
+pub fn connect_observer(cluster: &TestCluster, index: usize) -> LogClient {
     LogClient::new(Arc::new(cluster.create_config(index)), Transport::default(), "observer")
         .unwrap()
 }

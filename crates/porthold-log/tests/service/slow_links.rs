@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{CLIENT, NODE_COUNT, TestCluster, create_deadline, wait_until};
 use crate::history::{History, create_patch};
+use crate::presence::connect_observer;
 
 /// A cluster, its writer, and one other client.
 struct Fixture {
@@ -290,6 +291,54 @@ async fn writer_appends_a_commit_that_takes_longer_than_the_time_between_stalls(
         () = write_large_commit(&mut history, 135) => {}
         () = stall_links => {}
     }
+}
+
+/// The commit takes 3.2 s, and a writer is inactive after 1 s without a fragment.
+#[tokio::test]
+async fn writer_stays_active_during_a_large_commit() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let observer = connect_observer(&cluster, cluster.find_leader().await);
+    cluster.client_link.nanoseconds_per_byte.iter().for_each(|rate| rate.store(3000, Relaxed));
+    let wait_until_inactive = async {
+        while observer.read_status(create_deadline()).await.unwrap().is_writer_active {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        () = write_large_commit(&mut history, 135) => {}
+        () = wait_until_inactive => panic!("the log reports the writer as inactive"),
+    }
+}
+
+/// Each silent leader doubles the writer's silence timeout, which is 6.4 s for the fifth.
+#[tokio::test]
+async fn writer_finds_each_new_leader_inside_a_large_commit() {
+    let cluster = TestCluster::start().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let rates = &cluster.client_link.nanoseconds_per_byte;
+    rates.iter().for_each(|rate| rate.store(3000, Relaxed));
+    tokio::join!(write_large_commit(&mut history, 400), async {
+        for election_index in 0..5 {
+            sleep(Duration::from_millis(300)).await;
+            let [leader, followers @ ..] = cluster.list_roles().await;
+            cluster.isolate_node(leader);
+            let is_leader = |index: &usize| cluster.get_metric(*index, "log_is_leader") == 1;
+            wait_until("a follower is elected", || followers.iter().any(is_leader)).await;
+            let (observer, elected_at) = (connect_observer(&cluster, followers[0]), Instant::now());
+            loop {
+                let status = observer.read_status(create_deadline()).await.unwrap();
+                if status.is_writer_active && !status.is_writer_assumed {
+                    break;
+                }
+                let elapsed = elected_at.elapsed();
+                assert!(elapsed.as_secs() < 3, "election_index={election_index} {elapsed:?}");
+                sleep(Duration::from_millis(20)).await;
+            }
+            cluster.heal_links();
+        }
+        rates.iter().for_each(|rate| rate.store(0, Relaxed));
+    });
 }
 
 /// Through a follower, the commit of 1.6 MB would take 11 s.
