@@ -1,0 +1,82 @@
+"""One damaged log disk of an abandoned restore keeps a restored cluster `loading` at a full start (L2).
+
+The disk was rebuilt in that restore, whose LSNs are higher, and the damage hides its gap. A reboot
+precedes the second restore and the last start. With --control, the disk is intact.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from cluster import BINARY, Cluster, wait_until
+from log_support import has_recorded_ids, write_log
+from support import call_with_retry, copy_directories, mark_restored, start_nodes
+
+OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
+
+
+def start_cluster(nodes, names):
+    start_nodes(nodes, names)
+    assert nodes.wait_ready(60) is not None, nodes.list_unready()
+
+
+def send_payment(nodes, commit_id, amount):
+    payment = ("TXN.COMMIT", commit_id, "ADD", 1, 0, amount)
+    return call_with_retry(nodes, "primary", *payment, timeout=60)
+
+
+def stop_nodes(nodes):
+    for name in nodes.computes + nodes.pages + nodes.logs:
+        nodes.kill_node(name, signal.SIGTERM)
+
+
+def remove_restart_records(nodes):
+    for path in nodes.list_shared_files():
+        os.unlink(path)
+
+
+with Cluster(*OPTIONS).create() as nodes:
+    write_log(nodes, 3)
+    stop_nodes(nodes)
+    copy_directories(nodes, nodes.nodes, ".", "copy")
+    directories = [Path(nodes.directory, name) for name in nodes.logs]
+    subprocess.run([BINARY, "mark-restored", "--above", str(1 << 46), *directories], check=True)
+    start_cluster(nodes, nodes.nodes)
+    nodes.kill_node("log-2")
+    directory = Path(nodes.directory, "log-2", "data")
+    shutil.rmtree(directory.parent)
+    start_cluster(nodes, ["log-2"])
+    assert isinstance(send_payment(nodes, "payment", 10), int)
+    # More than half a segment, so that log-2 saves a file of commit ids and its manifest.
+    write_log(nodes, 34)
+    assert wait_until(lambda: has_recorded_ids(directory), 60) is not None, "no id file"
+    stop_nodes(nodes)
+    copy_directories(nodes, ["log-2"], ".", "old")
+
+    copy_directories(nodes, nodes.nodes, "copy", ".")
+    remove_restart_records(nodes)
+    mark_restored(nodes)
+    start_cluster(nodes, nodes.nodes)
+    assert isinstance(send_payment(nodes, "first", 1), int)
+    stop_nodes(nodes)
+    remove_restart_records(nodes)
+    copy_directories(nodes, ["log-2"], "old", ".")
+    if "--control" not in sys.argv:
+        with min(Path(nodes.directory, "log-2").glob("data/*.segment")).open("r+b") as segment:
+            segment.seek(1 << 20)
+            segment.write(bytes(512))
+    start_nodes(nodes, nodes.nodes)
+
+    def is_refused():
+        lines = nodes.search_logs("has lost committed records")
+        return any(line.startswith(("log-0", "log-1")) for line in lines)
+
+    elapsed = wait_until(lambda: is_refused() or nodes.find_primary(), 60)
+    assert elapsed is not None, nodes.list_unready()
+    has_refused = is_refused()
+    print(*nodes.search_logs("has lost committed records")[:3], sep="\n")
+print(f"expected: is_refused=False; actual: is_refused={has_refused}")
+sys.exit(has_refused)
