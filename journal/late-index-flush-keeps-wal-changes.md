@@ -1,0 +1,9 @@
+# A late flush of a full-text index lets a refused transaction commit in a WAL file
+
+- **Found by:** the tester of cursors. [The fix](refused-commit-keeps-wal-changes.md) of the general case misses it.
+- **Promise:** A transaction that writes this and another named database is refused, since it could commit in only one.
+- **Symptom:** After `BEGIN EXCLUSIVE`, a connection writes its main WAL file, and then an attached FTS5 table with `content=''` and `columnsize=0`. `COMMIT` gives `SQLITE_PERM`,
+  and the WAL file has committed, on SQLite 3.40.1 and 3.55.0. c5f2325 does the same.
+- **Cause:** The index writes its first page in `xSync`. At the start event of `COMMIT`, `check_before_commit` therefore finds no open journal, and the exclusive lock is not requested again.
+- **Open.**
+- **Test:** `tests/bugs/open/late_index_flush_keeps_wal_changes.py`.
