@@ -4,7 +4,8 @@
 - **Promise:** A write transaction is one atomic durable commit.
 - **Symptom:** A local file with a rollback journal attaches the database with `allow_attach=1`, and a cursor on it is open. A transaction over both gets `SQLITE_PERM`.
   The connection's next write succeeds, and every connection then gets `SQLITE_CORRUPT`, in 3 of 3 runs. If it uses the same pages, it commits the refused rows too. c5f2325 does the same. Before 93d1954 a plain `BEGIN` and `INSERT` sufficed.
-  Since then the early check must be missed, as in [late-index-flush-keeps-wal-changes.md](late-index-flush-keeps-wal-changes.md), or after a change of the trace callback.
+  Since then the early check must be missed, as in [late-index-flush-keeps-wal-changes.md](late-index-flush-keeps-wal-changes.md), after a change of the trace callback,
+  or when an SQL function writes the local file late in a large autocommit write.
 - **Cause:** `check_commit` refuses at `SQLITE_FCNTL_SYNC`, after SQLite has written the super-journal's name to the database's journal. The local file rolls back first, and
   deletes the super-journal, since its VFS does not see the other journal. SQLite's `pager_playback` then takes the transaction for committed, and restores no page.
   The cursor keeps the page cache, so the next write commits the refused transaction's header.
