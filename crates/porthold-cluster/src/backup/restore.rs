@@ -11,8 +11,8 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, TryStreamExt};
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogStatus, LogWriter, Lsn, Retention,
-    WriterIdentity, encode_epoch_after_gap, encode_imported_ids, encode_retention,
+    CommitIdBatch, Epoch, IdAge, LogBatch, LogService, LogStatus, LogWriter, Lsn, MAX_ABOVE_LSN,
+    Retention, WriterIdentity, encode_epoch_after_gap, encode_imported_ids, encode_retention,
 };
 use porthold_protocol::wire::LogGap;
 use tokio::time::{Instant, timeout};
@@ -61,7 +61,15 @@ impl ImportWriter {
     ) -> Result<()> {
         self.wait_for_appends(0).await?;
         let (epoch, identity) = (self.writer.epoch(), create_identity());
-        let gap = LogGap { restored_lsn, through_lsn, changes_all_pages, ..LogGap::default() };
+        // Without it, the log raises `restored_lsn` to its own end.
+        let confirmed_lsn = (restored_lsn < self.end_lsn.0).then_some(restored_lsn);
+        let gap = LogGap {
+            restored_lsn,
+            through_lsn,
+            changes_all_pages,
+            confirmed_lsn,
+            ..LogGap::default()
+        };
         let open = log.open_writer_after_gap(epoch, identity, gap, create_deadline());
         *self = Self::new(open.await?, self.log_retention);
         Ok(())
@@ -157,12 +165,15 @@ pub(super) async fn restore_backup(
             CommitIdBatch { after_lsn, through_lsn, entries, forgotten_age, ..Default::default() };
         build_record(|output| encode_imported_ids(output, 0, &batch))
     };
-    // An import's gap has a `restored_lsn` above its start, even if the backup is the shorter log.
     let epoch_bytes = encode_epoch_after_gap(&mut Vec::new(), Epoch(0), 1) as u64;
     let horizon_record_lsn = writer.end_lsn.0 + build_horizon(Lsn(0)).len() as u64;
     let max_gap_start_lsn = (reader.gaps.iter())
         .fold(horizon_record_lsn, |lsn, gap| lsn.max(gap.through_lsn.0) + epoch_bytes);
-    let restored_lsn = backup_lsn.max(Lsn(max_gap_start_lsn + 1));
+    // An import's gap has a `restored_lsn` above its start. If the backup is the shorter log, one gap
+    // covers the lost LSNs, and the import's gap follows with a single LSN.
+    let lost_lsn = (backup_lsn.0 <= max_gap_start_lsn)
+        .then(|| Lsn(above_lsn.0.min(MAX_ABOVE_LSN.0 - epoch_bytes - 1).max(max_gap_start_lsn)));
+    let restored_lsn = lost_lsn.map_or(backup_lsn, |Lsn(lsn)| Lsn(lsn + epoch_bytes + 1));
     let above_lsn = above_lsn.max(restored_lsn);
     let added_bytes = build_last_ids(Lsn(0)).len();
     let end_lsn = Lsn(above_lsn.0 + epoch_bytes + record_bytes + added_bytes as u64);
@@ -170,6 +181,9 @@ pub(super) async fn restore_backup(
     writer.append_record(build_horizon(end_lsn)).await?;
     for gap in &reader.gaps {
         writer.skip_lsns(log, gap.restored_lsn, gap.through_lsn, false).await?;
+    }
+    if let Some(lost_lsn) = lost_lsn {
+        writer.skip_lsns(log, backup_lsn, lost_lsn, false).await?;
     }
     // An omitted page would have `page_lsn` 0, so that `CHECKLSN page 0` would pass.
     writer.skip_lsns(log, restored_lsn, above_lsn, !reader.has_all_changed_pages).await?;
