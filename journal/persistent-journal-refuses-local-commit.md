@@ -5,5 +5,6 @@
 - **Symptom:** The attached database has `journal_mode=TRUNCATE` or `PERSIST`, and a cursor that has been open since before its last write. A transaction that locks it and changes only
   the local file gets `SQLITE_PERM`, on SQLite 3.40.1 and 3.55.0. Nothing is lost.
 - **Cause:** `check_before_commit` takes an open journal for a change. In these modes, SQLite closes the journal only as it releases the shared lock.
-- **Open.**
-- **Test:** `tests/bugs/open/persistent_journal_refuses_local_commit.py`.
+- **Fix:** The journal must also begin with SQLite's magic number. The end of a transaction truncates it or zeroes its header, and the next one's first change writes the header again.
+- **Cost:** None.
+- **Test:** `persistent_journal_is_no_change`, and `tests/bugs/manual/persistent_journal_refuses_local_commit.py`.

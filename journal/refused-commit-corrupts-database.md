@@ -9,5 +9,8 @@
 - **Cause:** `check_commit` refuses at `SQLITE_FCNTL_SYNC`, after SQLite has written the super-journal's name to the database's journal. The local file rolls back first, and
   deletes the super-journal, since its VFS does not see the other journal. SQLite's `pager_playback` then takes the transaction for committed, and restores no page.
   The cursor keeps the page cache, so the next write commits the refused transaction's header.
-- **Open.**
-- **Test:** `tests/bugs/open/refused_commit_corrupts_database.py`.
+- **Fix:** The journal in memory stores zeros for the magic number that ends the super-journal's record, so SQLite finds no name and always plays the journal back.
+  No commit with a super-journal is allowed, so that is right whatever made it fail. In the source of SQLite 3.55.0, no other write consists of that number alone.
+- **Cost:** By the source, if no local file's journal has the name yet, nothing deletes the super-journal, a small `-mj` file beside the main database.
+- **Rejected:** failing the record's write. It would need a second place that reports the refusal, for the same result.
+- **Test:** `write_after_a_refused_commit_excludes_its_pages`, and `tests/bugs/manual/refused_commit_corrupts_database.py`.

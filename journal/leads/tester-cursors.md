@@ -12,6 +12,4 @@ Compared builds with and without 934ba74 and 93d1954, on SQLite 3.40.1 and 3.55.
 
 ## Leads
 
-- With default options, a transaction writes the database and an attached file, and fills the page cache. After its `ROLLBACK` under an open cursor, the next write fails with
-  `SQLITE_IOERR_WRITE`, and then reads fail too. Nothing is lost. By the source, `check_commit` refuses the rollback's sync, so the write lock stays until the cursor closes.
 - Not run: the parameters that are appended to `get_uri`, writable blobs, a `WriterQueue`, and any fault of the cluster.

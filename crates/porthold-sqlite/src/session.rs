@@ -23,6 +23,7 @@ const MAX_BLOCK_COUNT: usize = MAX_RECORD_BYTES / PAGE_SIZE / 16 * 15;
 /// The write and read format versions in SQLite's header: 1 for a rollback journal, 2 for WAL.
 const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
 const HEADER_BYTES: u64 = 100;
+const CHANGE_COUNTER_OFFSET: u64 = 24;
 
 pub(crate) struct Session<'a> {
     pub store: &'a Store,
@@ -200,6 +201,26 @@ impl<'a> Session<'a> {
     /// Returns whether a write transaction is open outside a writer queue.
     pub fn has_write_lock(&self) -> bool {
         self.writer.is_some()
+    }
+
+    /// Returns true only if the header's change counter is known to be that from before the write
+    /// transaction. Phase one of every commit increments it, and a rollback restores it.
+    #[cold]
+    pub fn has_original_change_counter(&mut self) -> bool {
+        // `spill_blocks` can have moved a new file's header into the snapshot.
+        if self.writer.as_ref().is_some_and(|writer| writer.committed_size == 0) {
+            return self.get_file_size() == 0;
+        }
+        let read_counter = |session: &Self| {
+            let mut counter = [0; size_of::<u32>()];
+            session.read_bytes(CHANGE_COUNTER_OFFSET, &mut counter).ok().map(|_| counter)
+        };
+        self.preloaded_bytes = Vec::new();
+        let current_counter = read_counter(self);
+        let changes = self.changes.take();
+        let original_counter = read_counter(self);
+        self.changes = changes;
+        current_counter.is_some() && current_counter == original_counter
     }
 
     pub fn end_read(&mut self) {

@@ -285,7 +285,9 @@ unsafe extern "C" fn control_file(
     // SAFETY: SQLite passes an open file, and the argument that it documents for the operation.
     unsafe {
         match operation {
-            SQLITE_FCNTL_SYNC => run_method(file, |_| SQLITE_PERM, OpenFile::check_commit),
+            SQLITE_FCNTL_SYNC => {
+                run_method(file, |_| SQLITE_PERM, |file| file.check_commit(!argument.is_null()))
+            }
             SQLITE_FCNTL_COMMIT_PHASETWO => {
                 let code = run_method(file, get_commit_code, OpenFile::commit_changes);
                 if code != SQLITE_OK

@@ -519,13 +519,17 @@ impl OpenFile {
     }
 
     /// Phase one of a commit. SQLite ignores errors in phase two of a commit to several databases.
-    pub fn check_commit(&mut self) -> VfsResult<()> {
+    pub fn check_commit(&mut self, has_super_journal: bool) -> VfsResult<()> {
         // The rollback of a refused commit syncs again.
         if self.is_commit_allowed.is_some() {
             return Ok(());
         }
         let result = self.get_connection().check_commit(self.object);
         self.is_commit_allowed = Some(result.is_ok());
+        // A rollback syncs too, and keeps the write lock if that fails. Phase two would still be refused.
+        if result.is_err() && !has_super_journal && self.session.has_original_change_counter() {
+            return Ok(());
+        }
         result
     }
 

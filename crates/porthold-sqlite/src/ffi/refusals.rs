@@ -11,6 +11,7 @@ use rusqlite::ffi::{
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
+use super::journal::is_journal_inactive;
 use super::private_state::TraceLayout;
 use super::script::split_keyword;
 use crate::error::{VfsError, VfsResult};
@@ -75,12 +76,13 @@ impl RawConnection {
         Ok(())
     }
 
-    /// Returns `None` unless `file` has a write transaction. Its first change opens the journal.
+    /// Returns `None` unless `file` has a write transaction. Its first change opens the journal, or
+    /// writes the header of one that has stayed open.
     fn has_open_journal(self, file: *mut sqlite3_file) -> Option<bool> {
         let schema = self.list_written_schemas().find(|schema| self.get_file(schema) == file)?;
         let journal: *mut sqlite3_file = self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
         // SAFETY: a pager always has a journal object, whose methods are null if closed.
-        Some(unsafe { !(*journal).pMethods.is_null() })
+        Some(unsafe { !(*journal).pMethods.is_null() && !is_journal_inactive(journal) })
     }
 
     /// Refuses a write transaction on any named database but `file`.

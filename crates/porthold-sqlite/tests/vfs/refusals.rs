@@ -1,5 +1,7 @@
 //! Uses of SQLite that would give wrong results.
 
+use std::path::Path;
+
 use rusqlite::ffi::*;
 use rusqlite::{Connection, OpenFlags};
 
@@ -238,6 +240,115 @@ fn refused_transaction_commits_nothing_in_an_earlier_wal_file() {
         connection.execute_batch(&format!("BEGIN; {DEPOSIT}; {spill}; COMMIT")).unwrap();
     }
     assert_eq!((get_total(&reader), query_value(&connection, count_notes)), (10_002, 2));
+}
+
+/// Writes more pages than SQLite's cache then holds, which takes the exclusive lock.
+const OVERFLOW_CACHE: &str = "UPDATE accounts SET balance = 0, padding = randomblob(20000)";
+
+/// Returns a connection to the database and to a local file with the table `notes`.
+fn connect_with_local_file(node: &Node, path: &Path, is_attached: bool) -> Connection {
+    Connection::open(path).unwrap().execute_batch("CREATE TABLE notes (text)").unwrap();
+    let (uri, path) = (get_attachable_uri(node), path.to_str().unwrap());
+    let [main, attached] =
+        if is_attached { [path, &uri] } else { [&node.database.get_uri(), path] };
+    let connection = Connection::open(main).unwrap();
+    connection.execute("ATTACH ? AS other", [attached]).unwrap();
+    connection.execute_batch("PRAGMA main.cache_size=1; PRAGMA other.cache_size=1").unwrap();
+    connection
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn write_after_a_refused_commit_excludes_its_pages() {
+    for journal_mode in ["DELETE", "TRUNCATE", "PERSIST", "MEMORY"] {
+        let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+        let primary = cluster.start_primary();
+        let reader = primary.create_accounts(100);
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"), true);
+        query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
+        let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+        let mut cursor = statement.query([]).unwrap();
+        cursor.next().unwrap();
+        let sql = format!("BEGIN; {OVERFLOW_CACHE}; INSERT INTO notes VALUES (1)");
+        connection.execute_batch(&sql).unwrap();
+        // With no trace callback, the refusal follows the write of the super-journal's name.
+        // SAFETY: the connection is open.
+        unsafe { sqlite3_trace_v2(connection.handle(), 0, None, std::ptr::null_mut()) };
+        assert_fails(&connection, "COMMIT", SQLITE_PERM);
+        connection.execute_batch(DEPOSIT).unwrap();
+        check_integrity(&reader);
+        assert_eq!([get_total(&reader), get_total(&connection)], [10_001; 2], "{journal_mode}");
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
+    }
+}
+
+#[test]
+fn persistent_journal_is_no_change() {
+    for journal_mode in ["TRUNCATE", "PERSIST"] {
+        let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+        let primary = cluster.start_primary();
+        let reader = primary.create_accounts(100);
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"), true);
+        query_value::<String>(&connection, "PRAGMA main.journal_mode=WAL");
+        query_value::<String>(&connection, &format!("PRAGMA other.journal_mode={journal_mode}"));
+        let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+        let mut cursor = statement.query([]).unwrap();
+        cursor.next().unwrap();
+        let note = "INSERT INTO notes VALUES (1)";
+        for mode in ["IMMEDIATE", "EXCLUSIVE"] {
+            connection.execute_batch(&format!("{DEPOSIT}; BEGIN {mode}; {note}; COMMIT")).unwrap();
+        }
+        assert_fails(&connection, &format!("BEGIN; {DEPOSIT}; {note}; COMMIT"), SQLITE_PERM);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 2);
+        assert_eq!(get_total(&reader), 10_002);
+    }
+}
+
+#[test]
+fn rollback_over_two_databases_releases_the_write_lock_under_a_cursor() {
+    for journal_mode in ["DELETE", "PERSIST", "MEMORY"] {
+        let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+        let primary = cluster.start_primary();
+        let reader = primary.create_accounts(100);
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"), false);
+        query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
+        let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+        let mut cursor = statement.query([]).unwrap();
+        cursor.next().unwrap();
+        let duplicate = "INSERT OR ROLLBACK INTO accounts (id) VALUES (1)";
+        let endings = [
+            ("ROLLBACK", None),
+            ("COMMIT", Some(SQLITE_PERM)),
+            (duplicate, Some(SQLITE_CONSTRAINT_PRIMARYKEY)),
+        ];
+        for (expected_total, (ending, code)) in (10_001..).zip(endings) {
+            let sql = format!("BEGIN; {OVERFLOW_CACHE}; INSERT INTO notes VALUES (1); {ending}");
+            match code {
+                Some(code) => assert_fails(&connection, &sql, code),
+                None => connection.execute_batch(&sql).unwrap(),
+            }
+            connection.execute_batch(DEPOSIT).unwrap();
+            assert_eq!([get_total(&reader), get_total(&connection)], [expected_total; 2]);
+        }
+        check_integrity(&reader);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
+    }
+}
+
+#[test]
+fn refuses_the_first_commit_of_a_database_with_another_database() {
+    for size in [1, 40_000_000] {
+        let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+        let primary = cluster.start_primary();
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"), false);
+        let sql = format!(
+            "PRAGMA main.cache_size=100000; PRAGMA synchronous=OFF;
+            BEGIN; CREATE TABLE files AS SELECT zeroblob({size}); INSERT INTO notes VALUES (1); COMMIT"
+        );
+        assert_fails(&connection, &sql, SQLITE_PERM);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema"), 0);
+    }
 }
 
 #[test]
