@@ -15,6 +15,6 @@ The read then took 0.8 to 3.3 s in 6 runs on a busy machine, three of them with 
 **A failed attempt.** A chunk was at first late only after the source's silence timeout. That grows up to 2 s, and the test's subscriber finished its batch on the slow node.
 
 **Cost.** A subscriber whose own link is slow shares it with those trials. `slow_link_resends_commit` still passes for a replica and a page node, in 60 and 48 s with its set-up.
-A fast node that loses its trial is not tried for 32 s or more, unless batches shorten the grace period.
+A fast node that loses its trial was not tried for 32 s or more, until the fix of [replica-waits-for-next-trial.md](replica-waits-for-next-trial.md).
 
 **Tests.** `leaves_a_slow_node_inside_a_record_once_a_partition_ends` and `tests/bugs/manual/replica_stays_on_slow_follower.py`.

@@ -33,6 +33,8 @@ const GRACE_PERIOD: Range<Duration> = Duration::from_secs(4)..Duration::from_sec
 const GRACE_DECREMENT: Duration = Duration::from_millis(400);
 /// An endpoint has one trial in this many grace periods, since the slow link may be the subscriber's.
 const GRACE_PERIODS_PER_TRIAL: u32 = 8;
+/// Once a batch has arrived since that trial, the next may follow after this. It doubles with each trial.
+const FIRST_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
 
 /// How far a source's bytes reach, even inside a record, and the whole batch that ends there, if
 /// one does. A source's batches have no gaps.
@@ -92,6 +94,24 @@ impl<S: Sources> Source<S> {
     }
 }
 
+/// A trial that was opened with a grace period.
+#[derive(Clone, Copy)]
+struct GraceTrial {
+    opened_at: Instant,
+    /// The subscription's position at `opened_at`.
+    position: Lsn,
+    /// The interval until the endpoint's next trial, once the subscription is past `position`.
+    interval: Duration,
+}
+
+impl GraceTrial {
+    fn compute_next_time(&self, position: Lsn, grace_period: Duration) -> Instant {
+        let max_interval = GRACE_PERIODS_PER_TRIAL * grace_period;
+        let interval = if position > self.position { self.interval } else { max_interval };
+        self.opened_at + interval.min(max_interval)
+    }
+}
+
 struct Subscription<S: Sources> {
     sources: Arc<S>,
     failover: Failover,
@@ -108,8 +128,8 @@ struct Subscription<S: Sources> {
     openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
     /// For each endpoint, the earliest start of its next trial. `None` while it is being opened.
     trial_times: Vec<Option<Instant>>,
-    /// For each endpoint, when it was last opened for a trial, if that was with a grace period.
-    grace_trial_times: Vec<Option<Instant>>,
+    /// For each endpoint, its last trial since the grace period was last 0.
+    grace_trials: Vec<Option<GraceTrial>>,
     due_lsns: BoxStream<'static, Lsn>,
     due_lsn: Lsn,
     /// For how long the source had been overdue at the last check.
@@ -147,7 +167,7 @@ pub fn follow_sources<S: Sources>(
         grace_period: Duration::ZERO,
         alternative: None,
         openings: FuturesUnordered::new(),
-        grace_trial_times: vec![None; trial_times.len()],
+        grace_trials: vec![None; trial_times.len()],
         trial_times,
         due_lsns: due_lsns.boxed(),
         due_lsn: Lsn(0),
@@ -257,6 +277,9 @@ impl<S: Sources> Subscription<S> {
     fn check_sources(&mut self, due_lsn: Lsn) {
         let (Some(current), now) = (&self.current, Instant::now()) else { return };
         let (index, is_inside_batch) = (current.index, current.received_lsn > self.position);
+        if self.grace_period.is_zero() {
+            self.grace_trials.fill(None);
+        }
         let is_in_grace_period = now < self.heard_at + self.grace_period;
         let next_grace_period = (2 * self.grace_period).clamp(GRACE_PERIOD.start, GRACE_PERIOD.end);
         let is_reply_owed = (S::HAS_HEARTBEATS || is_inside_batch) && !is_in_grace_period;
@@ -296,13 +319,14 @@ impl<S: Sources> Subscription<S> {
     fn start_trial(&mut self, current_index: usize, now: Instant) {
         let candidates = self.rank_candidates(self.lag);
         let endpoints = self.failover.lock_endpoints();
-        let trial_interval = GRACE_PERIODS_PER_TRIAL * self.grace_period;
         let is_eligible = |&index: &usize| {
             let is_preferred =
                 endpoints.get_preference(index) < endpoints.get_preference(current_index);
             index != current_index
                 && self.trial_times[index].is_some_and(|time| time <= now)
-                && self.grace_trial_times[index].is_none_or(|time| time + trial_interval <= now)
+                && self.grace_trials[index].is_none_or(|trial| {
+                    trial.compute_next_time(self.position, self.grace_period) <= now
+                })
                 && (is_preferred || !self.lag.is_zero())
                 && endpoints.get_switch_delay(index, now) <= self.lag
         };
@@ -317,8 +341,11 @@ impl<S: Sources> Subscription<S> {
     fn finish_opening(&mut self, index: usize, source: Result<Source<S>>) -> Result<()> {
         let now = Instant::now();
         self.trial_times[index] = Some(now);
-        self.grace_trial_times[index] =
-            (source.is_ok() && !self.grace_period.is_zero()).then_some(now);
+        let interval = self.grace_trials[index]
+            .map_or(FIRST_TRIAL_INTERVAL, |trial| trial.interval.saturating_mul(2));
+        let trial = GraceTrial { opened_at: now, position: self.position, interval };
+        self.grace_trials[index] =
+            (source.is_ok() && !self.grace_period.is_zero()).then_some(trial);
         match source {
             Err(error) if ErrorClass::from(&error) == ErrorClass::Final => return Err(error),
             // `find_source` has opened the same endpoint meanwhile.

@@ -208,6 +208,24 @@ async fn leaves_a_slow_node_inside_a_record_once_a_partition_ends() {
     assert!(outcome.max_age < 18 * SECOND, "{outcome:?}");
 }
 
+/// Every node sends 50 kB/s after node 0 went silent, and only node 0 recovers soon.
+/// That repeats every 30 s.
+#[tokio::test(start_paused = true)]
+async fn retries_a_node_that_was_slow_in_its_first_trial() {
+    let scenario = Scenario::new(|index, ms| Node {
+        loses_connections: index == 0 && (1000..4000).contains(&(ms % 30_000)),
+        ..create_capped(if (1000..[12_000, 29_000, 29_000][index]).contains(&(ms % 30_000)) {
+            20_000
+        } else {
+            0
+        })
+    });
+    let outcome = Scenario { duration: 180 * SECOND, record_bytes: 512_000, ..scenario }
+        .run_subscriber()
+        .await;
+    assert!(outcome.max_age < 15 * SECOND && outcome.open_count < 60, "{outcome:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn leaves_a_second_silent_node_as_soon_as_the_first() {
     let scenario = Scenario::new(|index, ms| create_stalled(ms > [1000, 3000, u64::MAX][index]));
