@@ -10,5 +10,6 @@
 - **Rejected**, and not built:
   - An interrupt at the pragma's start rolls back the `RETURNING`, even if the pragma would have ended first.
   - A commit from the end event, with `nVdbeWrite` lowered, could not report its failure to the `RETURNING`.
+  - Failing the `RETURNING` at a row event, if such a cursor exists by then, misses one that is opened after the last row, as in the script. Only the commit follows that row.
   - Marking the later statement read-only writes two more private fields, and `EXPLAIN` has no event at which to do so.
 - **Test:** `refuses_a_cursor_that_would_defer_the_commit_of_a_returning`, and `tests/bugs/manual/later_cursor_defers_returning_commit.py`.

@@ -81,6 +81,7 @@ impl StatementStart {
         let is_behind_returning =
             self.is_behind_row && state.session.options.allows_autocommit_returning;
         let may_serialize = is_locked && state.may_serialize;
+        let may_be_unchecked_flush = state.has_attached_exclusive_lock && self.is_part_of_commit;
         // Any other write is checked as it takes the write lock.
         let may_share_write_lock = state.session.has_write_lock()
             && !self.is_only_statement
@@ -99,6 +100,14 @@ impl StatementStart {
             }
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
+        }
+        // A full-text index can make the first change as the commit flushes it, after the check above.
+        // The refusal of that write fails the commit, before any file's phase one.
+        if may_be_unchecked_flush
+            && let Err(error) = connection.check_other_databases(file)
+            && connection.may_open_transaction(file, get_sql(), true)
+        {
+            return Err(error);
         }
         // A write that is nested in the lock's owner commits with it. An index would drop its pending
         // terms after a refusal, and they belong to the owner's rows.

@@ -51,6 +51,10 @@ pub(super) struct Tracer {
     /// Whether the tracer has set `query_only` for `pending_commit`. SQLite then refuses each write that
     /// has no start event: a blob's, and any after the application has replaced the callback.
     is_blocking_writes: Cell<bool>,
+    /// Whether it has ever done so. A statement that was compiled meanwhile can hold that value.
+    has_blocked_writes: Cell<bool>,
+    /// A read of `PRAGMA query_only` that has started since then, and has not reached its row.
+    query_only_read: Cell<Option<*mut sqlite3_stmt>>,
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
 }
@@ -107,6 +111,8 @@ impl TraceRegistration {
                 refusal: Cell::new(None),
                 pending_commit: Cell::new(None),
                 is_blocking_writes: Cell::new(false),
+                has_blocked_writes: Cell::new(false),
+                query_only_read: Cell::new(None),
                 committed_statements: RefCell::default(),
             })
         });
@@ -141,7 +147,9 @@ impl Tracer {
     #[inline]
     pub fn install_callback(self: &Rc<Self>) {
         let current = self.layout.get_trace(self.connection);
-        let row_event = self.pending_commit.get().map_or(0, |_| SQLITE_TRACE_ROW);
+        let needs_rows =
+            self.pending_commit.get().is_some() || self.query_only_read.get().is_some();
+        let row_event = if needs_rows { SQLITE_TRACE_ROW } else { 0 };
         let observed_events = OBSERVED_EVENTS | row_event;
         if !self.owns_trace(current) {
             self.application_trace.set(current);
@@ -251,6 +259,7 @@ impl Tracer {
         } else if !layout.query_only.is_set(connection) {
             layout.query_only.set_bit(connection);
             self.is_blocking_writes.set(true);
+            self.has_blocked_writes.set(true);
         }
     }
 
@@ -282,6 +291,13 @@ impl Tracer {
     }
 
     fn handle_row(&self, statement: *mut sqlite3_stmt) {
+        if self.query_only_read.get() == Some(statement) {
+            self.query_only_read.set(None);
+            if !self.layout.query_only.is_set(self.connection) {
+                // SAFETY: the statement is that of a row event.
+                unsafe { correct_query_only_row(statement) };
+            }
+        }
         if let Some(mut commit) = self.pending_commit.get() {
             commit.has_returned_row |= commit.statement == statement;
             self.pending_commit.set(Some(commit));
@@ -301,8 +317,8 @@ impl Tracer {
     /// # Safety
     ///
     /// The arguments are those of a `SQLITE_TRACE_STMT` event.
-    unsafe fn handle_start(&self, statement: *mut sqlite3_stmt, text: *const c_char) {
-        let Self { connection, layout, .. } = *self;
+    unsafe fn handle_start(self: &Rc<Self>, statement: *mut sqlite3_stmt, text: *const c_char) {
+        let Self { connection, layout, .. } = **self;
         // SAFETY: guaranteed by the caller.
         let sql = unsafe { (get_api().sql)(statement) };
         // A run that began before the callback was installed has had no event at its end.
@@ -317,6 +333,11 @@ impl Tracer {
             self.unblock_writes();
             // SAFETY: the text lives as long as the statement.
             self.repeat_query_only_pragma(unsafe { borrow_text(sql) }.unwrap_or_default());
+        }
+        // SAFETY: guaranteed by the caller.
+        if self.has_blocked_writes.get() && unsafe { is_query_only_read(statement) } {
+            self.query_only_read.set(Some(statement));
+            self.install_callback();
         }
         let start = StatementStart {
             statement,
@@ -466,15 +487,24 @@ impl Drop for Tracer {
 /// `statement` is at a row, and this thread has its connection.
 #[cold]
 unsafe fn correct_query_only_row(statement: *mut sqlite3_stmt) {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        if is_query_only_read(statement) {
+            replace_integer((get_api().column_value)(statement, 0), 1, 0);
+        }
+    }
+}
+
+/// # Safety
+///
+/// `statement` is prepared, and this thread has its connection.
+unsafe fn is_query_only_read(statement: *mut sqlite3_stmt) -> bool {
     let api = get_api();
     // SAFETY: guaranteed by the caller.
     unsafe {
-        if borrow_text((api.sql)(statement))
+        borrow_text((api.sql)(statement))
             .is_some_and(|sql| split_keyword(sql.to_bytes()).0 == "PRAGMA")
             && borrow_text((api.column_name)(statement, 0)) == Some(c"query_only")
-        {
-            replace_integer((api.column_value)(statement, 0), 1, 0);
-        }
     }
 }
 

@@ -283,6 +283,42 @@ fn write_after_a_refused_commit_excludes_its_pages() {
 }
 
 #[test]
+fn refused_index_flush_commits_nothing_in_an_earlier_wal_file() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(100);
+    let sql = "CREATE VIRTUAL TABLE terms USING fts5(text, content='', columnsize=0)";
+    reader.execute_batch(sql).unwrap();
+    let connection = connect_with_local_file(&primary, &directory.path().join("local"), true);
+    query_value::<String>(&connection, "PRAGMA main.journal_mode=WAL");
+    connection.execute_batch("CREATE VIRTUAL TABLE local_terms USING fts5(text)").unwrap();
+    let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+    let mut cursor = statement.query([]).unwrap();
+    cursor.next().unwrap();
+    let [term, local_term] = ["terms", "local_terms"]
+        .map(|table| format!("INSERT INTO {table} (rowid, text) VALUES (1, 'paid')"));
+    let count_terms = || -> [i64; 2] {
+        [(&reader, "terms"), (&connection, "local_terms")].map(|(connection, table)| {
+            query_value(connection, &format!("SELECT count(*) FROM {table}('paid')"))
+        })
+    };
+    // The flush of a row with no term has only one write.
+    let empty_row = format!("{local_term}; INSERT INTO terms (rowid, text) VALUES (1, '')");
+    for writes in [format!("{term}; {local_term}"), format!("{local_term}; {term}"), empty_row] {
+        assert_fails(&connection, &format!("BEGIN EXCLUSIVE; {writes}; COMMIT"), SQLITE_PERM);
+        assert_last_error("several databases");
+        assert!(connection.is_autocommit());
+        assert_eq!(count_terms(), [0, 0]);
+    }
+    // Either index can be written by itself, and the cursor is not interrupted.
+    connection.execute_batch(&format!("BEGIN EXCLUSIVE; {local_term}; COMMIT")).unwrap();
+    connection.execute_batch(&format!("BEGIN; {OVERFLOW_CACHE}; {term}; COMMIT")).unwrap();
+    assert_eq!(count_terms(), [1, 1]);
+    assert!(cursor.next().unwrap().is_some());
+    check_integrity(&reader);
+}
+
+#[test]
 fn persistent_journal_is_no_change() {
     for journal_mode in ["TRUNCATE", "PERSIST"] {
         let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());

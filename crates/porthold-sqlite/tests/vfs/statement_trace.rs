@@ -717,3 +717,28 @@ fn query_only_has_the_value_of_the_application_behind_a_returning() {
     assert!(rows.next().unwrap().is_none());
     assert_eq!(get_total(&reader), 1_001);
 }
+
+#[test]
+fn query_only_that_was_prepared_behind_a_returning_has_the_value_of_the_application() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let connection = Connection::open_in_memory().unwrap();
+    let uri = format!("{}&allow_attach=1&autocommit_returning=1", primary.database.get_uri());
+    connection.execute("ATTACH ? AS bank", [uri]).unwrap();
+    for expected in [0, 1] {
+        let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        let mut pragma = connection.prepare("PRAGMA query_only").unwrap();
+        assert!(rows.next().unwrap().is_none());
+        // A lock ends the row events of the `RETURNING`.
+        assert_eq!(get_total(&connection), get_total(&reader));
+        if expected == 1 {
+            connection.pragma_update(None, "query_only", 1).unwrap();
+        }
+        assert_eq!(pragma.query_row([], |row| row.get::<_, i64>(0)).unwrap(), expected);
+        assert_eq!(query_value::<i64>(&connection, "PRAGMA query_only"), expected);
+        assert_eq!(query_value::<i64>(&connection, "SELECT 1 AS query_only"), 1);
+    }
+}
