@@ -11,10 +11,9 @@ On `db1cf38`, in a review of `8633a09`, `bca356b` and `c0129da`:
 - `mark-restored` ran on 20 kinds of directory, with links, a FIFO, 3,000 extra files, another owner and read-only mounts. None made it hang.
   It now fails on an unreadable parent directory, or an unreadable directory inside `data`, since it cannot sync them.
 
-It found [a cut inside an import](../interrupted-restore-cuts-imported-ids.md) and [a damaged disk of 0.3.0](../old-damaged-disk-fails-log.md).
+It found [a cut inside an import](../interrupted-restore-cuts-imported-ids.md), [a partial import that serves](../interrupted-restore-serves-partial-import.md) and [a damaged disk of 0.3.0](../old-damaged-disk-fails-log.md).
 
 ## Leads
 
 - Without a run: a cut of id files that are over 5 million ids ahead of the checkpoint. The remaining file keeps a later `earlier_age`, so an export at a pin may expire later ids.
-- Without a run: the source of a snapshot is lost while the receiver's log ends inside an import. The receiver was marked before, so nothing refuses the unfinished import.
 - Without a run: a real power loss after `mark-restored`, and a directory of many GB.
