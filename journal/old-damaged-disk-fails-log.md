@@ -5,4 +5,4 @@
   A current node failed with "the log has lost committed records", and a commit got `UNKNOWN` (L2). That repeated in three runs. The same disk without the damage is refused.
 - **Cause:** `has_abandoned_restore` in `identity.rs` [discounts an observation](damaged-restore-disk-fails-log.md) only if the manifest names another restore. A manifest from before version 5 names none.
 - **Open.**
-- **Test:** `tests/bugs/manual/old_damaged_disk_fails_log.py`, which needs the old build.
+- **Test:** `damaged_disk_with_a_version_4_manifest_stays_out_of_the_running_log`, which is expected to fail, and `tests/bugs/manual/old_damaged_disk_fails_log.py`, which needs the old build.

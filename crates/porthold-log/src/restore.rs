@@ -11,9 +11,7 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::path::Path;
 
-use porthold_core::{
-    DatabaseId, Error, LogStatus, Lsn, MAX_ABOVE_LSN, Record, Result, choose_above_lsn,
-};
+use porthold_core::{DatabaseId, Error, LogStatus, Lsn, MAX_ABOVE_LSN, Result, choose_above_lsn};
 use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogManifest, LogMarkedTail, LogRestoreMark, LogSummary,
     LogWriterClaim,
@@ -59,19 +57,8 @@ impl RestoredDisk {
         let last_index = table.get_last_index();
         table.commit_through(last_index);
         let end_lsn = Lsn(table.get_end_lsn(last_index));
-        let mut id_files = manifest.snapshot.iter().flat_map(|snapshot| &snapshot.commit_id_files);
-        let unfinished = "holds an unfinished import: use a later copy, or import again";
-        if id_files.any(|file| file.import_lsn > end_lsn.0) {
-            return Err(refuse(unfinished));
-        }
-        // A gap would move the log's end past the horizon that marks an unfinished import.
-        if let Some(state) = &table.get_committed().state
-            && let Ok((Record::Retention(retention), _)) = Record::decode(&state.retention_record)
-            && (LogStatus { end_lsn, retention, ..LogStatus::default() })
-                .check_import_finished()
-                .is_err()
-        {
-            return Err(refuse(unfinished));
+        if has_unfinished_import(&manifest, &table) {
+            return Err(refuse("holds an unfinished import: use a later copy, or import again"));
         }
         let tail = describe_tail(&manifest, &table);
         Ok(Self { directory, manifest, end_lsn, tail })
@@ -114,6 +101,16 @@ impl RestoredDisk {
             Ok(())
         })
     }
+}
+
+/// Returns whether the log of `table` lacks the end of an import. A gap must not follow such a log,
+/// since it would move the log's end past the horizon that marks the import as unfinished.
+pub(crate) fn has_unfinished_import(manifest: &LogManifest, table: &EntryTable) -> bool {
+    let end_lsn = Lsn(table.get_end_lsn(table.get_last_index()));
+    let retention = table.find_last_retention().unwrap_or_default();
+    let status = LogStatus { end_lsn, retention, ..LogStatus::default() };
+    let mut id_files = manifest.snapshot.iter().flat_map(|snapshot| &snapshot.commit_id_files);
+    id_files.any(|file| file.import_lsn > end_lsn.0) || status.check_import_finished().is_err()
 }
 
 fn describe_tail(manifest: &LogManifest, table: &EntryTable) -> LogMarkedTail {

@@ -43,7 +43,10 @@ use crate::identity::{
 };
 use crate::maintenance::{SpaceMonitor, truncate_log};
 use crate::observations::describe_loss;
-use crate::restore::{check_not_abandoned, find_pending_gap, has_joined_restore, has_unused_mark};
+use crate::restore::{
+    check_not_abandoned, find_pending_gap, has_joined_restore, has_unfinished_import,
+    has_unused_mark,
+};
 use crate::shared::Shared;
 use crate::storage::{DiskWriter, Position, RestartRecord, Storage, WriteRequest, list_files};
 
@@ -279,6 +282,14 @@ async fn try_recover(
         })?;
         remove_outcomes_past_marked_log(shared, disk).await?;
     }
+    if shared.has_pending_mark() && ends_inside_import(shared.get_storage()?) {
+        return Err(Error::Unavailable(
+            "the most up-to-date marked disk holds an unfinished import. Replace one log disk with a \
+             copy from after the import, or all with earlier ones, and run `porthold mark-restored` \
+             on the replaced disks"
+                .into(),
+        ));
+    }
     let (recovered_start_id, restore) = (Some(start_id), shared.get_restore());
     let number =
         disk.submit(WriteRequest { recovered_start_id, restore, ..WriteRequest::default() });
@@ -461,8 +472,14 @@ async fn free_truncated_segments(
     free_segments.await
 }
 
+fn ends_inside_import(storage: &Storage) -> bool {
+    let manifest = storage.manifest.get_contents();
+    has_unfinished_import(&manifest, &storage.table.read())
+}
+
 /// Cuts the id files at the log's end while the mark of an intact disk is pending. A snapshot's files
 /// are ahead of its checkpoint, and the restore may continue without the disk that has the rest.
+/// It cannot continue from inside an import, whose files the recorder could not complete after a cut.
 async fn remove_outcomes_past_marked_log(
     shared: &Arc<Shared>,
     disk: &mut DiskWriter,
@@ -473,6 +490,9 @@ async fn remove_outcomes_past_marked_log(
     }
     let number = disk.submit(WriteRequest::default());
     disk.wait_until_durable(number).await?;
+    if ends_inside_import(shared.get_storage()?) {
+        return Ok(());
+    }
     let update = shared.run_blocking(|_, storage| {
         let end_lsn = {
             let table = storage.table.read();

@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use porthold_core::{EpochId, EpochStart, Error, Lineage, Lsn, Record, Result, count_skipped_lsns};
+use porthold_core::{
+    EpochId, EpochStart, Error, Lineage, Lsn, Record, Result, Retention, count_skipped_lsns,
+};
 use porthold_protocol::log_codec::{decode_epochs, encode_epochs};
 use porthold_protocol::wire::log_summary::TermEnd;
 use porthold_protocol::wire::{LogCheckpoint, LogGap, LogState};
@@ -106,6 +108,18 @@ impl EntryTable {
                 LogState::decode(&self.effects[index][..]).ok()?.writer?.get_gap()
             });
         self.committed.get_gaps().iter().cloned().chain(uncommitted)
+    }
+
+    /// Returns the last retention record, which may not be committed.
+    pub fn find_last_retention(&self) -> Option<Retention> {
+        let uncommitted = (self.effects.range(self.committed.index + 1..).rev())
+            .filter_map(|(_, effects)| LogState::decode(&effects[..]).ok());
+        let mut states = uncommitted.chain(self.committed.state.clone());
+        let state = states.find(|state| !state.retention_record.is_empty())?;
+        match Record::decode(&state.retention_record) {
+            Ok((Record::Retention(retention), _)) => Some(retention),
+            _ => None,
+        }
     }
 
     pub fn get_cursor(&self) -> Position {
@@ -460,7 +474,7 @@ fn drop_unreadable_epochs(
 
 #[cfg(test)]
 mod tests {
-    use porthold_core::{Epoch, Retention, encode_epoch, encode_retention};
+    use porthold_core::{Epoch, encode_epoch, encode_retention};
     use porthold_protocol::wire::LogWriterClaim;
     use porthold_protocol::wire::log_state::Writer;
 
