@@ -203,24 +203,24 @@ impl<'a> Session<'a> {
         self.writer.is_some()
     }
 
-    /// Returns true only if the header's change counter is known to be that from before the write
-    /// transaction. Phase one of every commit increments it, and a rollback restores it.
+    /// Returns whether the header's change counter is that from before the write transaction.
+    /// Phase one of every commit increments it, and a rollback restores it.
     #[cold]
-    pub fn has_original_change_counter(&mut self) -> bool {
+    pub fn has_original_change_counter(&mut self) -> VfsResult<bool> {
         // `spill_blocks` can have moved a new file's header into the snapshot.
         if self.writer.as_ref().is_some_and(|writer| writer.committed_size == 0) {
-            return self.get_file_size() == 0;
+            return Ok(self.get_file_size() == 0);
         }
         let read_counter = |session: &Self| {
             let mut counter = [0; size_of::<u32>()];
-            session.read_bytes(CHANGE_COUNTER_OFFSET, &mut counter).ok().map(|_| counter)
+            session.read_bytes(CHANGE_COUNTER_OFFSET, &mut counter).map(|_| counter)
         };
         self.preloaded_bytes = Vec::new();
-        let current_counter = read_counter(self);
+        let current_counter = read_counter(self)?;
         let changes = self.changes.take();
         let original_counter = read_counter(self);
         self.changes = changes;
-        current_counter.is_some() && current_counter == original_counter
+        Ok(current_counter == original_counter?)
     }
 
     pub fn end_read(&mut self) {

@@ -286,7 +286,11 @@ unsafe extern "C" fn control_file(
     unsafe {
         match operation {
             SQLITE_FCNTL_SYNC => {
-                run_method(file, |_| SQLITE_PERM, |file| file.check_commit(!argument.is_null()))
+                let get_code = |error: &VfsError| match error {
+                    VfsError::RefusedSync(_) => SQLITE_IOERR_WRITE,
+                    _ => SQLITE_PERM,
+                };
+                run_method(file, get_code, |file| file.check_commit(!argument.is_null()))
             }
             SQLITE_FCNTL_COMMIT_PHASETWO => {
                 let code = run_method(file, get_commit_code, OpenFile::commit_changes);

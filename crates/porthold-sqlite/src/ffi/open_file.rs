@@ -527,10 +527,16 @@ impl OpenFile {
         let result = self.get_connection().check_commit(self.object);
         self.is_commit_allowed = Some(result.is_ok());
         // A rollback syncs too, and keeps the write lock if that fails. Phase two would still be refused.
-        if result.is_err() && !has_super_journal && self.session.has_original_change_counter() {
-            return Ok(());
+        match result {
+            Err(refusal) if !has_super_journal => {
+                match self.session.has_original_change_counter() {
+                    Ok(true) => Ok(()),
+                    Ok(false) => Err(refusal),
+                    Err(_) => Err(VfsError::RefusedSync(refusal.to_string())),
+                }
+            }
+            result => result,
         }
-        result
     }
 
     pub fn commit_changes(&mut self) -> VfsResult<()> {

@@ -72,7 +72,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::IncompleteImage(_) | VfsError::UncommittedPages => SQLITE_IOERR_READ,
         VfsError::PendingRollback | VfsError::UnreportedRollback(_) => SQLITE_IOERR_WRITE,
         VfsError::RefusedCommit(_) => SQLITE_PERM,
-        VfsError::Refused(_) | VfsError::Cluster(_) => code,
+        VfsError::Refused(_) | VfsError::RefusedSync(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {
         VfsError::Cluster(Error::ReadOnly { .. }) => {
