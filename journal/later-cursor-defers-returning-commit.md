@@ -7,9 +7,11 @@
   and a write with rows on any database at its start event. Both apply only with `autocommit_returning=1`.
 - **Cost:** They fail behind an unfinished `RETURNING` even if the application would have fetched all their rows first.
 - **Still open** (`explain_defers_returning_commit`): `EXPLAIN` has no start event and no row event. A pragma of another database, or one that was prepared earlier, reaches no file's check.
+- **Failed attempt**, run on SQLite 3.40.1 and undone: an interrupt at each row event of the `RETURNING`, if another write is at a row.
+  With three rows, it gives `SQLITE_INTERRUPT` instead of a false success, for both cursors of the script. The script still fails: its cursors are opened after the only row's event, and only the commit follows that.
+  It also rolls back a `RETURNING` whose later cursor is closed one row later, which commits today. An event does not tell whether its row is the last.
 - **Rejected**, and not built:
   - An interrupt at the pragma's start rolls back the `RETURNING`, even if the pragma would have ended first.
   - A commit from the end event, with `nVdbeWrite` lowered, could not report its failure to the `RETURNING`.
-  - Failing the `RETURNING` at a row event, if such a cursor exists by then, misses one that is opened after the last row, as in the script. Only the commit follows that row.
   - Marking the later statement read-only writes two more private fields, and `EXPLAIN` has no event at which to do so.
 - **Test:** `refuses_a_cursor_that_would_defer_the_commit_of_a_returning`, and `tests/bugs/manual/later_cursor_defers_returning_commit.py`.
