@@ -146,3 +146,16 @@ third of its queries to the promoted candidate, on the connections that now carr
 read waits for the commits before it on its connection. A scaled-down run with only 16 connections showed that
 effect in the extreme: with the nodes nearly idle, commits queued for seconds whenever a replica was the writer.
 Separate connections for commits and queries were not tried.
+
+## Thirty minutes for release 0.4.0
+
+Commit d34d751, 300 s for each seed, on 28 of 32 cores. Builds and bug scripts ran beside them, most of all beside seed 1. No run had a violation or a hang.
+
+| Seed | Fault actions | Commits checked | Commits/s acknowledged in time |
+|---|---|---|---|
+| 1 | 214 | 4,882,900 | 13,564 |
+| 2 | 244 | 8,048,615 | 23,588 |
+| 3 | 323 | 9,250,107 | 25,483 |
+| 4 | 282 | 8,556,465 | 25,971 |
+| 5 | 292 | 8,393,672 | 24,833 |
+| 6 | 328 | 9,040,793 | 26,466 |
