@@ -1,4 +1,4 @@
-//! The limit on the attempts of one priority at one endpoint. See `journal/request-routing.md`.
+//! The limit on the attempts of one priority at one endpoint. See `journal/design/request-routing.md`.
 //!
 //! A round starts with a new limit, and ends shortly after the first reply to an attempt sent under
 //! it. A round is late if even its fastest reply exceeded the base latency by the priority's target.

@@ -1,4 +1,4 @@
-//! The limit on the attempts of one priority at one endpoint. See `journal/request-routing.md`.
+//! The limit on the attempts of one priority at one endpoint. See `journal/design/request-routing.md`.
 //!
 //! A reply is late if it exceeds the base latency by the priority's target. A lower priority has a
 //! lower target, so it yields first in any shared queue, the network's too.

@@ -1,8 +1,8 @@
 # The tester of archives
 
 The subject was the operator's tools, `72180b4`, `57899a2`, and upgrades from builds of 0.1.0, 0.2.0 and 0.3.0. Found:
-[a damaged disk from before a restore](../damaged-old-disk-confirms-lost-commit.md), [a disk from an earlier restore](../earlier-restore-disk-stops-log.md) and
-[a restore just after a rebuild](../restore-after-rebuild-refuses-pin.md).
+[a damaged disk from before a restore](../bugs/restores/damaged-old-disk-confirms-lost-commit.md), [a disk from an earlier restore](../bugs/restores/earlier-restore-disk-stops-log.md) and
+[a restore just after a rebuild](../bugs/page-service/restore-after-rebuild-refuses-pin.md).
 
 ## What held, on real processes
 

@@ -1,6 +1,6 @@
 # Balances and time bounds under restarts (93db098)
 
-Found, both by reading: [a restart with no primary](../stopped-writer-leaves-no-primary.md) and [an intact copy that fails](../old-epoch-fails-restored-copy.md).
+Found, both by reading: [a restart with no primary](../bugs/compute/stopped-writer-leaves-no-primary.md) and [an intact copy that fails](../bugs/page-service/old-epoch-fails-restored-copy.md).
 No run lost a commit or returned a wrong or stale balance.
 
 ## Held

@@ -1,8 +1,8 @@
 # Drivers and ORMs
 
 `812670f` and `c3111af`, with a release build of `399eb74` on real clusters. The finds are
-[a lost write under FTS](../returning-with-fts-loses-commit.md), [a refusal's rollback](../refusal-rolls-back-returning.md),
-[a write behind a blob](../writable-blob-defers-commit.md) and [a copy at old addresses](../copy-at-old-addresses-commits-to-original.md).
+[a lost write under FTS](../bugs/sqlite/returning-with-fts-loses-commit.md), [a refusal's rollback](../bugs/sqlite/refusal-rolls-back-returning.md),
+[a write behind a blob](../bugs/sqlite/writable-blob-defers-commit.md) and [a copy at old addresses](../bugs/restores/copy-at-old-addresses-commits-to-original.md).
 
 ## What held, in one run each
 

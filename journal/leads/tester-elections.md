@@ -1,7 +1,7 @@
 # The tester of elections
 
 This checked 1e06db9, 998aa11 and a6845d2 on real processes, at a load average of 80 to 250 on 32 cores.
-It found [one bug](../second-election-leaves-no-primary.md).
+It found [one bug](../bugs/compute/second-election-leaves-no-primary.md).
 
 ## What held
 
@@ -16,6 +16,6 @@ It found [one bug](../second-election-leaves-no-primary.md).
 ## Leads
 
 - `commit_window_refuses_steady_load` failed 3 of 11 runs, and 2 of 9 with the earlier window. Run side by side, both failed at the same times, which suggests the machine's load. Repeat it, and the p90 above, on an idle machine.
-- On a diverged compute, `cache().wait_for_lsn` returns `Ok` for a lost token. It does not claim to confirm one, but docs/embedding.md says that every call fails. [Fixed](../wait-for-lsn-ignores-divergence.md).
+- On a diverged compute, `cache().wait_for_lsn` returns `Ok` for a lost token. It does not claim to confirm one, but docs/embedding.md says that every call fails. [Fixed](../bugs/restores/wait-for-lsn-ignores-divergence.md).
 - By the code, a compute that was shut down before a restore never learns of it, and still confirms a lost token.
 - Jitter that starts suddenly was not tested, since the kernel had no `netem`.

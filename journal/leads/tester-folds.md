@@ -21,7 +21,7 @@ With three copies, one that was down for a restore, 1,100 epochs and a truncatio
 
 ## Not tried, or not settled
 
-- Whether the log had forgotten that copy's epoch was not checked. Such a copy [can become `failed`](../forgotten-epoch-fails-page-copy.md) instead of rebuilding.
+- Whether the log had forgotten that copy's epoch was not checked. Such a copy [can become `failed`](../bugs/page-service/forgotten-epoch-fails-page-copy.md) instead of rebuilding.
 - After a rewrite, the oldest run's `folded_bytes` is small, so `choose_merge` may retry a collection that does not fit every 10 s.
 - Damage to a run of version 4 while the node runs, several shards, `fill_seed`, and both copies full.
 - `SIGTERM` during a long `collect_in_steps`, which holds the flush lock.

@@ -1,6 +1,6 @@
 # The tester of append fragments, short imports and added copies
 
-One find: [second-import-refuses-kept-token.md](../second-import-refuses-kept-token.md). No run lost data or returned wrong bytes with the fixes.
+One find: [second-import-refuses-kept-token.md](../bugs/backups/second-import-refuses-kept-token.md). No run lost data or returned wrong bytes with the fixes.
 
 ## Covered
 

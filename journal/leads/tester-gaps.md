@@ -8,7 +8,7 @@ Four random runs on `99c7249` had 8 restores by the manual, from log disks copie
 ## Leads without a run
 
 - Restores of an imported database, and of a truncated log.
-- A crash in `forget_entries_after`, between the new id files and the entries that they cover ([since fixed](../interrupted-recovery-forgets-ids.md)).
-- A marked disk that is damaged while the other two are not yet marked counts as lost, so those may start without a gap ([since fixed](../damaged-marked-disk-resumes-lost-history.md)).
+- A crash in `forget_entries_after`, between the new id files and the entries that they cover ([since fixed](../bugs/restores/interrupted-recovery-forgets-ids.md)).
+- A marked disk that is damaged while the other two are not yet marked counts as lost, so those may start without a gap ([since fixed](../bugs/restores/damaged-marked-disk-resumes-lost-history.md)).
 - A cold primary of a copy that keeps every compute and page address, and one log address, passes `matches_client_addresses`.
 - A cold, partly proxied node that also has a proxy for a page node still needs two log nodes.

@@ -1,7 +1,7 @@
 # The Rust interfaces of the client, the embedding library and SQLite
 
-**Found:** [a dropped queue](../dropped-queue-discards-misses.md), [temporary tables](../failed-queued-commit-keeps-temporary-changes.md),
-[`page_count`](../embedded-page-count-exceeds-cluster.md) and [the largest timeout](../largest-embedded-timeout-panics.md).
+**Found:** [a dropped queue](../bugs/sqlite/dropped-queue-discards-misses.md), [temporary tables](../bugs/sqlite/failed-queued-commit-keeps-temporary-changes.md),
+[`page_count`](../bugs/compute/embedded-page-count-exceeds-cluster.md) and [the largest timeout](../bugs/compute/largest-embedded-timeout-panics.md).
 
 ## What held, in one run each on a real cluster
 

@@ -1,7 +1,7 @@
 # Recent changes of the log client, subscriptions and the writer queue
 
-**Found** at 5816b64: [a refused commit in a WAL file](../refused-commit-keeps-wal-changes.md), [a deposed primary](../large-commit-loses-primary-role.md)
-and [a replica on a slow node](../replica-waits-for-next-trial.md).
+**Found** at 5816b64: [a refused commit in a WAL file](../bugs/sqlite/refused-commit-keeps-wal-changes.md), [a deposed primary](../bugs/compute/large-commit-loses-primary-role.md)
+and [a replica on a slow node](../bugs/log-service/replica-waits-for-next-trial.md).
 
 ## What held, in one run each on a busy machine
 

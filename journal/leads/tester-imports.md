@@ -1,7 +1,7 @@
 # The imports' tester
 
 The subject was the fixes to imports, the Rust client, candidates and session tokens, from `1fec250` to `3df4e64`. The find is
-[an import on older log nodes](../import-on-older-log-loses-commit.md).
+[an import on older log nodes](../bugs/backups/import-on-older-log-loses-commit.md).
 
 ## What held, on real processes
 

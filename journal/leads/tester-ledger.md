@@ -1,6 +1,6 @@
 # Embedded computes and SQLite under link faults (399eb74)
 
-Found: [a stale read after a reconnection](../reconnected-primary-reads-stale.md) and [an interrupted promotion](../interrupted-promotion-leaves-no-primary.md).
+Found: [a stale read after a reconnection](../bugs/compute/reconnected-primary-reads-stale.md) and [an interrupted promotion](../bugs/compute/interrupted-promotion-leaves-no-primary.md).
 Both came from reading the code. The random runs showed neither.
 
 ## Held

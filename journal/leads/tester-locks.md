@@ -1,7 +1,7 @@
 # The checks at SQLite's write lock
 
 `6f011aa`, `5a6b207` and `7ef942e`, with a release build of `2b7a0b9` on real clusters. The finds are
-[an unfinished `RETURNING`](../unfinished-returning-defers-commit.md) and [a retry after `SQLITE_BUSY`](../busy-retry-defers-commit.md).
+[an unfinished `RETURNING`](../bugs/sqlite/unfinished-returning-defers-commit.md) and [a retry after `SQLITE_BUSY`](../bugs/sqlite/busy-retry-defers-commit.md).
 Both are older than those commits.
 
 ## What held

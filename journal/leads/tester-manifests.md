@@ -9,7 +9,7 @@ On `50c9585`, and in three of the random runs with `8633a09` too:
   Some restores had one disk of an abandoned history, or one that was damaged after its mark. The ids of lost commits ran again, once.
 - Five more runs ended at a node with a disk of an abandoned history, which stayed `loading` while the other two served. Later runs deleted such a disk.
 - 18 upgrades from `23d1ca3`, `faf9f36` and `c5f2325` had one log disk damaged before the first start, some with a lagging log node or page copy. All 16,193 resends matched.
-- In 24 cases, a damaged disk of a marked copy or an abandoned restore brought no id into the log, and failed no node. [It can delay a full start](../damaged-restore-disk-stops-start.md).
+- In 24 cases, a damaged disk of a marked copy or an abandoned restore brought no id into the log, and failed no node. [It can delay a full start](../bugs/restores/damaged-restore-disk-stops-start.md).
 
 ## Leads
 

@@ -1,8 +1,8 @@
 # The tester of marks
 
-The subject was `24805b6`, `ed19870` and `3dcfebf`. Found: [a restore of mixed disks](../mixed-restores-diverge-log.md), a damaged disk of an earlier restore that
-[forgets ids](../damaged-restore-disk-forgets-ids.md) or [stops the log](../damaged-restore-disk-stops-log.md), [a disk of a marked copy](../marked-copy-disk-stops-original.md) and
-[a node with two proxies](../partly-proxied-node-is-refused.md). The last is a regression. The first three also occur before those commits, where the fourth was not run.
+The subject was `24805b6`, `ed19870` and `3dcfebf`. Found: [a restore of mixed disks](../bugs/restores/mixed-restores-diverge-log.md), a damaged disk of an earlier restore that
+[forgets ids](../bugs/restores/damaged-restore-disk-forgets-ids.md) or [stops the log](../bugs/restores/damaged-restore-disk-stops-log.md), [a disk of a marked copy](../bugs/restores/marked-copy-disk-stops-original.md) and
+[a node with two proxies](../bugs/restores/partly-proxied-node-is-refused.md). The last is a regression. The first three also occur before those commits, where the fourth was not run.
 
 ## What held, on real processes
 

@@ -16,6 +16,6 @@ Tested at 38266bf: the changes of e740b0a, 1f671c4 and 1eb8704.
 - A cursor on a temporary R-tree is open across the end of a transaction that read the main database, and another connection commits. The next read got `database is locked`, where a local file answers. It predates these changes.
 - In two seeds only the local file answered `database is locked`. One was examined: it predates these changes, and probably follows a commit that changed no byte.
 - An automatic extension that leaves `BEGIN` open now fails every open, probably since the probe table gets no `xSync`.
-- By the source, `query_only` can fail a full-text flush after a change of the trace callback, as in [refused-flush-loses-fts-terms.md](../refused-flush-loses-fts-terms.md).
+- By the source, `query_only` can fail a full-text flush after a change of the trace callback, as in [refused-flush-loses-fts-terms.md](../bugs/sqlite/refused-flush-loses-fts-terms.md).
 - CI runs only the bundled SQLite and Debian's, which has no lookaside.
 - Not run: `dlclose`, exports, and a `WriterQueue` on a connection that inherits `consistency=latest`.

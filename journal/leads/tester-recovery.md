@@ -1,6 +1,6 @@
 # The log's recovery after `3614bc6` and `14ffa53`
 
-Found: [one copied disk](../one-copied-disk-stops-log.md), [two read errors](../two-manifest-errors-stop-log.md), and [a restore near the limit](../restore-near-limit-ignores-records.md).
+Found: [one copied disk](../bugs/restores/one-copied-disk-stops-log.md), [two read errors](../bugs/log-service/two-manifest-errors-stop-log.md), and [a restore near the limit](../bugs/restores/restore-near-limit-ignores-records.md).
 
 ## What held
 
@@ -23,7 +23,7 @@ Each case ran once on real processes, with one client that checked a counter aft
 
 Both also occur before these commits.
 
-- Fixed: [a log on ramfs counted as full](../ramfs-counts-as-full.md).
+- Fixed: [a log on ramfs counted as full](../bugs/cache/ramfs-counts-as-full.md).
 - With no free descriptor on all three log nodes, `LATEST` timed out for 30 s in 1 of 12 runs on each build, right after a commit succeeded. It may need a new connection.
   One earlier run failed at the same read after as long, and its reply was not recorded.
 

@@ -20,7 +20,7 @@ A stalled log disk must not include the restart record: blocking that write stop
 
 ## Leads
 
-- Fixed: [requests failed while one page copy was slow](../slow-page-disk-fails-reads.md).
+- Fixed: [requests failed while one page copy was slow](../bugs/page-service/slow-page-disk-fails-reads.md).
 - `history_load.py` still notes "SIGTERM dropped the reply of a commit" (14 in 66 stops). Its client reads no reply after a failed send, and one that does lost none.
 - From reading: a primary that has had no `SIGHUP` does not know an added candidate, so it does not resign when a shard is cut off.
 - From reading: a Rust client never asks its seeds again, and refuses two computes that have swapped addresses.

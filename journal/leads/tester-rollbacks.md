@@ -1,7 +1,7 @@
 # The tester of rollbacks
 
 Compared builds with and without 29ef60f and cbad34d, on SQLite 3.40.1 and 3.55.0. Found no regression, and
-[one case that 29ef60f misses](../failed-rollback-commits-later-changes.md).
+[one case that 29ef60f misses](../bugs/sqlite/failed-rollback-commits-later-changes.md).
 
 ## What held
 

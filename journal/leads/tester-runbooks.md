@@ -1,8 +1,8 @@
 # The runbooks' tester
 
 The subject was the procedures of `docs/operations.md` and `docs/commands.md`, at `5816b64`. Found:
-[an import that fills the log's disks](../import-times-out-before-truncation.md), [a page copy at a former address](../added-copy-at-old-address-is-unused.md) and
-[a very short backup](../short-backup-accepts-lost-token.md).
+[an import that fills the log's disks](../bugs/backups/import-times-out-before-truncation.md), [a page copy at a former address](../bugs/page-service/added-copy-at-old-address-is-unused.md) and
+[a very short backup](../bugs/backups/short-backup-accepts-lost-token.md).
 
 ## What held, on real processes
 

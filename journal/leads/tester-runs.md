@@ -1,7 +1,7 @@
 # Files of ages, imports of old backups, runs and stalled fetches
 
 The changes were ed8ac17, 8f5ee3b, dad8291, 09b3499, 5eaa48f and 15d707f. The load average was 170 to 340.
-The finds are [suspended flushes](../brief-write-error-suspends-flushes.md) and [deleted runs](../damaged-run-hides-other-history.md).
+The finds are [suspended flushes](../bugs/page-service/brief-write-error-suspends-flushes.md) and [deleted runs](../bugs/page-service/damaged-run-hides-other-history.md).
 
 ## What held
 

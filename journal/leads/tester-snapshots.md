@@ -11,7 +11,7 @@ On `db1cf38`, in a review of `8633a09`, `bca356b` and `c0129da`:
 - `mark-restored` ran on 20 kinds of directory, with links, a FIFO, 3,000 extra files, another owner and read-only mounts. None made it hang.
   It now fails on an unreadable parent directory, or an unreadable directory inside `data`, since it cannot sync them.
 
-It found [a cut inside an import](../interrupted-restore-cuts-imported-ids.md), [a partial import that serves](../interrupted-restore-serves-partial-import.md) and [a damaged disk of 0.3.0](../old-damaged-disk-fails-log.md).
+It found [a cut inside an import](../bugs/backups/interrupted-restore-cuts-imported-ids.md), [a partial import that serves](../bugs/backups/interrupted-restore-serves-partial-import.md) and [a damaged disk of 0.3.0](../bugs/restores/old-damaged-disk-fails-log.md).
 
 ## Leads
 

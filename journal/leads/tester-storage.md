@@ -1,8 +1,8 @@
 # The storage fixes' tester
 
 The subject was the fixes to the page service, the log, the cache and embedding, from `09ad6db` to `681a4c8`. The finds are
-[the reserve's filter](../filter-exceeds-collection-reserve.md), [a transient read error](../transient-manifest-error-stops-log.md),
-[an old cluster file](../old-file-misses-open-compute.md) and [gaps at the limit](../gap-at-limit-repeats-lsns.md).
+[the reserve's filter](../bugs/page-service/filter-exceeds-collection-reserve.md), [a transient read error](../bugs/log-service/transient-manifest-error-stops-log.md),
+[an old cluster file](../bugs/sqlite/old-file-misses-open-compute.md) and [gaps at the limit](../bugs/restores/gap-at-limit-repeats-lsns.md).
 
 ## What held, on real processes
 

@@ -1,8 +1,8 @@
 # The SQLite statement checks and database names
 
 `52dd766` and `1a63777`, on real clusters, compared with a build from before them. The finds are
-[unfinished-explain-loses-commit](../unfinished-explain-loses-commit.md), [unfinished-pragma-refuses-begin](../unfinished-pragma-refuses-begin.md)
-and [refusal-interrupts-last-error](../refusal-interrupts-last-error.md).
+[unfinished-explain-loses-commit](../bugs/sqlite/unfinished-explain-loses-commit.md), [unfinished-pragma-refuses-begin](../bugs/sqlite/unfinished-pragma-refuses-begin.md)
+and [refusal-interrupts-last-error](../bugs/sqlite/refusal-interrupts-last-error.md).
 
 ## What held, in one run each
 
@@ -28,4 +28,4 @@ and [refusal-interrupts-last-error](../refusal-interrupts-last-error.md).
 - A build with `SQLITE_OMIT_TRACE`, which no test covers either.
 - An automatic extension that attaches a Porthold database: the scratch connection may recurse.
 - Two copies of the library in one process.
-- A write behind a statement that got `SQLITE_BUSY` and was not reset, since found to be [a bug](../busy-statement-defers-commit.md).
+- A write behind a statement that got `SQLITE_BUSY` and was not reset, since found to be [a bug](../bugs/sqlite/busy-statement-defers-commit.md).

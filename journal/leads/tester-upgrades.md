@@ -1,9 +1,9 @@
 # The upgrades' tester
 
 The subject was `5fb3fb9`, `3df4e64`, `72d3a91`, `771480f`, `ce456a9`, and upgrades from builds of 0.1.0, 0.2.0 and 0.3.0. Found:
-[a copy at a log node's address](../copy-at-log-address-serves-original.md), [an alias after a restore](../restore-hides-alias.md),
-[a partial transaction](../restored-cache-shows-partial-transaction.md), [an old id with `SINCE`](../upgraded-since-id-runs-again.md) and
-[a backup at an old pin](../upgraded-pin-backup-expires-later-id.md).
+[a copy at a log node's address](../bugs/restores/copy-at-log-address-serves-original.md), [an alias after a restore](../bugs/sqlite/restore-hides-alias.md),
+[a partial transaction](../bugs/restores/restored-cache-shows-partial-transaction.md), [an old id with `SINCE`](../bugs/commit-ids/upgraded-since-id-runs-again.md) and
+[a backup at an old pin](../bugs/backups/upgraded-pin-backup-expires-later-id.md).
 
 ## What held, on real processes
 

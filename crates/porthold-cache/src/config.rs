@@ -13,7 +13,7 @@ pub enum LastWrittenKind {
     Window,
     /// An LRU map whose evictions raise one global floor. It is the baseline for benchmarks, and
     /// gains nothing else: about a second of lag makes every miss wait or read the log. See
-    /// `journal/last-written-index.md`.
+    /// `journal/design/last-written-index.md`.
     GlobalFloor {
         /// The number of pages in the map.
         entry_count: usize,
@@ -47,17 +47,17 @@ pub struct CacheConfig {
     pub readahead: bool,
     /// How many pages a second the misses of commits may fetch whole before the pages have shown
     /// reuse. Past that they fetch only the bytes that they read, and cache nothing, if the page
-    /// service and the [`Redo`](porthold_core::Redo) allow it. See `journal/partial-fetches.md`.
+    /// service and the [`Redo`](porthold_core::Redo) allow it. See `journal/design/partial-fetches.md`.
     pub whole_fetches_per_second: u32,
     /// Whether the whole capacity is committed in the background from the start, instead of as the
     /// cache fills. That keeps the first touch of memory, up to 4 s of CPU for each GiB, away from
     /// the first load. It is off because an idle cache would hold its memory: turn it on where the
-    /// process has its cores and memory to itself. See `journal/thread-per-core.md`.
+    /// process has its cores and memory to itself. See `journal/design/thread-per-core.md`.
     pub preallocate: bool,
     /// Keeps the pages for the next process, which then needs few fetches to warm up. It is off by
     /// default because the embedder must choose a path, delete the file and call
     /// [`CacheWriter::set_lineage`](crate::CacheWriter::set_lineage). If the file cannot be used, the
-    /// cache logs a warning and uses private memory. See `journal/warm-restart.md`.
+    /// cache logs a warning and uses private memory. See `journal/design/warm-restart.md`.
     pub shared_memory: Option<SharedMemoryConfig>,
     /// Seeds the jitter of retries.
     pub seed: u64,

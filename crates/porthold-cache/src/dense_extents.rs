@@ -2,7 +2,7 @@
 //!
 //! A cold cache would need minutes to collect such pages one miss at a time, and until then each miss
 //! precedes another in its query. Later the eviction policy keeps them by their frequency, so the pages
-//! requested here have a fixed total. See `journal/dense-extents.md`.
+//! requested here have a fixed total. See `journal/design/dense-extents.md`.
 
 use std::ops::RangeInclusive;
 

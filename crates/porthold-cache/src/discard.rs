@@ -1,4 +1,4 @@
-//! Finds and removes the resident pages of discarded ranges. See `journal/large-discards.md`.
+//! Finds and removes the resident pages of discarded ranges. See `journal/design/large-discards.md`.
 //!
 //! The frames are hashed, so they have no order to search. A short range is probed page by page. For
 //! a long one, one pass without the lock lists the resident pages, and later ranges share that list

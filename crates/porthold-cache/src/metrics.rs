@@ -93,7 +93,7 @@ impl Metrics {
         total.store(total.load(Relaxed) + count as u64, Relaxed);
     }
 
-    /// Counts one hit, at a third of the cost of [`Self::add`]. See `journal/metrics-cost.md`.
+    /// Counts one hit, at a third of the cost of [`Self::add`]. See `journal/design/metrics-cost.md`.
     #[inline(always)]
     pub(crate) fn count_hit(&self) {
         thread_local! {

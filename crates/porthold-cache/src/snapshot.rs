@@ -103,7 +103,7 @@ impl<'a> Snapshot<'a> {
     /// for the first read of a page that was read ahead or survived a restart.
     ///
     /// Each thread adds these hits to `cache_reads_total` a few hundred at a time.
-    // Out of line, the copy loses its constant length. See `journal/metrics-cost.md`.
+    // Out of line, the copy loses its constant length. See `journal/design/metrics-cost.md`.
     #[inline(always)]
     pub fn try_read(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
         let page_lsn = self.read_resident(page, offset, output)?;

@@ -3,7 +3,7 @@
 //! A child's pid cannot be reused until its parent reaps it, so a signal never reaches another
 //! process. Each node asks the kernel for `SIGKILL` on the supervisor's death, which works while it
 //! is paused. The supervisor in turn stops everything when its standard input, a pipe from the
-//! command that started it, closes. See `journal/local-cluster-processes.md`.
+//! command that started it, closes. See `journal/design/local-cluster-processes.md`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -1,7 +1,7 @@
 //! Measures how long a burst of TLS connections stalls the open connections of a client port.
 //!
 //! Usage: `reconnect_burst ADDRESS CREDENTIALS_DIRECTORY CONNECTION_COUNT TIMEOUT_MS`. A client of the
-//! burst closes its connection after `TIMEOUT_MS`. See `journal/tls-handshakes.md`.
+//! burst closes its connection after `TIMEOUT_MS`. See `journal/design/tls-handshakes.md`.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};

@@ -1,7 +1,7 @@
 //! Decides when an event loop hands connections to a less busy one.
 //!
 //! Workers steal no work, and equal numbers of connections are not equal loads: clients differ, and
-//! the first worker also runs replay or the sequencer. See `journal/thread-per-core.md`.
+//! the first worker also runs replay or the sequencer. See `journal/design/thread-per-core.md`.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};

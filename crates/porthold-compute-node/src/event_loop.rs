@@ -1,7 +1,7 @@
 //! One task that serves many connections from an epoll instance of its own.
 //!
 //! The loop's buffers stay in the CPU cache, and a request that need not wait costs no task switch.
-//! See `journal/client-port-runtime.md` and `journal/port-batches.md`.
+//! See `journal/design/client-port-runtime.md` and `journal/design/port-batches.md`.
 
 use std::collections::VecDeque;
 use std::io;

@@ -1,5 +1,5 @@
 //! Measures how long requests wait for the processor, so that a worker refuses the new work that
-//! it cannot finish in time (invariant 14). See `journal/admission.md`.
+//! it cannot finish in time (invariant 14). See `journal/design/admission.md`.
 
 use std::time::{Duration, Instant};
 

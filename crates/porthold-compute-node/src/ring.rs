@@ -1,7 +1,7 @@
 //! Receives from or sends to many sockets in one system call, through io_uring.
 //!
 //! No operation waits, so none outlives its call. Whatever the ring has not transferred, for any
-//! reason, is left to the ordinary system calls. See `journal/port-batches.md`.
+//! reason, is left to the ordinary system calls. See `journal/design/port-batches.md`.
 #![expect(unsafe_code)]
 
 use std::io::ErrorKind;

@@ -15,7 +15,7 @@ use crate::queue_delay::{LogWait, WaitEstimator};
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// A batch of this size is sent however many appends are unacknowledged. Each hop stores a whole
 /// batch before it forwards it, so large ones leave every link but one idle.
-/// See `journal/append-pipelining.md`.
+/// See `journal/design/append-pipelining.md`.
 const STREAMED_BATCH_BYTES: u64 = 16 << 10;
 
 /// Consecutive records that share one append.

@@ -2,7 +2,7 @@
 //!
 //! The sequencer's state spans dozens of cache lines for each commit. Callers therefore queue their
 //! commits here under a short lock, and one task evaluates many at a time. See
-//! `journal/commit-pipeline.md`.
+//! `journal/design/commit-pipeline.md`.
 
 use porthold_core::{Epoch, Error, Lsn, PageId, Result};
 use smallvec::SmallVec;

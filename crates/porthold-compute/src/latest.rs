@@ -1,7 +1,7 @@
 //! The wait of a linearizable read: for the log's end, and then for replay to reach it.
 //!
 //! The reads of one thread wait as a group, so the log monitor and replay wake one task for each
-//! thread instead of one for each read. See `journal/thread-per-core.md`.
+//! thread instead of one for each read. See `journal/design/thread-per-core.md`.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Estimates how long a new record would wait for the log, so that a commit that cannot meet its
-//! deadline is refused before it fetches a page (invariant 14). See `journal/admission.md`.
+//! deadline is refused before it fetches a page (invariant 14). See `journal/design/admission.md`.
 
 use std::time::Duration;
 

@@ -56,7 +56,7 @@ pub struct Settings {
     /// Where each compute also serves its client port, as the Unix socket `NAME.sock`.
     // It saves 20 to 45% of the CPU time of an unbatched read. Off by default because only the
     // operator knows a directory that local clients may enter. Set it for stock clients on the
-    // compute's machine. See `journal/unix-sockets.md`.
+    // compute's machine. See `journal/design/unix-sockets.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unix_socket_directory: Option<PathBuf>,
 }

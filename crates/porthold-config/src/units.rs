@@ -1,6 +1,6 @@
 //! Durations and sizes, as every file, option and command accepts them.
 //!
-//! A unit with two common meanings is refused. See `journal/units-and-tls-default.md`.
+//! A unit with two common meanings is refused. See `journal/design/units-and-tls-default.md`.
 
 use std::time::Duration;
 

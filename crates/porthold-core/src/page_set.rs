@@ -2,7 +2,7 @@
 //!
 //! The gaps between the ascending pages are Rice-coded in blocks of [`BLOCK_LENGTH`]. A block is one
 //! byte for its parameter `k`, the low `k` bits of each gap, and the rest of each gap in unary, as
-//! zeros ended by a one. Both parts are padded to a byte. See `journal/page-sets.md`.
+//! zeros ended by a one. Both parts are padded to a byte. See `journal/design/page-sets.md`.
 
 use bytes::Bytes;
 

@@ -1,4 +1,4 @@
-//! Running time, which every expiry needs (invariant 16). See `journal/running-time.md`.
+//! Running time, which every expiry needs (invariant 16). See `journal/design/running-time.md`.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;

@@ -2,7 +2,7 @@
 //!
 //! A disk cannot show that it is old. With two such disks, or one and a lost one, every log can be
 //! valid and still end before the last commit. But the remaining log node, the page nodes and the
-//! computes remember how far the log once reached. See `journal/lost-log-records.md`.
+//! computes remember how far the log once reached. See `journal/design/lost-log-records.md`.
 //!
 //! A deliberate restore gives up what was seen before it. Any node refuses a client of another
 //! history, but only the leader knows the last restore, so only it decides that records are lost.

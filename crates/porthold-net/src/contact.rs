@@ -1,4 +1,4 @@
-//! Tells a node that is cut off from one that waits for an election. See `journal/readiness.md`.
+//! Tells a node that is cut off from one that waits for an election. See `journal/design/readiness.md`.
 
 use std::fmt;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Divides a process's open-file limit, so that accepted connections never take the descriptors that
-//! it needs for its own files and outgoing connections. See `journal/descriptor-budget.md`.
+//! it needs for its own files and outgoing connections. See `journal/design/descriptor-budget.md`.
 
 use std::io;
 use std::time::Duration;

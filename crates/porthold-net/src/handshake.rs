@@ -1,4 +1,4 @@
-//! The server side of TLS handshakes, for every port. See `journal/tls-handshakes.md`.
+//! The server side of TLS handshakes, for every port. See `journal/design/tls-handshakes.md`.
 
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;

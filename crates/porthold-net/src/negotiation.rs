@@ -1,7 +1,7 @@
 //! The exchange of protocol versions that starts every gRPC, framed and admin connection, after TLS.
 //!
 //! Each end sends its preface, and acts on nothing that the other sends unless their ranges overlap.
-//! See `journal/version-negotiation.md`.
+//! See `journal/design/version-negotiation.md`.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

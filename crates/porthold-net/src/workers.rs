@@ -1,7 +1,7 @@
 //! A process's worker threads, each with a single-threaded runtime of its own.
 //!
 //! A request stays on the thread that received it, fetches included, so it wakes no other thread
-//! and moves no socket between cores. See `journal/thread-per-core.md`.
+//! and moves no socket between cores. See `journal/design/thread-per-core.md`.
 
 use std::cell::Cell;
 use std::io;

@@ -3,7 +3,7 @@
 //! A source is overdue if it lacks what the log had one check ago. That never ends it, since the
 //! cause may be the log, or the subscriber's own link. It starts a trial: an alternative is read
 //! beside it briefly, and replaces it only by being faster. A preferred source returns by
-//! the same trial, if it keeps up. See `journal/stream-failover.md`.
+//! the same trial, if it keeps up. See `journal/design/stream-failover.md`.
 
 use std::ops::Range;
 use std::sync::Arc;

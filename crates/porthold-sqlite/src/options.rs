@@ -35,7 +35,7 @@ pub(crate) struct ConnectionOptions {
     pub allows_autocommit_returning: bool,
     /// Lets `ATTACH` open the database. It is off because a pragma can then fix the snapshot with no
     /// call to the VFS. Turn it on only if the connection never runs an unqualified
-    /// `PRAGMA locking_mode=EXCLUSIVE` (journal/sqlite-vfs.md).
+    /// `PRAGMA locking_mode=EXCLUSIVE` (journal/design/sqlite-vfs.md).
     pub allows_attach: bool,
     /// Lets a connection that cannot write the database write local files with `porthold_export`.
     pub allows_export: bool,

@@ -1,7 +1,7 @@
 //! Reads ahead of a scan, in either direction, at the transaction's own LSN.
 //!
 //! The cache's readahead loads the newest versions. Under a busy writer most pages have changed
-//! since a long scan began, so each would still cost it one fetch latency (journal/sqlite-vfs.md).
+//! since a long scan began, so each would still cost it one fetch latency (journal/design/sqlite-vfs.md).
 
 use std::ops::Range;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The process's allocator. See `journal/allocator.md`.
+//! The process's allocator. See `journal/design/allocator.md`.
 #![allow(unsafe_code)]
 
 use std::time::Duration;

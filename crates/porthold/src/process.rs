@@ -26,7 +26,7 @@ pub fn configure_process() {
     // If this fails, a node budgets its descriptors from the soft limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     // Once threads share the table, each doubling blocks an `accept` for an RCU grace period, and so
-    // stalls a worker while its clients connect. See `journal/cold-start-memory.md`.
+    // stalls a worker while its clients connect. See `journal/design/cold-start-memory.md`.
     let descriptor_count = maximum.unwrap_or(u64::MAX).min(MAX_RESERVED_DESCRIPTORS);
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_count as i32 - 1);
 }

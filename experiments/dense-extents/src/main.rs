@@ -1,4 +1,4 @@
-//! The eviction policy with and without the detector of dense extents. See `journal/dense-extents.md`.
+//! The eviction policy with and without the detector of dense extents. See `journal/design/dense-extents.md`.
 
 #[path = "../../../crates/porthold-cache/src/eviction/policy.rs"]
 #[allow(dead_code)]

@@ -1,5 +1,5 @@
 //! The CPU time and allocations of the cache's miss path, with no network. Each thread runs its own
-//! sessions and answers their fetches in frames. See `journal/miss-path-cost.md`.
+//! sessions and answers their fetches in frames. See `journal/design/miss-path-cost.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, RefCell};

@@ -1,6 +1,6 @@
 //! Servers that answer each 64-byte request with 96 bytes, one for each I/O model, and their load.
 //!
-//! `compare.sh` runs them alternately. The results are in `journal/client-port-runtime.md`.
+//! `compare.sh` runs them alternately. The results are in `journal/design/client-port-runtime.md`.
 
 mod load;
 mod readiness;

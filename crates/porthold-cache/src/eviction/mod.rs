@@ -1,4 +1,4 @@
-//! Eviction: LRU with an adaptive bonus for frequency. See `journal/eviction.md`.
+//! Eviction: LRU with an adaptive bonus for frequency. See `journal/design/eviction.md`.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -2,7 +2,7 @@
 //!
 //! On a virtual machine the first touch of a huge page can take 8 ms, which caps a thread at 30,000
 //! frames a second. That must happen neither at start-up nor under the cache's lock. See
-//! `journal/main-job.md`.
+//! `journal/design/main-job.md`.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;

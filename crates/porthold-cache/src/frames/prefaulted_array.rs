@@ -2,7 +2,7 @@
 //!
 //! On a virtual machine the first touch of a page takes about 15 us, which must not be spent under
 //! the cache's lock or on the commit path. Committing everything at the start would make a cache
-//! costly to open, so it is done in proportion to use. See `journal/cold-start-memory.md`.
+//! costly to open, so it is done in proportion to use. See `journal/design/cold-start-memory.md`.
 #![allow(unsafe_code)]
 
 use std::marker::PhantomData;

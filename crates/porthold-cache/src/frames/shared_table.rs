@@ -1,7 +1,7 @@
 //! Table memory in the shared file, which the next process reuses with none of its contents.
 //!
 //! The kernel frees a killed process's private memory before it closes its sockets, so that time is
-//! part of every restart's outage. See `journal/restart-outage.md`.
+//! part of every restart's outage. See `journal/design/restart-outage.md`.
 #![allow(unsafe_code)]
 
 use std::fs::File;

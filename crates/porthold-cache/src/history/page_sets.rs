@@ -1,7 +1,7 @@
 //! The page sets of the log before a start or a skip, kept compressed, as they arrived.
 //!
 //! Keeping a set takes the cache's lock once, where inserting into the window index is a random
-//! memory access for each page. See `journal/page-sets.md`.
+//! memory access for each page. See `journal/design/page-sets.md`.
 
 use porthold_core::{Lsn, PageId, PageSet};
 

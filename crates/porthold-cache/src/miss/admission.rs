@@ -2,7 +2,7 @@
 //!
 //! The cache has no window, queue or retry budget: those belong to its sources. It refuses a read
 //! that would spend over half of its remaining time in their queues, and bounds what waiting misses
-//! hold. See `journal/load-state-machine.md` and `journal/waiting-memory.md`.
+//! hold. See `journal/design/load-state-machine.md` and `journal/design/waiting-memory.md`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -37,7 +37,7 @@ const MIN_RECORD_LIMIT_BYTES: usize = 4 << 20;
 /// A read may queue for its remaining time over this. The rest covers the request itself and the
 /// error of the estimate.
 const WAIT_DIVISOR: u32 = 2;
-/// The same for a commit or a query's first miss in a standing overload. See `journal/admission.md`.
+/// The same for a commit or a query's first miss in a standing overload. See `journal/design/admission.md`.
 const NEW_WORK_WAIT_DIVISOR: u32 = 8;
 /// An overload is standing once refusals have recurred for this time, with no longer gap than this.
 const MAX_BURST_TIME: Duration = Duration::from_secs(2);

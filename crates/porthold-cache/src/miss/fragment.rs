@@ -1,5 +1,5 @@
 //! Decides whether a commit's miss fetches its whole page, to cache it, or only the bytes that it
-//! reads. A whole page costs the network as much as about 50 fragments. See `journal/partial-fetches.md`.
+//! reads. A whole page costs the network as much as about 50 fragments. See `journal/design/partial-fetches.md`.
 
 use porthold_core::PageId;
 use tokio::time::Instant;

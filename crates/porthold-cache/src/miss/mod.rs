@@ -1,4 +1,4 @@
-//! The miss path. See `journal/load-state-machine.md`.
+//! The miss path. See `journal/design/load-state-machine.md`.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! When a miss may share a load in flight, and for how long. See `journal/shared-fetch-priority.md`.
+//! When a miss may share a load in flight, and for how long. See `journal/design/shared-fetch-priority.md`.
 //!
 //! A load runs with the priority and the timeout of the miss that started it. It is *weaker* than a
 //! later miss whose priority is higher or whose timeout is longer. That miss waits for it only

@@ -344,7 +344,7 @@ async fn reads_waiting_on_a_paused_shard_get_no_read_of_another_refused() {
     assert_eq!(join_all(reads).await, vec![Ok(vec![0; 4]); 3000]);
 }
 
-/// A known issue: see `journal/standing-overload-refuses-early.md`.
+/// A known issue: see `journal/bugs/compute/standing-overload-refuses-early.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a wait of a quarter of the timeout was refused")]
 async fn standing_overload_admits_a_read_that_would_queue_for_under_half_its_timeout() {

@@ -259,7 +259,7 @@ impl<'a> Link<'a> {
     }
 
     /// Writes the node's batch. A busy link holds a small one for `max_batch_delay` after the last,
-    /// but only while it expects replies, as Nagle's algorithm does. See `journal/client-library.md`.
+    /// but only while it expects replies, as Nagle's algorithm does. See `journal/design/client-library.md`.
     fn send_batch(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
         let mut guard = self.shared.state.lock();
         let State { nodes, endpoints, statistics, .. } = &mut *guard;

@@ -1,4 +1,4 @@
-//! Chooses which of a node's connections takes the next batch. See `journal/tagged-requests.md`.
+//! Chooses which of a node's connections takes the next batch. See `journal/design/tagged-requests.md`.
 //!
 //! Each is served by one worker, and the workers differ in spare time. A connection keeps its turn
 //! while it answers sooner than the average, so a busier worker gets fewer batches.

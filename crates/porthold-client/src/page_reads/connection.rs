@@ -117,7 +117,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
 
     /// Frames are at least half a round trip apart. So a request on a quiet connection never waits,
     /// and batches grow with the request rate and with any queue in the network or an event loop.
-    /// See `journal/read-transport.md`.
+    /// See `journal/design/read-transport.md`.
     fn get_batch_interval(&self) -> Duration {
         let fleet_interval = self.round_trip * self.lane.compute_count / FLEET_FRAME_COUNT;
         let interval = fleet_interval.clamp(self.round_trip / 2, MAX_BATCH_INTERVAL);

@@ -1,4 +1,4 @@
-//! Backups, and imports of raw pages. See `journal/backup-format.md`.
+//! Backups, and imports of raw pages. See `journal/design/backup-format.md`.
 
 mod difference;
 mod export;

@@ -1,4 +1,4 @@
-//! Appends a backup to a new log, above the backup's LSNs. See `journal/backup-ids.md`.
+//! Appends a backup to a new log, above the backup's LSNs. See `journal/design/backup-ids.md`.
 //!
 //! The first record sets the horizon to the LSN of the last. Until that exists, every read fails and
 //! no primary starts. The epoch before it, which fences the primary, has the same effect.

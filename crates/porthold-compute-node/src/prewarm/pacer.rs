@@ -1,7 +1,7 @@
 //! Sizes the rounds of a prewarm, so that it takes only the page service's spare capacity.
 //!
 //! A round's pages are fetched in parallel. The size grows while the latency of the cache's fetches
-//! stays near its minimum, and halves otherwise. See `journal/prewarm.md`.
+//! stays near its minimum, and halves otherwise. See `journal/design/prewarm.md`.
 
 use std::time::Duration;
 

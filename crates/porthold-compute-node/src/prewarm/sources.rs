@@ -17,7 +17,7 @@ use super::list::decode_list;
 /// Bounds the requests of a fleet that restarts together.
 const MAX_ASKED_REPLICAS: usize = 3;
 /// If other replicas are cold too, the page service has little to spare, and each takes only this
-/// share of its capacity from the primary's list. See `journal/prewarm.md`.
+/// share of its capacity from the primary's list. See `journal/design/prewarm.md`.
 const COLD_FLEET_DIVISOR: usize = 64;
 /// Covers listing and sending the pages of a 48 GB cache.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -141,7 +141,7 @@ async fn min_0_is_accepted_after_a_resend_has_returned_an_unconfirmed_lsn() {
     }
 }
 
-/// A known issue: see `journal/resend-returns-refused-lsn.md`.
+/// A known issue: see `journal/bugs/restores/resend-returns-refused-lsn.md`.
 #[tokio::test]
 #[should_panic(expected = "TOOOLD")]
 async fn min_accepts_the_lsn_of_a_resend_after_a_restore() {

@@ -91,7 +91,7 @@ async fn commits_with_a_long_timeout_leave_room_for_those_with_a_short_one() {
     );
 }
 
-/// A known issue: see `journal/payment-refused-after-import.md`.
+/// A known issue: see `journal/bugs/backups/payment-refused-after-import.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "every payment was refused")]
 async fn commits_with_a_short_timeout_are_admitted_after_an_import() {

@@ -303,7 +303,7 @@ async fn dated_id_is_refused_once_an_id_as_new_is_forgotten() {
     .await;
 }
 
-/// A known issue: see `journal/forgotten-uuid-is-not-settled.md`.
+/// A known issue: see `journal/bugs/commit-ids/forgotten-uuid-is-not-settled.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "left: Err(Expired(")]
 async fn resend_settles_a_forgotten_uuid() {

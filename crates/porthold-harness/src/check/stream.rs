@@ -3,7 +3,7 @@
 //! The checker receives the blocks of both histories, and watermarks. At each watermark it moves the
 //! model's window up to that LSN and checks the queries below it. A query that it cannot take, since
 //! it is below the window or the backlog is full, is **deferred**: written to the query history,
-//! which is checked after the run. See `journal/streaming-checker.md`.
+//! which is checked after the run. See `journal/design/streaming-checker.md`.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;

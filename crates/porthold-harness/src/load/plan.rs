@@ -17,9 +17,9 @@ use crate::scenario::{Action, Interface, Scenario};
 use crate::trace::Trace;
 
 /// Commands a second for each thread, which keep it about two thirds busy on loopback. See
-/// `journal/load-generator.md`.
+/// `journal/design/load-generator.md`.
 const COMMANDS_PER_THREAD: u64 = 24_000;
-/// The same through the client library. See `journal/client-library.md`.
+/// The same through the client library. See `journal/design/client-library.md`.
 const CLIENT_COMMANDS_PER_THREAD: u64 = 85_000;
 /// The same for the first threads. At low rates nearly every command is a write that wakes a worker.
 const UNBATCHED_COMMANDS_PER_THREAD: u64 = 14_000;

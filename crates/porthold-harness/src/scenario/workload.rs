@@ -21,7 +21,7 @@ pub struct Workload {
     pub connections: u32,
     /// For `resp`, sends a compute's commits and queries on the same connections. It is off because a
     /// read waits for the commits pipelined before it: turn it on to test that ordering under faults.
-    /// See `journal/client-library.md`.
+    /// See `journal/design/client-library.md`.
     pub shared_connections: bool,
     /// For `client`, the option of that name.
     #[serde(with = "serde_duration")]
@@ -30,7 +30,7 @@ pub struct Workload {
     pub primary_connections: Option<u16>,
     /// Holds commits until the next multiple of this, so that they share packets. It is off because
     /// few clients do so: turn it on to separate the primary's cost from its link's packet rate.
-    /// See `journal/separate-machines.md`.
+    /// See `journal/design/separate-machines.md`.
     #[serde(with = "serde_duration")]
     pub commit_batch_interval: Duration,
     #[serde(with = "serde_duration")]
@@ -51,7 +51,7 @@ pub struct Workload {
     pub load_threads: Option<u16>,
     /// Whether answers are checked while the load runs, which takes about 0.4 core at 75,000 queries
     /// a second and saves storing the queries. It defaults to true for a run of over five minutes, and
-    /// has no effect with several shares. See `journal/streaming-checker.md`.
+    /// has no effect with several shares. See `journal/design/streaming-checker.md`.
     pub streaming_check: Option<bool>,
     /// The generator's number of sessions.
     pub sessions: Option<u32>,

@@ -1,5 +1,5 @@
 //! Keeps outcomes past the truncation of their records: the most recent ones of any id, in log
-//! order, and a day of undated ones and those with `SINCE`, sorted. See `journal/commit-ids.md`.
+//! order, and a day of undated ones and those with `SINCE`, sorted. See `journal/design/commit-ids.md`.
 
 mod archive;
 mod recorder;

@@ -10,7 +10,7 @@ type Discard = (PageRange, Lsn);
 /// Discards in log order, under a tree that holds the union of each block of them.
 ///
 /// A lookup descends at most two paths, however the ranges overlap. A discard takes at most 16
-/// bytes on each level, however long it is. See `journal/log-discard-lookup.md`.
+/// bytes on each level, however long it is. See `journal/bugs/log-service/log-discard-lookup.md`.
 #[derive(Debug)]
 pub(super) struct Discards {
     entries: Box<[Discard]>,

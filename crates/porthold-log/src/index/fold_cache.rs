@@ -2,7 +2,7 @@
 //!
 //! Cold computes miss the same pages, so most reads repeat an earlier one. An entry describes
 //! committed records, which never change while the process lives, so it is never invalidated. See
-//! `journal/log-read-cache.md`.
+//! `journal/design/log-read-cache.md`.
 
 use bytes::Bytes;
 use porthold_core::{Lsn, PageId, Patch};

@@ -1,7 +1,7 @@
 //! Page sets, merged from many runs once for all the computes that ask for about the same interval.
 //!
 //! The first compute gets its whole interval as one set. A later one, whose interval ends a little
-//! higher, gets a small set for the difference and then that same set. See `journal/page-sets.md`.
+//! higher, gets a small set for the difference and then that same set. See `journal/design/page-sets.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

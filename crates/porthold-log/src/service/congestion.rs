@@ -1,4 +1,4 @@
-//! The leader's two signals of overload (invariant 14). See `journal/congested-log.md`.
+//! The leader's two signals of overload (invariant 14). See `journal/design/congested-log.md`.
 //!
 //! The writer learns whether a direct subscriber is behind, and decides whether the log is the
 //! cause. Subscribers learn whether appends queue, and then add no subscription to the leader.

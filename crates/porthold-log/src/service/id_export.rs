@@ -1,4 +1,4 @@
-//! Serves the commit ids of a backup. See `journal/backup-ids.md`.
+//! Serves the commit ids of a backup. See `journal/design/backup-ids.md`.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! Tells from a writer's streams whether it is active, silent or gone.
 //!
 //! A writer is gone only if it said so, or if its own connection to the leader ended and it did not
-//! reconnect. Both are recorded in the Raft state. See journal/sqlite-primary-role.md.
+//! reconnect. Both are recorded in the Raft state. See journal/design/sqlite-primary-role.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

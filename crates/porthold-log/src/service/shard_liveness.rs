@@ -1,4 +1,4 @@
-//! Tells from the page nodes' reports which shards are down. See `journal/readiness.md`.
+//! Tells from the page nodes' reports which shards are down. See `journal/design/readiness.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

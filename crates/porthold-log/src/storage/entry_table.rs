@@ -512,14 +512,14 @@ mod tests {
         check_checkpoint_bounded(None, u64::MAX);
     }
 
-    /// A known issue: see `journal/checkpoint-lists-are-unbounded.md`.
+    /// A known issue: see `journal/bugs/log-service/checkpoint-lists-are-unbounded.md`.
     #[test]
     #[should_panic(expected = "the checkpoint keeps growing")]
     fn checkpoint_is_bounded_despite_many_gaps() {
         check_checkpoint_bounded(Some(LogGap::default()), u64::MAX);
     }
 
-    /// A known issue: see `journal/checkpoint-lists-are-unbounded.md`.
+    /// A known issue: see `journal/bugs/log-service/checkpoint-lists-are-unbounded.md`.
     #[test]
     #[should_panic(expected = "the checkpoint keeps growing")]
     fn checkpoint_is_bounded_despite_a_pin() {

@@ -149,7 +149,7 @@ fn load_segments(
 
 /// Makes reads of the last segment come from the device. After a failed fsync, Linux keeps the
 /// unwritten pages in its cache as clean, so a restarted node would load frames that no later fsync
-/// writes. See `journal/assumptions.md`.
+/// writes. See `journal/design/assumptions.md`.
 fn drop_cached_pages(file: &File) -> io::Result<()> {
     file.sync_data()?;
     rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;

@@ -1,5 +1,5 @@
 //! The restart record: a file in shared memory that proves, after a process restart, that the disk
-//! is current. See `journal/log-rejoin.md`.
+//! is current. See `journal/design/log-rejoin.md`.
 //!
 //! It is overwritten after every sync and before the acknowledgement or vote, and no copy of the
 //! data directory includes it. So an old disk is behind it. The record could be old too, if the node

@@ -207,7 +207,7 @@ async fn index_keeps_no_copy_of_a_page_that_is_rewritten_whole() {
     assert!(index_bytes < 88 * CHANGE_COUNT, "index_bytes={index_bytes}");
 }
 
-/// A known issue: see `journal/index-memory-of-whole-pages.md`.
+/// A known issue: see `journal/bugs/page-service/index-memory-of-whole-pages.md`.
 #[tokio::test]
 #[should_panic(expected = "bytes_per_change=")]
 async fn index_of_hot_pages_fits_the_sizing_rule() {

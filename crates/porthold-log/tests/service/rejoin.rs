@@ -182,7 +182,7 @@ async fn an_old_record_of_the_last_process_waits_if_the_other_node_heard_of_a_la
     assert_refuses_service(&cluster, &[reverted]).await;
 }
 
-/// A known issue: see `journal/memory-snapshot-is-trusted.md`.
+/// A known issue: see `journal/bugs/restores/memory-snapshot-is-trusted.md`.
 #[tokio::test]
 #[should_panic(expected = "the log serves without its acknowledged commits")]
 async fn an_old_record_of_the_last_process_never_loses_commits() {

@@ -623,7 +623,7 @@ async fn damaged_disk_of_another_history_with_higher_lsns_stays_out_of_the_runni
     }
 }
 
-/// A known issue: see `journal/old-damaged-disk-fails-log.md`.
+/// A known issue: see `journal/bugs/restores/old-damaged-disk-fails-log.md`.
 #[tokio::test]
 #[should_panic(expected = "a current node has state=Failed")]
 async fn damaged_disk_with_a_version_4_manifest_stays_out_of_the_running_log() {

@@ -1,7 +1,7 @@
 //! Accepts the connections of one port within its share of the descriptors. Every port uses it.
 //!
 //! A connection is *pending* until the port has authenticated a request on it, and then
-//! *established*. See `journal/descriptor-budget.md`.
+//! *established*. See `journal/design/descriptor-budget.md`.
 //!
 //! 1. Open connections never exceed the capacity. Further ones wait in the kernel's backlog.
 //! 2. Established connections never fill it, so a new one is always accepted, and is served or told

@@ -504,7 +504,7 @@ fn lists_nested_discards_in_bounded_parts() {
     assert_eq!(pages, (3..13).chain(16..32).chain(100..107).collect());
 }
 
-/// A known issue: see `journal/discard-memory.md`.
+/// A known issue: see `journal/bugs/cache/discard-memory.md`.
 #[test]
 #[should_panic(expected = "exceeds 4%")]
 fn index_of_discards_fits_the_sizing_rule() {
@@ -803,7 +803,7 @@ fn a_disk_with_less_free_space_than_any_run_frees_itself() {
     );
 }
 
-/// A known issue: see `journal/filled-page-disk-stays-full.md`.
+/// A known issue: see `journal/bugs/page-service/filled-page-disk-stays-full.md`.
 #[test]
 #[should_panic(expected = "the disk stays full although 4 MiB are overwritten")]
 fn a_disk_with_less_free_space_than_the_live_pages_of_any_run_frees_itself() {

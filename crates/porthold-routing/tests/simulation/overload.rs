@@ -181,14 +181,14 @@ fn jitter_never_fails_a_light_client() {
     }
 }
 
-/// A known issue: see `journal/light-client-under-jitter.md`.
+/// A known issue: see `journal/bugs/clients/light-client-under-jitter.md`.
 #[test]
 #[should_panic(expected = "a light client's requests failed")]
 fn jitter_never_fails_a_light_client_with_other_seeds() {
     assert_eq!(count_failures_under_jitter(926, 50.0), 0, "a light client's requests failed");
 }
 
-/// A known issue: see `journal/light-fleet-starves-commits.md`.
+/// A known issue: see `journal/bugs/compute/light-fleet-starves-commits.md`.
 #[test]
 #[should_panic(expected = "measure_goodput(Commit")]
 fn fleet_of_light_clients_yields_a_link_to_commits() {
@@ -198,7 +198,7 @@ fn fleet_of_light_clients_yields_a_link_to_commits() {
     assert_within!(history.measure_goodput(Commit, 2.0..8.0) / 1000.0, 0.95..);
 }
 
-/// A known issue: see `journal/light-client-under-jitter.md`.
+/// A known issue: see `journal/bugs/clients/light-client-under-jitter.md`.
 #[test]
 #[should_panic(expected = "it.client == 0")]
 fn commits_keep_their_latency_on_a_full_link_with_other_seeds() {

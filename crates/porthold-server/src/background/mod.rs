@@ -1,5 +1,5 @@
 //! Background work in steps so short that a commit never waits long for the disk or a CPU behind
-//! one. See `journal/commit-tail.md`.
+//! one. See `journal/design/commit-tail.md`.
 
 mod removal;
 mod writer;

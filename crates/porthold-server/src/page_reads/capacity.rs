@@ -8,7 +8,7 @@ use tokio::time::Instant;
 /// Unused capacity is kept for this long. It covers late wakeups of the workers.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Prefetches are served only while all requests together use less than this share of the rate.
-/// A node near its limit answers every request more slowly. See `journal/prewarm.md`.
+/// A node near its limit answers every request more slowly. See `journal/design/prewarm.md`.
 const PREFETCH_UTILIZATION: f64 = 0.8;
 
 pub(super) struct Capacity {

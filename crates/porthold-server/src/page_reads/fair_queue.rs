@@ -1,5 +1,5 @@
 //! The queue in front of a scarce resource: priorities, and a turn for each client. The clients'
-//! windows keep it short, and each session bounds its part. See `journal/read-scheduler.md`.
+//! windows keep it short, and each session bounds its part. See `journal/design/read-scheduler.md`.
 
 use std::collections::VecDeque;
 

@@ -122,7 +122,7 @@ async fn replay_keeps_up_on_a_link_that_fetches_fill() {
     }
 }
 
-/// A known issue: see `journal/replay-lags-after-link-cut.md`.
+/// A known issue: see `journal/bugs/compute/replay-lags-after-link-cut.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "replay lags")]
 async fn replay_keeps_up_after_a_deep_cut_of_the_link() {

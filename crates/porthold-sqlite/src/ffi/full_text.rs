@@ -1,6 +1,6 @@
 //! Recognizes the statements with which a full-text index writes its pending terms.
 //!
-//! SQLite does not record who prepared a statement. See journal/refused-flush-loses-fts-terms.md.
+//! SQLite does not record who prepared a statement. See journal/bugs/sqlite/refused-flush-loses-fts-terms.md.
 
 use std::ffi::CStr;
 

@@ -1,7 +1,7 @@
 //! The rollback journal, in memory. It serves only rollbacks: a crash commits nothing.
 //!
 //! It is faster than a temporary file, and than `journal_mode=MEMORY`, which allocates 1 KiB at a
-//! time (journal/sqlite-writer-queue.md).
+//! time (journal/design/sqlite-writer-queue.md).
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};

@@ -3,7 +3,7 @@
 //! Every connection of one library has the same layout. Each field is located by setting it on a
 //! scratch connection and finding the change. Only the result code of a halted statement, each
 //! [`Flag`], the row of `PRAGMA query_only` and the methods of the R-tree modules are ever written.
-//! See journal/queue-skips-hooks.md and journal/sqlite-statement-trace.md.
+//! See journal/bugs/sqlite/queue-skips-hooks.md and journal/design/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};

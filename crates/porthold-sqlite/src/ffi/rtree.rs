@@ -2,7 +2,7 @@
 //!
 //! SQLite's rollback keeps every shared lock while a blob is open. An R-tree closes its blob only
 //! afterwards, so the next transaction would inherit the lock, and its snapshot.
-//! See journal/new-trace-callback-hides-rollback.md.
+//! See journal/bugs/sqlite/new-trace-callback-hides-rollback.md.
 
 use std::ffi::c_int;
 use std::mem::offset_of;

@@ -3,7 +3,7 @@
 //! While SQLite holds a lock, it can run a whole statement, and end a transaction, with no call to
 //! the VFS. Only the trace callback sees that. A connection has one, so this module forwards the
 //! application's events, and installs itself again after the application has replaced it.
-//! See journal/sqlite-statement-trace.md.
+//! See journal/design/sqlite-statement-trace.md.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};

@@ -1,7 +1,7 @@
 //! Ends a transaction that this crate began on an application's connection.
 //!
 //! `ROLLBACK` and `COMMIT` are statements, so an interrupt, a progress handler, an authorizer or a
-//! failed allocation can stop them, or replace their result. See journal/sqlite-interrupts.md.
+//! failed allocation can stop them, or replace their result. See journal/design/sqlite-interrupts.md.
 
 use std::ffi::CStr;
 

@@ -29,7 +29,7 @@ use crate::{Database, Result};
 /// The most transactions between submission and reply. Further callers wait.
 const MAX_JOB_COUNT: usize = 16_384;
 /// SQLite's own cache only repeats the shared one, and is faster if it fits the CPU's L2 cache
-/// (journal/sqlite-writer-queue.md).
+/// (journal/design/sqlite-writer-queue.md).
 const CACHE_SIZE_PRAGMA: &CStr = c"PRAGMA main.cache_size=48";
 
 thread_local! {

@@ -47,7 +47,7 @@ pub struct NodeArguments {
     cold: bool,
     /// Apply the cluster file's `injection` table and accept the faults isolate and lag
     // Off by default because an injected fault is an outage. Turn it on for tests and benchmarks.
-    // See `journal/security-defaults.md`.
+    // See `journal/design/security-defaults.md`.
     #[arg(long)]
     allow_faults: bool,
     /// Be killed when this parent process dies

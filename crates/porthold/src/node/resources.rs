@@ -60,9 +60,9 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
     let peer_count = neighbors.filter(|other| other.role == node.role).count();
     let limit = match node.role {
         Role::Primary => 8,
-        // The runtime cannot grow at a takeover. See `journal/chaos.md`.
+        // The runtime cannot grow at a takeover. See `journal/design/chaos.md`.
         Role::Replica if node.candidate => 8,
-        // The other roles and the clients need half of the CPUs. See `journal/other-workloads.md`.
+        // The other roles and the clients need half of the CPUs. See `journal/design/other-workloads.md`.
         Role::Replica => ((cpu_count / 2).max(4) / peer_count).clamp(1, 4),
         Role::Page => (8 / peer_count).max(2),
         // The first serves only appends and Raft.

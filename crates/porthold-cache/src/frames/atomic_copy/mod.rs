@@ -2,7 +2,7 @@
 //!
 //! A plain copy that races is undefined behavior even if its result is ignored, and Rust has no
 //! bytewise atomic copy. Each function here behaves as relaxed atomic accesses, in any order, to the
-//! shared side of the copy. See `journal/sound-seqlock.md`.
+//! shared side of the copy. See `journal/design/sound-seqlock.md`.
 //!
 //! # Safety
 //!

@@ -4,7 +4,7 @@
 //! A script goes to the process's writer queue (`shared_queue`) only if the caller's connection
 //! compiles it to the same program as the queue's (`program`, remembered by `verified`). Any other
 //! runs on the caller's connection, with a commit of its own (`direct`). So the queue's connection
-//! runs nothing that changes its own state. See journal/sqlite-script-isolation.md.
+//! runs nothing that changes its own state. See journal/design/sqlite-script-isolation.md.
 
 mod cancellation;
 mod direct;

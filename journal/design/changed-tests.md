@@ -1,0 +1,271 @@
+# Tests that were changed after they failed
+
+Someone who wrote neither the test nor the change checked each one: was the original wrong, and is the
+replacement as strict? Only the originals of the differential, prewarm and last two tests are in the history.
+The others were reconstructed from the comments and [simulation.md](simulation.md).
+
+| Test | Original wrong? | As strict? | Action |
+|---|---|---|---|
+| `untouched_page_takes_one_ordinary_fetch_under_lag` | Yes | For its promise; one case was lost | Added that case |
+| `scan_takes_about_one_fetch_a_page_while_another_range_is_written` | Only below the minimum `log_memory` | No | Restored the sizes |
+| SQLite's `matches_a_plain_file` | Yes | Yes | None |
+| `small_update_logs_only_differences` | Yes | Same bound; one path was untested | Added a test |
+| `prewarm_loads_the_hottest_pages_until_the_cache_is_full` | Obsolete | No | Changed the workload |
+| SQLite's `read_fails_while_the_page_service_is_down` | Yes | No | Added the lost case |
+| SQLite's `inherited_exclusive_locking_leaves_no_reader_stale` | Obsolete | Yes | None |
+
+## The untouched page
+
+The promise is one fetch for a page untouched for hours. The original wrote it in the segment that holds
+the page service's LSN, which is a recent write. The replacement keeps the assertions, and its
+companion shows that a global floor still times out. But the original had found a real limit: after a
+cold start that page's bound is the segment's end. A new test keeps that order under the defaults, and
+requires exact bytes, one fetch and one log request. With `roll_forward=false` the read still waits.
+
+## The scan
+
+The original required at most 1.1 fetches a page with 0 bytes, 1,000 bytes and 1 MiB of log memory. The
+first two fail, because an image that outlasts the tail is fetched again. That costs time, not
+correctness, and a cluster file refuses less than 64 KiB, so the cache was not changed. But the
+replacement ran only 4 KiB: it dropped 1 MiB, which had passed, and the byte comparison at the small
+sizes. All four sizes now run, with 1.1 fetches a page from 4 KiB and 2.1 below.
+
+## Conditional DDL
+
+Reproduced on a plain file with two connections and no Porthold: after one drops an index, the other's
+`CREATE INDEX` fails with "already exists" from its cached schema. So the expected result was not a
+function of the data. The conditional statement rereads the schema and creates the index. The compared
+contents include `sqlite_schema` with root pages, so a lost or stale DDL change still fails the test.
+
+## The small update
+
+Without the wait for cached blocks, the record has 4,292 bytes in six runs of six. That is by design: a
+commit never fetches, so it logs an uncached block's sectors whole. The bound of 100 to 400 bytes stands.
+But the test's own prefetch hides the commit's, which is what ends that state.
+`repeated_update_of_uncached_blocks_converges_to_differences` covers it, and does not converge without it.
+
+## Prewarm
+
+The eviction policy counts a page's reads once a tick, so the original's consecutive reads count once.
+The assertions were kept. But in the original the order by frequency was the reverse of the order by
+recency, and in the replacement the two were equal, so a list of reused pages sorted by recency would
+have passed. The two orders are opposite again.
+
+## The read with the page service down
+
+Readahead could cache the whole table before the service failed, so the test now empties the cache first. The
+original was wrong, but the edit was weaker: with an empty cache the first read to fail is the file's header,
+and no table block is ever requested. A VFS that returns zeros for any failed read past the header passed the
+edited test, and failed the original. The test now runs twice, once inside a transaction that already holds
+the header, and fails on that break again.
+
+## Inherited exclusive locking
+
+The original set the pragma outside a transaction. The VFS now refuses the next read in that state, so the
+original's first write could no longer succeed, and a new test asserts that refusal. The edit sets the pragma
+under the lock, which is the one remaining way into the same state, and keeps every assertion. It fails if a
+commit keeps the write lock, and if a write without the lock is accepted. Neither version checked that the
+exclusive connection's own reads are current, and they were not: `ATTACH` is now refused by default for that.
+
+## Review of every test edit from `802c067` to `471e003`
+
+The reviewer wrote none of them, and read the difference of every existing test file, inline test module, fixture and
+scenario. No test was deleted or ignored, and no seed was changed. One edit was weaker. The edits that are not listed are
+renames, moved helpers, changed signatures and added cases.
+
+| Edit | Verdict |
+|---|---|
+| The client port's fixture starts 2 workers, where the port used to take the test's runtime | **Weaker for two tests.** `commits_deep_pipelines_from_many_connections_exactly_once` had 4 event loops and `pipelines_match_serial_execution` 3. `383cdcf` restored those numbers. The single-threaded tests keep their second loop |
+| `gives_spare_capacity_to_prefetch` expects 3,900 to 4,400 prefetches, not 5,900 to 6,400 | As strict. Prefetch is now limited to 80% of the capacity on purpose. The range has the same width, and demand still gets all 4,000 |
+| The log's fixture sets `observation_timeout` to zero | As strict. The wait is new, so the old tests keep their timing. Only `lost_records` and the tests on real processes cover the wait |
+| SQLite's `ATTACH` tests pass `allow_attach=1` | As strict. Without it they would pass on the new default refusal and never reach the checks that they name. New tests cover the default, and that a refused `ATTACH` fences nobody |
+| `read_fails_while_the_page_service_is_down` runs twice | Stricter, as [above](#the-read-with-the-page-service-down) |
+| SQLite's fork test uses two accounts and the shared `DEPOSIT` | As strict. It still commits exactly one increment |
+| Python's concurrent increments use a thread pool | Stricter. An exception in a thread now fails the test |
+| The load tests have a timeout, and the recovery test's counts are 1,000 times larger | As strict. The ratios and the expected time are unchanged |
+| The chaos test expects two more actions | Stricter |
+| `mass-restart` and `overload` pin their replicas, and `overload` sets `load_threads` | The rates, faults and limits are unchanged, and so is the check of the answers. But their latencies are not comparable with earlier runs: see [mass-restart.md](mass-restart.md) |
+
+The independent check changed one of its own assertions after it failed. It accepted only `SQLITE_IOERR_READ` and
+`SQLITE_IOERR_LOCK` from a reader, as `docs/sqlite.md` said, and a timed-out `porthold_wait` gave `SQLITE_ERROR`. That code was kept,
+because SQLite rolls back an open transaction on an I/O error. The page now lists it, and the check
+accepts it only with the message `porthold: TIMEOUT`. A second reviewer, who did not write that edit, found it sound: it admits one
+more way to fail with a timeout, and no check of a returned value changed.
+
+## Review of the test edits in `2ae9bfe`
+
+That commit proves each position's history and makes a conflict an outcome. The reviewer wrote none of it, and read
+every change to an existing test file, inline test module, fuzz target and the simulation. No test was deleted or
+ignored, and no seed or limit was changed. One edit was weaker. The edits that are not listed are changed signatures.
+
+| Edit | Verdict |
+|---|---|
+| The `run_file` fuzz target requires that an index decodes again, not that it keeps its length | **Weaker.** The original was wrong, since an empty or ragged list of epochs is normalized. But the edit would pass a decoder that drops discards. The lengths are compared again, without that list |
+| `failed_check_names_its_operation_and_changes_nothing` uses a new id for each conflict, and no longer requires an unchanged log | As strict. A conflict is a record now. The test requires that those records change nothing, and that the page's LSN is still 0 |
+| The client port's `applies_every_operation_and_reports_conflicts` uses a new id for each conflict | As strict, but for the reuse of an id after a conflict, which is now refused and has its own test |
+| `since_refuses_a_retry_older_than_the_remembered_ids` expects `Expired`, not `Unknown` | As strict, on the same LSNs |
+| The log's fixture turns `waits_for_shards` off | As strict. The wait is new, and `lost_records` turns it on |
+| `refuses_old_log_disks_while_a_page_node_or_a_compute_remembers_more` parses the new `last-record` | As strict. Only its wait changed |
+| The conformance suite passes 12 checks, not 11 | Stricter. But no defect showed that the new check can fail, so one was added |
+| The simulation bounds a conflict's LSN by the id's first attempt, not by this one | As strict. A resend returns the original LSN, which must now be that of the record |
+| The simulation accepts any `Expired`, as it did any `Unknown` | As strict, and too loose for the new promises. It also gave every id `since` whenever ids could be forgotten, so the search of the log never ran, and it checked a conflict against the model only if a client was told. All three are fixed |
+
+`tests/independent` was then changed by this reviewer. Its chain of dependent commits resent a conflicted id until it
+committed, and now takes a new id. "A true `CHECK` gives no `CONFLICT`" exempts an id only if one of its attempts may
+have overtaken its predecessor. Three checks were added: two that a conflict is final, and that only an old id expires.
+
+## Review of the other test edits from `23d1ca3` to `130c2d6`
+
+The reviewer wrote none of them, and read each removed or changed line of the test files, inline test modules, checkers and
+fuzz targets. Four tests were deleted, each with a successor below, and none was ignored. Five edits were weaker. The edits
+that are not listed are renames, changed signatures and added cases.
+
+| Edit | Verdict |
+|---|---|
+| `chain.py` exempts an id that may have overtaken its predecessor | **Weaker.** Only its `CONFLICT` is legitimate, but its `ERR` passed too. `ERR` is a violation again |
+| `transfers.py` draws repeats from commits and conflicts together | **Weaker.** A batch adds one commit and all of its conflicts, so fewer repeats checked "a repeat returns the original LSN". Commits have their two repeats again, and conflicts two more |
+| 30% of the simulation's runs with shared memory have only restores, and there are 2,000 seeds, not 1,500 | **Weaker.** The expected number of runs with shared memory and other faults fell from 450 to 420. With 2,200 seeds it is 462 |
+| The simulation's checker lets any attempt leave a conflict record | **Weaker.** A refused id could leave no record before. An id whose attempts all gave `OVERLOADED` or `EXPIRED` again may have none |
+| The capacity tests became tests of `FairQueue` and `Capacity` | **Weaker.** The shares are now exact, but nothing required a prompt refusal, an answer to every request, or that demand stays within the rate. All three are asserted again. The limit of 50 ms holds once overload lasts; before that the queue absorbs a burst for 100 ms, by design |
+| `queues_a_longer_burst_of_commits_than_of_reads` was deleted | As strict. The fairness test requires waits of exactly 30 ms and 4 ms, and a new test a whole burst |
+| The rest of the simulation's checker | Stricter. A reply must equal the log's record, and every record is checked against the model. `Diverged` is allowed only after a restore |
+| The descriptor test reserves 2 descriptors for each read connection, not 1 for each worker's stream | As strict for the new design. But it counted one descriptor for a service's accepted connection, which takes two, and none for workers and log streams. It counts them now |
+| The page client's scripted node and the dispatcher's tests use frames | As strict, with the same replies, seeds and limits. The damaged reply has a flipped bit in its frame |
+| `refuses_connections_past_the_limit_until_one_closes` is refused at its first command, not on connecting | As strict. That is the new rule. It also requires that no commit ran and that the connection closes |
+| The silent TLS client counts as evicted, not as stalled | Stricter. It must also be closed |
+| SQLite's export tests pass `allow_export=1` | As strict. Their refusals use the same connection, and `script_state` covers the default |
+| SQLite's credentials tests share a fixture, and the client without TLS passes `tls=0` | As strict. Without `tls=0` it is now refused before it connects, which has its own test |
+| Command tests pass `--raw` and `--disposable`, and the payment examples use UUIDv7 ids | As strict. One test still pays with a random id |
+| `bound_is_never_too_low_and_is_exact_for_dense_page_numbers`, `refuses_unsorted_pages` and `decodes_page_differences_of_every_length_and_refuses_a_truncated_one` were deleted | As strict. Sets are now exact and cannot be unsorted. `page_set_tests` covers the same page numbers and every truncation, and the list's order and floor have a fixed case |
+| The Shuttle tests count hits, and `full_file_system` fails when it cannot run | Stricter |
+| The test of a corrupt batch builds no running compute | As strict. Its replay was paused before |
+
+## Review of the test edits from `130c2d6` to `2c3e1e8`
+
+The reviewer wrote none of them, and read each removed or changed line of the test files, inline test modules, checkers,
+scenarios and fuzz targets. No test was deleted or ignored: two moved, with the same assertions. Three edits were weaker.
+The edits that are not listed are renames, changed signatures and added cases.
+
+| Edit | Verdict |
+|---|---|
+| The admission tests' log carries a tick's unused bytes over to the next append | **Weaker for a stall.** The original was wrong: it charged a whole 10 ms tick for each append, so with appends of 16 KiB the log was slower than the capacity that the test names. The rates and limits are unchanged. But bytes carried into a stall let up to 99 of its 150 commits through. A stall now cancels them |
+| A quarter of the simulation's runs have relays, and 3 to 6 computes | **Weaker.** With 2,200 seeds, the expected number of runs without relays, among them all with one or two computes, fell to 1,650. With 2,940 seeds it is 2,205 |
+| `9c420a8`: the simulation's checker accepts a read after a restore if both histories are identical and the read is at their end | **Weaker, and already reverted by `e7b6ed1`.** The bytes are right in both histories, so this reviewer first accepted it. But it hid a relay that confirmed the end to a compute of the old history, which `5152b4e` fixed. The checker is as it was |
+| 30% of the simulation's runs with relays have only restores, and restores have two more faults | As strict with 2,940 seeds: 515 runs are expected to have relays and other faults, against 501 before |
+| `45e7f2f`: `chain.py`, `transfers.py`, the simulation's outcomes and seeds, the descriptor test, `FairQueue` and `Capacity` | Stricter, each as the section above says. The descriptor test's `<` became `<=`, on a sum that is now larger. The queue's 200 added steps only drain it, and its shares are measured over the same steps |
+| The bench's check that no LSN occurs twice moved from `Checker::load` to `check_commits` | As strict. Every run calls that once, on a model of all shares' commits. Only a share that checks its queries alone skips it |
+| The thread count test expects 3 for a log node, not 2 | As strict. It is the new default, and still an equality |
+| The dispatcher's simulation takes `is_distant`, and the log's fixture a link delay | As strict. The old tests pass `false` and no delay |
+| The simulation partitions the relay link too, and draws `start_up_log_reads` | Stricter |
+
+## Review of the tests that were weakened before 0.3.0
+
+The reviewer wrote none of them.
+
+| Edit | Verdict |
+|---|---|
+| The retry bound rose from 532 to 566 | **The original was right.** [Restored, and the system fixed](../bugs/clients/retry-burst-doubled.md) |
+| The replay test omits a cut to 2% | **The case is valid.** Added as [an expected failure](../bugs/compute/replay-lags-after-link-cut.md) |
+| No test had a payment after an import | Added as [an expected failure](../bugs/backups/payment-refused-after-import.md) |
+| `fc8c7dd` copies the disks back in the test of partial restore marks | The original was wrong. Two current disks cannot tell a marked node that answers late from one that is down, and must serve then. The edit keeps every assertion, and `marked_disks_wait_for_the_third_mark` has two marks on current disks. Nothing showed that what the two nodes commit survives the remaining marks, which is now asserted |
+| `2948cda` and `a94c9b2` lower an ideal of the overload matrix only when a cell would fail | **Weaker, and reverted.** A peak may well be biased, but this retest could only turn a failure into a pass. By the recorded runs, `log-cpu`, `relays-replica-link`, `lag-log-cpu` and `load-3x-cpu` fail again, and so does `log-link` with three shards. They miss a speed target, and were neither tuned nor rerun |
+| `2948cda` replaced the limit of `primary-link`, 3, by 3.7 and 2.5 | **The original is restored** beside those two |
+| `chaos` gives commits their own connections | **Weaker, and restored.** No read was pipelined behind a commit. |
+| `5cdd811` raised the `log_memory` of `mass-restart` from 128 to 256 MiB | **Weaker, and restored.** The sizing rule asks for only 96 MiB. The published figures had 256, and say so |
+| `mass-restart` pins its replicas | Kept. It stands for separate machines, and changes latencies but no rate, fault or check |
+| The bench accepts `EXPIRED`, and an isolated node's reply to `PING` | As strict. The first is the new name of `UNKNOWN since=`, and the second gets that node's answers checked. The bench has always counted an error as a failure and never as a violation, so only `tests/independent` and the simulation judge whether an error was allowed |
+| The independent check accepts a timeout of `porthold_wait`, and the simulation any `Expired` | As the sections above say: the first is sound, and the second was made strict again |
+| The routing simulation runs one seed, and no client under 200 requests a second | **Too weak.** Most of seeds 1 to 24 failed by now, not 4. After fixes for [prefetches](../bugs/cache/prefetches-unbalance-queries.md) and [jitter](../bugs/clients/light-client-under-jitter.md), 1 of 48 does. No bound changed, and what remains is expected to fail |
+| The fuzzing of requests predates tags | The target already parsed tags, but its seed had one, in inline form. With tagged arrays added, 838,000 runs in 7 minutes found nothing. It executes no command, so only `tests/port/tags.rs` and `tests/independent` cover the order of replies |
+
+After the restoration, `chaos` (30 s at 2,000 commits/s) and `mass-restart` (4 replicas) had no violation. Neither was run at its full rate.
+
+## Review of the test edits since `c5f2325`
+
+The reviewer wrote none of them, and read each removed or changed line of the existing tests and checkers. The bug scripts were compared with the testers' originals
+by their syntax trees. The edits that are not listed are changed signatures, version numbers, style and added cases.
+
+| Edit | Verdict |
+|---|---|
+| `refuses_to_wipe_disks_past_the_failure_budget_without_force` wipes while the peers run | As strict. Wiping beside a stopped peer was the bug, and is now asserted to be refused. Every earlier refusal remains |
+| `readiness` and `clock_steps` wipe with `--force` | As strict. It is their set-up, and leaves the same disks |
+| The `divergence` tests expect `Diverged`, not `Unavailable` | Stricter. Commits and promotion are checked too |
+| `query_across_a_restore_fails_instead_of_summing_two_histories` expects `TOOOLD` for a lost `MIN` | Stricter. The original required a session to go back. The balances are still read, at a kept LSN |
+| `reports_a_plain_failure_only_if_no_attempt_can_have_committed` drops `TOOOLD` | As strict. A commit now gets it only for an LSN in a gap, after its id was looked up, and a failed read is `Unavailable`. Two new tests cover the same sequences |
+| The simulation accepts `TooOld` for a `MIN` in a gap | Stricter. Success there is now a violation |
+| An old backup is restored with `--no-open-commits` | Stricter. The refusal without it is asserted |
+| Ids with `SINCE` are kept: `commit_ids` in the compute and the log, the harness's expired commit, `forgotten_ids.py`, `backed_up_ids.py` | As strict. A resend must get its original reply, and `EXPIRED` is still required once the budget is full |
+| `forgotten_undated_id_is_found_in_the_log` commits without a resend, not with a current `SINCE`, while searches stall | The original required the second payment of `changed_since_pays_twice`. It is a cost of that fix: such a commit now needs the search |
+| The bench allows 24 bytes of log index for a change, not 22 | Looser by the two bytes of the wider checksum, as is the documented rule |
+| `promotes_a_replica_and_lets_a_candidate_take_over` pauses the former primary | As strict for the candidate. The former primary may now win too, and must still read every commit |
+| `suspended_machine_reads_stale` kills the log, and runs for a replica too | Stricter. It accepts only an error, and both roles read the old balance on `c5f2325` |
+| `old_backup_id_pays_twice` imports a checked-in backup | As strict. It pays twice on `c5f2325` |
+| `replies_lost_at_shutdown` signals at the first byte of the read's reply, not after 10 ms | As strict. The original required a reply to a read that may never have started. The edit fails on `c5f2325` in 2 of 2 runs |
+| `added_page_copy_is_unused` requires the commit | Stricter. The original also passed on a warning |
+| `discard_frees_no_disk` measures both copies; the test of failed write-back cannot skip | Stricter |
+
+A further reader ran these two against a build that lacks the behavior.
+
+| Edit | Verdict |
+|---|---|
+| `slow_sync_prevents_election` waits 60 s, not 22 | Looser as a time limit, and as strict for the bug. Without the fix there is no leader after 60 s either, and with it the script takes 13 s. It would miss an election that took 22 to 60 s, which no document rules out |
+| `holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits` uses a slow link | The first half is stricter: it fails if the window never shrinks, which the original did not check. The bound on the first burst is gone, as a recorded cost. The second half is looser: it still fails if overtaken commits keep their slots, but requires two further commits, not all. Requiring all failed, since a closed window reopened only with replies. An overtaken commit now counts as one, and the test requires all again. `a_slow_log_does_not_hold_commits_back` covers an open window |
+
+## Review of the test edits in `a8195a4`, `9e30be5`, `e97b9c1` and `6b585ab`
+
+The reviewer wrote none of them. The Rust tests ran twice on the unchanged code, where all passed, and twice with each named defect put in.
+
+| Edit | Verdict |
+|---|---|
+| `install_snapshot` starts again if the follower needed no snapshot | As strict. The original could miss its trigger. Only the set-up repeats, and a failure in it still fails the test. Keeping the replaced segments, and never counting the snapshot as applied, each fail 2 of 2 runs. A campaign before the snapshot is durable fails 9 of 10 on a busy machine: that test's fixed sleep is unchanged |
+| `new_leader_knows_that_the_writer_has_closed` has a stable leader, and waits for the successor's entry | As strict. It fails if the close is not logged, and if a new leader ignores it. The original's 2 s for the commit of the close are now 60 s, which no document rules out |
+| `signal_node` and `suspended_machine_reads_stale` wait until the process has stopped | Stricter. The fault is certain to be in place, and no assertion changed |
+| `replies_lost_at_shutdown` signals at the first byte of the read's reply | As strict. The rate, the link and both assertions are unchanged, and commits still arrive during the reply. It was not run again on an old build |
+| `untagged_backlog_commits_late` uses one thread | As strict. The commits, the link and the 3 s are unchanged, and a lost connection is still an exception. It shows 5,308 late commits, and its control none |
+| The mock's link keeps a schedule of 2 ms for each request | **As strict for the window, but it hid a bug.** With `63edfdc`, the test fails if the window never shrinks, if overtaken commits keep their slots, and if they do not reopen it. But its failures under load, a reset of a connection that was over 6 s behind, also happen on real processes, and the edit keeps the backlog below that. The case is now [an expected failure](../bugs/clients/discovery-resets-slow-read.md) |
+
+## Review of the test edits in `52dd766`
+
+The reviewer wrote none of them. `1a63777` changed only a signature in an older test.
+
+| Edit | Verdict |
+|---|---|
+| The two tests of a rollback under an R-tree expect the new total at once, not `SQLITE_BUSY_SNAPSHOT` first | Stricter in what they assert |
+| The two tests of inherited exclusive locking expect `SQLITE_PERM`, not an I/O error | As strict in what they assert: the same statement fails, with an exact code and reason |
+| All four together | **Weaker in coverage, and restored but for one check.** They no longer reach the checks in the file's methods, which still serve while the application has replaced the trace callback. With the four checks of `check_held_lock` disabled, and an abort for a write without a lock, all 94 tests of `tests/vfs` and the 6 related scripts of `tests/bugs/fixed` passed. `file_methods_refuse_a_lock_that_was_kept_with_no_event` has the old expectations, and fails without each of three checks. That of `has_foreign_rtree` has no test, since another precedes it there |
+
+## Review of the test edits in the storage fixes from `09ad6db` to `681a4c8`
+
+The reviewer wrote none of them. A verdict is from reading, unless it names a run.
+
+| Edit | Verdict |
+|---|---|
+| Calls of `choose_merge`, `create_file` and `advance_to` get one more argument; `replace_node` moves to `sqlite_support.py` | As strict. No assertion changed |
+| `assert_export`, two tests of id backups and the backup format's test cover the forgotten times | Stricter |
+| `rebuild_removes_only_intact_run` fills the disk after the copy, and requires the rebuild | Stricter. It fails on `ce456a9`, with `has_run=False` |
+| `old_log_disks_start_new_history` renames its directories; `repeated_restore_reuses_lsns` and `session_past_log_end_is_accepted` delete the restart records | As strict. Each keeps its assertion, and avoids the part that `3614bc6` fixed |
+| `unpin_leaves_full_disk_failed`, `cache_keeps_lost_history`, `restored_ids_confirm_lost_commit`, `saved_position_ends_gap_in_lost_history` and `gap_at_limit_repeats_lsns` move to `manual` | Unchanged, and each has a new Rust test. CI no longer runs them on real processes. The fourth keeps its restart records, so since `3614bc6` it would pass without its own fix |
+
+## Review of the test edits in `3614bc6`, `14ffa53` and `775baff`
+
+The reviewer wrote none of them. Both forms of each script ran on builds before and after the fixes. Both forms of the port tests passed 3 runs on the unchanged code.
+
+| Edit | Verdict |
+|---|---|
+| `old_log_disks_start_new_history` renames the old directories back | As strict, with the same assertion and pattern. The original and `--copy` fail before the fix and pass after it. The new form fails on both builds, and its control passes |
+| `repeated_restore_reuses_lsns` deletes shared memory before each restore | As strict, with the same assertion and pattern. The original, now `--control`, fails before the fix and passes 14 restores after it. The new form fails on both builds |
+| Those two together | A default run of the scripts no longer has the fixed cases. Each has a Rust test, which runs the nodes in one process |
+| `session_past_log_end_is_accepted` deletes shared memory | As strict, and necessary: the token would now be inside the second gap, not past the log's end. The new form reads 100 before `a0ac399`, and gets `TOOOLD` now |
+| `sheds_the_backlog_of_one_connection_only_if_it_is_tagged` has a timeout of 1 s, not 250 ms, and twice the untagged reads | As strict for the defects tried. Both forms fail if an untagged backlog is read ahead and charged like a tagged one (3 of 3 runs), and if a tagged one is not charged (1 of 1). Neither fails if only the untagged input of one receive is charged (0 of 3). The untagged half now tolerates a charged delay of 100 ms, not 25, and the tagged half requires as much |
+| `closes_plaintext_and_silent_clients_of_a_tls_port` uses two servers | Stricter: it also asserts that the plaintext client was not evicted. Both forms fail without the timeout of a silent client (1 of 1) |
+
+## Review of the test edits in `a0ac399`, `775baff` and `0af2249`
+
+The reviewer wrote none of them. `7bfb882` and `3df4e64` only add to older tests.
+
+| Edit | Verdict |
+|---|---|
+| `settles_an_open_commit_of_a_lost_session_without_raising_its_token` opens the commit with an earlier token, or none | As strict. The original required a bug. It fails 2 of 2 runs if the resend raises the token, and if `TOOOLD` settles the attempts of other tokens |
+| `sheds_the_backlog_of_one_connection_only_if_it_is_tagged` has a timeout of 1 s, not 250 ms, and twice the untagged reads | As strict for its subject. It fails if an untagged backlog is treated as a tagged one, and if a tagged one is not shed. The tagged half is stricter. The untagged half now allows a computed delay of 100 ms, not 25 |
+| `closes_plaintext_and_silent_clients_of_a_tls_port` uses two servers | As strict, by reading: every assertion remains, and one is new |
+| `killed_import_hides_commit` accepts an import that exits without a fence | As strict. That exit is the fix, the balance must still be 5, and a build without the fix fails |
