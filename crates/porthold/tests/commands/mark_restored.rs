@@ -45,7 +45,7 @@ fn read_balance(
 
 /// Repeats `command` until it fails with `TOOOLD`. It must never succeed.
 #[track_caller]
-fn assert_too_old(workspace: &Workspace, name: &str, command: &str) {
+pub fn assert_too_old(workspace: &Workspace, name: &str, command: &str) {
     retry_until_ok(|| {
         let error = workspace.call(name, command).expect_err(command);
         if error.starts_with("TOOOLD") { Ok(()) } else { Err(error) }

@@ -15,8 +15,10 @@ use serde_json::json;
 
 use crate::backup::{assert_error, create_future_uuid_v7, create_uuid_v7, settle_command};
 use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
+use crate::mark_restored::assert_too_old;
 
-const DIRECTORIES: [&str; 4] = ["version-1", "version-1/dated-ids", "version-2", "version-3"];
+const DIRECTORIES: [&str; 5] =
+    ["version-1", "version-1/dated-ids", "version-2", "version-3", "version-4"];
 const PAGES_PER_READ: u64 = 128;
 
 /// Each changed page's LSN, and the offset and hexadecimal text of its nonzero part.
@@ -29,6 +31,9 @@ struct Expected {
     commits: Vec<Commit>,
     #[serde(default)]
     conflicts: Vec<Conflict>,
+    /// The commits that a restore of older disks removed.
+    #[serde(default)]
+    lost_commits: Vec<Commit>,
     pin: Pin,
     backup_pages: Option<Pages>,
 }
@@ -121,6 +126,9 @@ fn assert_database(workspace: &Workspace, writer: &str, expected: &Expected) {
     assert_eq!([&pins[0][0], &pins[0][1]], [&json!(id), &json!(lsn)]);
     for name in ["primary", "replica-0"] {
         let address = workspace.get_address(name, "address");
+        for Commit { lsn, .. } in &expected.lost_commits {
+            assert_too_old(workspace, name, &format!("PAGE.READ MIN {lsn} 4 0 8"));
+        }
         for (position, pages) in [("LATEST", &expected.pages), (&format!("AT {lsn}"), pinned_pages)]
         {
             let page_lsns = assert_images(&address, position, expected.page_count, pages);
@@ -166,6 +174,16 @@ fn opens_a_database_whose_log_was_truncated() {
     }
 }
 
+#[test]
+fn opens_a_database_that_was_restored_from_old_disks() {
+    assert_opens_database("version-4/restored.tar.xz");
+}
+
+#[test]
+fn opens_disks_that_were_marked_as_restored_and_not_started() {
+    assert_opens_database("version-4/marked.tar.xz");
+}
+
 /// Resends each UUID of the fixture in both letter cases, to a primary that remembers
 /// `remembered_count` outcomes, and checks that it gets its original LSN.
 fn assert_recognizes_uuids(archive: &str, remembered_count: usize) {
@@ -202,7 +220,13 @@ fn a_stored_uuid_is_recognized_in_either_letter_case() {
 
 #[test]
 fn restores_a_backup_with_its_ids() {
-    let (workspace, mut expected) = extract_archive("version-3/crashed.tar.xz");
+    for archive in ["version-3/crashed", "version-4/crashed", "version-4/restored"] {
+        assert_restores_backup_with_ids(&format!("{archive}.tar.xz"));
+    }
+}
+
+fn assert_restores_backup_with_ids(archive: &str) {
+    let (workspace, mut expected) = extract_archive(archive);
     fs::remove_dir_all(workspace.locate("porthold-data")).unwrap();
     workspace.run("import backup");
     workspace.run(&format!("up --detach --replicas 0 {SMALL_CACHE}"));
@@ -277,6 +301,8 @@ fn runs_the_cluster_files_that_init_wrote() {
         ("version-2/init-no-tls.toml", "", false),
         ("version-3/init-tls.toml", "", true),
         ("version-3/init-no-tls.toml", "", false),
+        ("version-4/init-tls.toml", "", true),
+        ("version-4/init-no-tls.toml", "", false),
     ] {
         let workspace = Workspace::new();
         let cluster_file = workspace.locate("cluster.toml");
