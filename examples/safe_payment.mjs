@@ -1,9 +1,10 @@
 // Moves money between two accounts at most once, whatever fails.
 //
 // usage: node safe_payment.mjs --new-id
-//        node safe_payment.mjs HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
+//        node safe_payment.mjs HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT [TOKEN]
 //
 // An account's balance is the i64 at offset 0 of its page. HOST:PORT may be any compute.
+// TOKEN is the highest LSN that the session has seen, and 0 for a new session.
 
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -17,6 +18,9 @@ class InsufficientFunds extends Error {}
 /** The id is too old to check. Only the accounts' records can tell whether it committed. */
 class PaymentExpired extends Error {}
 
+/** A restore has lost commits that the session saw. The payment did not commit. */
+class SessionLost extends Error {}
+
 /** Returns a UUIDv7, which carries its own age. */
 function createPaymentId() {
   const time = Date.now().toString(16).padStart(12, "0");
@@ -24,12 +28,12 @@ function createPaymentId() {
 }
 
 /**
- * Returns the commit's LSN, which is the session token for later reads. `amount` is a BigInt.
+ * Returns the session's new token, with which later reads see the payment. `amount` is a BigInt.
  *
- * Store paymentId before the call. After a "not settled" error the outcome is open, and only
- * another call with the same paymentId settles it.
+ * Store paymentId and token before the call. After a "not settled" error the outcome is open, and
+ * only another call with the same two settles it.
  */
-async function transferFunds(address, paymentId, payer, payee, amount) {
+async function transferFunds(address, paymentId, payer, payee, amount, token) {
   if (amount <= 0n) throw new RangeError(`amount=${amount} is not positive`);
   const deadline = Date.now() + RETRY_MS;
   let target = address;
@@ -40,17 +44,20 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
     // A redirect serves one attempt: a primary that is cut off never names its successor.
     target = address;
     try {
-      return await client.call(
-        "TXN.COMMIT", paymentId,
+      // Without SESSION, the new token would hide that a restore has lost the old one.
+      const lsn = await client.call(
+        "TXN.COMMIT", paymentId, "SESSION", token,
         "CHECKMIN", payer, 0, amount,
         "ADD", payer, 0, -amount,
         "ADD", payee, 0, amount,
       );
+      return Math.max(token, lsn);
     } catch (error) {
       const primary = /^READONLY primary=(\S+)/.exec(error.message)?.[1];
       if (primary) target = primary === "none" ? address : primary;
       else if (error.message.startsWith("CONFLICT operation=0 ")) throw new InsufficientFunds();
       else if (error.message.startsWith("EXPIRED ")) throw new PaymentExpired();
+      else if (error.message.startsWith("TOOOLD ")) throw new SessionLost();
       else if (error.name === "ReplyError" && !/^(UNKNOWN|TIMEOUT|OVERLOADED|LOADING) /.test(error.message)) throw error;
     } finally {
       client.disconnect();
@@ -60,13 +67,14 @@ async function transferFunds(address, paymentId, payer, payee, amount) {
   throw new Error(`paymentId=${paymentId} is not settled`);
 }
 
-const [address, paymentId, payer, payee, amount] = process.argv.slice(2);
+const [address, paymentId, payer, payee, amount, token = 0] = process.argv.slice(2);
 try {
   if (address === "--new-id") console.log(createPaymentId());
-  else console.log(await transferFunds(address, paymentId, payer, payee, BigInt(amount)));
+  else console.log(await transferFunds(address, paymentId, payer, payee, BigInt(amount), Number(token)));
 } catch (error) {
   if (error instanceof InsufficientFunds) console.error("insufficient funds");
   else if (error instanceof PaymentExpired) console.error("expired: the outcome is unknown");
+  else if (error instanceof SessionLost) console.error("session lost: a restore has dropped commits that it saw");
   else throw error;
   process.exitCode = 1;
 }

@@ -1,9 +1,10 @@
 """Moves money between two accounts at most once, whatever fails.
 
 usage: python safe_payment.py --new-id
-       python safe_payment.py HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT
+       python safe_payment.py HOST:PORT PAYMENT_ID PAYER_PAGE PAYEE_PAGE AMOUNT [TOKEN]
 
 An account's balance is the i64 at offset 0 of its page. HOST:PORT may be any compute.
+TOKEN is the highest LSN that the session has seen, and 0 for a new session.
 """
 
 import re
@@ -26,6 +27,10 @@ class PaymentExpired(Exception):
     """The id is too old to check. Only the accounts' records can tell whether it committed."""
 
 
+class SessionLost(Exception):
+    """A restore has lost commits that the session saw. The payment did not commit."""
+
+
 def create_payment_id():
     """Returns a UUIDv7, as uuid.uuid7() does from Python 3.14. It carries its own age."""
     unix_ms = time.time_ns() // 1_000_000
@@ -33,11 +38,11 @@ def create_payment_id():
     return str(uuid.UUID(int=value))
 
 
-def transfer_funds(address, payment_id, payer, payee, amount):
-    """Returns the commit's LSN, which is the session token for later reads.
+def transfer_funds(address, payment_id, payer, payee, amount, token):
+    """Returns the session's new token, with which later reads see the payment.
 
-    Store payment_id before the call. After a TimeoutError the outcome is open, and only another
-    call with the same payment_id settles it.
+    Store payment_id and token before the call. After a TimeoutError the outcome is open, and only
+    another call with the same two settles it.
     """
     if amount <= 0:
         raise ValueError(f"amount={amount} is not positive")
@@ -48,12 +53,14 @@ def transfer_funds(address, payment_id, payer, payee, amount):
         url, target = f"redis://{target}", address
         try:
             with redis.Redis.from_url(url, socket_timeout=ATTEMPT_SECONDS) as client:
-                return client.execute_command(
-                    "TXN.COMMIT", payment_id,
+                # Without SESSION, the new token would hide that a restore has lost the old one.
+                lsn = client.execute_command(
+                    "TXN.COMMIT", payment_id, "SESSION", token,
                     "CHECKMIN", payer, 0, amount,
                     "ADD", payer, 0, -amount,
                     "ADD", payee, 0, amount,
                 )
+            return max(token, lsn)
         except redis.AuthenticationError:
             raise
         except redis.ReadOnlyError as error:
@@ -67,6 +74,8 @@ def transfer_funds(address, payment_id, payer, payee, amount):
                 raise InsufficientFunds(payment_id) from error
             if str(error).startswith("EXPIRED "):
                 raise PaymentExpired(payment_id) from error
+            if str(error).startswith("TOOOLD "):
+                raise SessionLost(token) from error
             if not str(error).startswith(("UNKNOWN ", "TIMEOUT ", "OVERLOADED ")):
                 raise
         if time.monotonic() > deadline:
@@ -78,9 +87,13 @@ if __name__ == "__main__":
     if sys.argv[1] == "--new-id":
         print(create_payment_id())
         sys.exit()
+    payer, payee, amount = map(int, sys.argv[3:6])
+    token = int(sys.argv[6]) if len(sys.argv) > 6 else 0
     try:
-        print(transfer_funds(sys.argv[1], sys.argv[2], *map(int, sys.argv[3:6])))
+        print(transfer_funds(sys.argv[1], sys.argv[2], payer, payee, amount, token))
     except InsufficientFunds:
         sys.exit("insufficient funds")
     except PaymentExpired:
         sys.exit("expired: the outcome is unknown")
+    except SessionLost:
+        sys.exit("session lost: a restore has dropped commits that it saw")

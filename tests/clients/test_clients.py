@@ -237,6 +237,59 @@ class ExampleTest(AccountTest):
             self.assertTrue(token <= first["token"] <= second["token"])
 
 
+class RestoreTest(unittest.TestCase):
+    """Has a cluster of its own, whose disks it copies back."""
+
+    def run_porthold(self, *arguments):
+        return run_program(os.environ["PORTHOLD"], *arguments, cwd=self.directory).stdout
+
+    def start_cluster(self, *options):
+        self.run_porthold("up", "--detach", *options)
+        nodes = json.loads(self.run_porthold("status", "--json"))["nodes"]
+        return next(node["address"] for node in nodes if node["name"] == "primary")
+
+    def test_session_that_saw_lost_commits_never_reads_an_older_balance(self):
+        self.directory = pathlib.Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, self.directory)
+        data, copy = self.directory / "porthold-data", self.directory / "copy"
+        address = self.start_cluster("--replicas", 0, "--copies", 1)
+        self.addCleanup(self.run_porthold, "down")
+        directory_page, payer, payee = 1, 2, 3
+
+        def commit_operations(operations):
+            with connect_client(address) as client:
+                return client.execute_command(*f"TXN.COMMIT {uuid.uuid4()} TIMEOUT {TIMEOUT_MS} {operations}".split())
+
+        def run_payment(language, token):
+            arguments = (address, create_payment_id(language), payer, payee, 1, token)
+            return run_example(language, "safe_payment", *arguments, check=False)
+
+        def run_query(language, token):
+            return run_example(language, "dashboard_session", token, directory_page, address, check=False)
+
+        kept_token = commit_operations(f"ADD {directory_page} 0 {payer} ADD {directory_page} 8 {payee} ADD {payer} 0 100")
+        self.run_porthold("down")
+        run_program("cp", "-a", data, copy)
+        address = self.start_cluster()
+        lost_token = commit_operations(f"ADD {payer} 0 900")
+        self.assertEqual(json.loads(run_query("python", lost_token).stdout)["balances"], [1000, 0])
+        self.run_porthold("down")
+        shutil.rmtree(data)
+        copy.rename(data)
+        self.run_porthold("mark-restored", *data.glob("log-[0-9]"))
+        address = self.start_cluster()
+
+        for language, expected in (("python", [99, 1]), ("node", [98, 2])):
+            payment = run_payment(language, lost_token)
+            self.assertEqual((payment.returncode, payment.stdout), (1, ""))
+            self.assertIn("session lost", payment.stderr)
+            query = run_query(language, lost_token)
+            self.assertEqual((query.returncode, query.stdout), (1, ""))
+            self.assertIn("TOOOLD", query.stderr)
+            token = int(run_payment(language, kept_token).stdout)
+            self.assertEqual(json.loads(run_query(language, token).stdout)["balances"], expected)
+
+
 @unittest.skipUnless(shutil.which("redis-benchmark"), "the Redis command-line tools are not installed")
 class CommandLineTest(AccountTest):
     def run_tool(self, name, *arguments, **options):
