@@ -41,6 +41,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [commit-tail](design/commit-tail.md): What causes the tail of commit latency.
 - [commit-admission](design/commit-admission.md): Commits are admitted by queue delay.
 - [commit-ids](design/commit-ids.md): Each id has one outcome, for a day.
+- [dated-ids](design/dated-ids.md): No id is evicted, an id can contain an LSN, and the log keeps 30 million dated ids.
 - [client-lsns-and-id-clocks](design/client-lsns-and-id-clocks.md): Unissued LSNs, spellings of UUIDs and wrong clocks.
 - [running-time](design/running-time.md): Ids, pins and versions expire by running time, not by a wall clock alone.
 - [retention-across-restarts](design/retention-across-restarts.md): How retention continues across restarts.

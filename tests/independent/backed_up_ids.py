@@ -36,10 +36,7 @@ def commit_each_kind(client, label):
 def write_source(cluster):
     """Returns commits, each with the reply that a resend must get."""
     primary, _ = cluster.create_clients()
-    commits = {
-        name: (words, "EXPIRED" if name.endswith("UUIDv7") else reply)
-        for name, (words, reply) in commit_each_kind(primary, "old").items()
-    }
+    commits = commit_each_kind(primary, "old")
     # A UUIDv7 must be from a later second than the forgotten ones.
     time.sleep(1)
     shares = [(cluster, range(index, FILLER_COUNT, PROCESS_COUNT)) for index in range(PROCESS_COUNT)]
@@ -50,9 +47,11 @@ def write_source(cluster):
     return commits
 
 
-def check_resends(cluster, label, commits, verdict):
+def check_resends(cluster, label, commits, verdict, has_old_uuids):
     primary, _ = cluster.create_clients()
     for name, (words, expected) in commits.items():
+        if name.startswith("old-") and name.endswith("UUIDv7") and not has_old_uuids:
+            expected = "EXPIRED"
         reply = settle_command(primary, *words)
         verdict.require(f"{name} in {label}", reply == expected, reply, expected)
     reply = settle_command(primary, "TXN.COMMIT", create_uuid_v7(), "ADD", 3, 0, 1)
@@ -81,7 +80,9 @@ def check_binary(binary, source_binary, directory):
             else:
                 commits = write_source(start_cluster(source_binary))
                 run_command("down", executable=source_binary)
-            check_resends(start_cluster(binary), label, commits, verdict)
+            # Only the log of this release keeps the dated ids before the last 5 million outcomes.
+            has_old_uuids = label == "source" and source_binary == binary
+            check_resends(start_cluster(binary), label, commits, verdict, has_old_uuids)
             backup = directory / f"{index}.backup"
             run_command("export", backup)
             print(f"{label}: backup_bytes={backup.stat().st_size}")

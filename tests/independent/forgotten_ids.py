@@ -72,7 +72,6 @@ def check_resends(cluster, run_command, verdict):
     first = {kind: settle_command(primary, "TXN.COMMIT", *words) for kind, words in commits.items()}
     assert [isinstance(reply, int) for reply in first.values()] == [True, False, True, True], first
     settle_command(primary, "TXN.COMMIT", "deposit", "ADD", 2, 0, 1)
-    expected = first | {"UUIDv7": "EXPIRED"}
     run_filler_phases(cluster)
 
     def check_node(label, client):
@@ -80,7 +79,7 @@ def check_resends(cluster, run_command, verdict):
         verdict.require(f"new UUIDv7 {label}", isinstance(reply, int), reply)
         for kind, words in commits.items():
             [reply] = settle_commands(client, [encode_command("TXN.COMMIT", *words)], TRANSIENT_REPLIES)
-            verdict.require(f"{kind} {label}", reply == expected[kind], reply, expected[kind])
+            verdict.require(f"{kind} {label}", reply == first[kind], reply, first[kind])
         slices = [word for page in range(1, 5) for word in (page, 0, 8)]
         _, *slices = settle_command(client, "PAGE.READ", "FORMAT", "I64", *slices)
         balances = [int(balance) for _, balance in slices]

@@ -20,5 +20,5 @@ pub use client::{
 pub use log_client::LogClient;
 pub use page_client::PageClient;
 pub use page_reads::ReadClient;
-pub use porthold_core::{Deadline, Error, Lsn, PageId};
+pub use porthold_core::{Deadline, Error, Lsn, PageId, format_lsn_id};
 pub use porthold_net::Credentials;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use porthold_client::resp::Connection;
-use porthold_core::{Lsn, PageId, PageRange};
+use porthold_core::{Lsn, PageId, PageRange, format_lsn_id};
 use porthold_protocol::resp::{Reply, RespBuffer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -39,13 +39,14 @@ impl Operations {
         self.argument_count += 3;
     }
 
-    /// Appends the `TXN.COMMIT` command to `output`.
-    pub(crate) fn encode_commit(&self, id: &[u8], Lsn(since): Lsn, output: &mut Vec<u8>) {
-        output.put_array_header(6 + self.argument_count);
-        for argument in [b"TXN.COMMIT", id, b"TIMEOUT", COMMIT_TIMEOUT_MS, b"SINCE"] {
+    /// Appends the `TXN.COMMIT` command to `output`. Its id has the recent `lsn`, and so stays out of
+    /// `commit_id_budget`.
+    pub(crate) fn encode_commit(&self, id_suffix: &[u8], lsn: Lsn, output: &mut Vec<u8>) {
+        output.put_array_header(4 + self.argument_count);
+        let id = format_lsn_id(lsn, id_suffix);
+        for argument in [b"TXN.COMMIT", &id[..], b"TIMEOUT", COMMIT_TIMEOUT_MS] {
             output.put_bulk(argument);
         }
-        output.put_bulk_number(since);
         output.extend_from_slice(&self.bytes);
     }
 }
@@ -54,7 +55,7 @@ impl Operations {
 pub(crate) struct CommitPool {
     idle_writers: Vec<CommitWriter>,
     commits: JoinSet<Result<(CommitWriter, Lsn)>>,
-    /// The `SINCE` of new commits, which keeps their ids out of `commit_id_budget`.
+    /// The LSN in the ids of new commits.
     durable_lsn: Lsn,
 }
 

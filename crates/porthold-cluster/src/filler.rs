@@ -30,7 +30,7 @@ pub struct Filler {
 /// One filler commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FillerCommit {
-    /// The commit's id.
+    /// The suffix of the commit's id, which also has an LSN.
     pub id: [u8; 24],
     /// The pages and the bytes written at [`Filler::offset`], in order.
     pub writes: [(PageId, [u8; WRITE_BYTES]); 4],

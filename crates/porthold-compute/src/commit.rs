@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join, try_join_all};
+use futures::future::{OptionFuture, join3, try_join_all};
 use porthold_cache::{ReadOptions, Slice};
 use porthold_core::{
     CommitId, CommitIdSearch, Deadline, Epoch, Error, Lsn, Outcome, Priority, Result,
@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::append_queue::{Durability, Unconfirmed};
+use crate::forgotten_ids::search_dated_ids;
 use crate::inbox::{PageList, Reply, Request};
 use crate::sequencer::{Decision, OVERLOADED, PreparedCommit, Verdict};
 use crate::shared::Shared;
@@ -157,6 +158,7 @@ impl<'a> Attempt<'a> {
             is_id_stale: unix_seconds.is_some_and(|now| u64::from(age.0) + STALE_ID_SECONDS < now),
             read_error: None,
             search: Some(CommitIdSearch::default()),
+            dated_searches: None,
             pages: PageList::new(),
             bytes: smallvec![0; slices.iter().map(|slice| slice.length).sum()],
             page_lsns: smallvec![Lsn(0); slices.len()],
@@ -164,14 +166,13 @@ impl<'a> Attempt<'a> {
         let readers = Readers { shared, epoch: chain_epoch, pages: PageList::new() };
         let mut attempt = Self { readers, commit };
         let search_lsn = Lsn(shared.id_search_lsn.load(Ordering::Relaxed));
-        if attempt.commit.transaction.may_be_archived() && search_lsn > Lsn(0) {
+        let is_searched = attempt.commit.transaction.may_be_archived() && search_lsn > Lsn(0);
+        let search_lsn = is_searched.then_some(search_lsn);
+        let dated_search_lsn = shared.forgotten_ids.find_search_lsn(&attempt.commit);
+        if search_lsn.is_some() || dated_search_lsn.is_some() {
             // Boxing the rare path keeps a commit's future small.
-            let ids = attempt.commit.transaction.lookup_ids.clone();
-            let search = search_log(shared, &ids, search_lsn, deadline);
-            let (search, read) =
-                Box::pin(join(search, attempt.read_slices(&slices, is_admitted))).await;
-            attempt.commit.read_error = search.clone().and(read).err();
-            attempt.commit.search = search.ok();
+            Box::pin(attempt.read_and_search(&slices, is_admitted, search_lsn, dated_search_lsn))
+                .await;
         } else {
             attempt.commit.read_error = attempt.read_slices(&slices, is_admitted).await.err();
         }
@@ -180,6 +181,33 @@ impl<'a> Attempt<'a> {
             *error = Error::Unavailable(format!("a read for the commit failed: {error}"));
         }
         Ok(attempt)
+    }
+
+    /// Reads `slices` while the log searches its undated ids through `search_lsn`, and its dated ids
+    /// through `dated_search_lsn`.
+    async fn read_and_search(
+        &mut self,
+        slices: &[Slice],
+        is_admitted: bool,
+        search_lsn: Option<Lsn>,
+        dated_search_lsn: Option<Lsn>,
+    ) {
+        let shared = self.readers.shared;
+        let deadline = self.commit.deadline;
+        let ids = self.commit.transaction.lookup_ids.clone();
+        let search = search_lsn.map(|lsn| search_log(shared, &ids, lsn, deadline));
+        let dated_search =
+            dated_search_lsn.map(|lsn| search_dated_ids(shared, &ids, lsn, deadline));
+        let (search, dated_searches, read) = join3(
+            OptionFuture::from(search),
+            OptionFuture::from(dated_search),
+            self.read_slices(slices, is_admitted),
+        )
+        .await;
+        let search = search.unwrap_or(Ok(CommitIdSearch::default()));
+        self.commit.read_error = search.clone().and(read).err();
+        self.commit.search = search.ok();
+        self.commit.dated_searches = dated_searches.map(Box::new);
     }
 
     async fn read_slices(&mut self, slices: &[Slice], is_admitted: bool) -> Result<()> {

@@ -101,6 +101,13 @@ impl CommitIdTable {
         }
     }
 
+    /// Returns the newest entry whose id has a time.
+    pub fn find_last_timed_entry(&self) -> Option<CommitIdEntry> {
+        let mut entries =
+            (1..=self.slot_count).map(|age| CommitIdEntry::decode(&self.get_slot(age).entry));
+        entries.find(|entry| entry.outcome.age.has_time())
+    }
+
     fn get_slot(&self, age: usize) -> &Slot {
         let wrapped_index = self.next_index + self.capacity - age;
         &self.slots[self.next_index.checked_sub(age).unwrap_or(wrapped_index)]

@@ -204,6 +204,7 @@ pub(crate) fn create_shared(
         divergence,
         log_wait: Default::default(),
         id_search_lsn: Default::default(),
+        forgotten_ids: Default::default(),
         is_primary: Default::default(),
         is_promoting: Default::default(),
         is_replay_paused: Default::default(),

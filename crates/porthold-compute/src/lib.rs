@@ -42,6 +42,7 @@ mod config;
 mod confirmation;
 mod driver;
 mod election;
+mod forgotten_ids;
 mod inbox;
 mod latest;
 mod lease;

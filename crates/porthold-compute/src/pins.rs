@@ -4,7 +4,6 @@
 //! primaries have run for its TTL (invariant 16). Each retention record carries the running time
 //! that remains.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use porthold_core::{Deadline, Error, Lsn, Pin, Result, Retention, RunningClock};
@@ -18,6 +17,10 @@ pub const MAX_PIN_COUNT: usize = 1024;
 const MAX_UNSAVED_TIME: Duration = Duration::from_secs(10);
 /// The `remaining_ms` of a pin whose running time has passed. A pin of format 1 or 2 has 0.
 const MIN_REMAINING_MS: u64 = 1;
+/// The least running time of a pin of format 1 or 2, if no later commit has recorded a time.
+const UNTIMED_PIN_MS: u64 = 24 * 3600 * 1000;
+/// How far the time of a stored UUIDv7 may have been ahead of its primary's clock.
+const MAX_ID_SKEW_MS: u64 = 10_000;
 
 impl Compute {
     /// Keeps `lsn` readable on every compute for at least `ttl`, and returns the pin's id.
@@ -131,16 +134,12 @@ pub(crate) struct PinTimer {
     counted_time: Duration,
     /// The value of `counted_time` at the last retention record.
     saved_time: Duration,
-    /// The pins that this primary inherited with no running time.
-    untimed_pin_ids: BTreeSet<u64>,
 }
 
 impl PinTimer {
-    pub fn new(tick_interval: Duration, pins: &[Pin]) -> Self {
-        let untimed_pin_ids =
-            pins.iter().filter(|pin| pin.remaining_ms == 0).map(|pin| pin.id).collect();
+    pub fn new(tick_interval: Duration) -> Self {
         let clock = RunningClock::new(tick_interval);
-        Self { clock, counted_time: Duration::ZERO, saved_time: Duration::ZERO, untimed_pin_ids }
+        Self { clock, counted_time: Duration::ZERO, saved_time: Duration::ZERO }
     }
 
     /// Returns the whole milliseconds that have ended since the last call.
@@ -181,26 +180,51 @@ fn save_retention(sequencer: &mut Sequencer) -> Decision {
 /// Updates the pins' remaining time. Returns whether it removed a pin, or gave one its first.
 fn expire_pins(sequencer: &mut Sequencer, now_unix_ms: u64) -> bool {
     let elapsed_ms = sequencer.pin_timer.take_elapsed_ms();
-    // A pin of format 1 or 2 has no running time, and gets what the slower clock leaves it. For its
-    // expiry the log's clock is rounded up, so that it delays none while the clocks agree.
-    let log_unix_ms =
-        sequencer.writer.get_unix_seconds().map_or(u64::MAX, |seconds| seconds * 1000);
-    let slower_unix_ms = now_unix_ms.min(log_unix_ms);
-    let agreed_unix_ms = now_unix_ms.min(log_unix_ms.saturating_add(1000));
-    let untimed_pin_ids = &sequencer.pin_timer.untimed_pin_ids;
     let pins = &mut sequencer.retention.pins;
-    let has_untimed_pin = pins.iter().any(|pin| pin.remaining_ms == 0);
     let previous_count = pins.len();
     pins.retain_mut(|pin| {
-        let remaining_ms = match pin.remaining_ms {
-            0 => pin.expires_unix_ms.saturating_sub(slower_unix_ms),
-            remaining_ms => remaining_ms.saturating_sub(elapsed_ms),
-        };
+        if pin.remaining_ms == 0 {
+            return true;
+        }
+        let remaining_ms = pin.remaining_ms.saturating_sub(elapsed_ms);
         pin.remaining_ms = remaining_ms.max(MIN_REMAINING_MS);
-        let unix_ms = if untimed_pin_ids.contains(&pin.id) { agreed_unix_ms } else { now_unix_ms };
-        remaining_ms > 0 || pin.expires_unix_ms >= unix_ms
+        remaining_ms > 0 || pin.expires_unix_ms >= now_unix_ms
     });
-    has_untimed_pin || pins.len() < previous_count
+    let has_removed_pin = pins.len() < previous_count;
+    let has_untimed_pin = pins.iter().any(|pin| pin.remaining_ms == 0);
+    if has_untimed_pin {
+        assign_running_times(sequencer, now_unix_ms);
+    }
+    has_removed_pin || has_untimed_pin
+}
+
+/// Gives each pin of format 1 or 2 a running time. Every clock may be ahead now, so the clocks can
+/// only lengthen what remained when the old release committed its last UUIDv7.
+fn assign_running_times(sequencer: &mut Sequencer, now_unix_ms: u64) {
+    let log_unix_ms = sequencer.writer.get_unix_seconds().map(|seconds| seconds * 1000);
+    let slower_unix_ms = now_unix_ms.min(log_unix_ms.unwrap_or(u64::MAX));
+    let last_entry = sequencer.ids.find_last_timed_entry();
+    for pin in sequencer.retention.pins.iter_mut().filter(|pin| pin.remaining_ms == 0) {
+        // A pin's id is where its record starts. An earlier commit may be of any age.
+        let recorded_unix_ms = last_entry
+            .filter(|entry| entry.lsn.0 > pin.id)
+            .map(|entry| (u64::from(entry.outcome.age.0) * 1000).saturating_sub(MAX_ID_SKEW_MS));
+        let allowed_ms = match recorded_unix_ms {
+            Some(unix_ms) => pin.expires_unix_ms.saturating_sub(unix_ms),
+            None => UNTIMED_PIN_MS,
+        };
+        let clock_ms = pin.expires_unix_ms.saturating_sub(slower_unix_ms);
+        pin.remaining_ms = allowed_ms.max(clock_ms).max(MIN_REMAINING_MS);
+        tracing::warn!(
+            pin = pin.id,
+            expires_unix_ms = pin.expires_unix_ms,
+            recorded_unix_ms,
+            remaining_ms = pin.remaining_ms,
+            "a pin of release 0.1.0 or 0.2.0 has no TTL, so it is kept for remaining_ms of running \
+             time, which is at least 24 hours if no later commit recorded a time; SNAPSHOT.UNPIN \
+             removes it sooner"
+        );
+    }
 }
 
 fn find_pin(pins: &[Pin], id: u64) -> Result<usize> {

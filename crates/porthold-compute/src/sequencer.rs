@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use porthold_core::{
-    CommitIdEntry, CommitIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn, LsnGaps,
-    MAX_RECORD_BYTES, Outcome, PageId, Result, Retention, encode_outcome, encode_retention,
-    measure_commit,
+    CommitIdEntry, CommitIdSearch, DatedIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn,
+    LsnGaps, MAX_RECORD_BYTES, Outcome, PageId, Result, Retention, encode_outcome,
+    encode_retention, measure_commit,
 };
 use smallvec::SmallVec;
 
@@ -17,6 +17,7 @@ use crate::ComputeConfig;
 use crate::append_queue::{AppendQueue, Batch, Durability};
 use crate::change_set::ChangeSet;
 use crate::commit_ids::CommitIdTable;
+use crate::forgotten_ids::check_id_age;
 use crate::inbox::{PageList, Reply, Request};
 use crate::metrics::Counters;
 use crate::pins::PinTimer;
@@ -65,10 +66,21 @@ pub(crate) struct PreparedCommit {
     pub read_error: Option<Error>,
     /// What the log has of an archived id. `None` if the search failed with `read_error`.
     pub search: Option<CommitIdSearch>,
+    /// What the log has of each spelling of a dated id. `None` if the id was too new to search for.
+    pub dated_searches: Option<Box<Result<Vec<DatedIdSearch>>>>,
     /// The page of each slice. They were added as readers before the LSN was chosen.
     pub pages: PageList,
     pub bytes: SmallVec<[u8; 64]>,
     pub page_lsns: SmallVec<[Lsn; 8]>,
+}
+
+impl PreparedCommit {
+    /// Returns the outcomes that the searches of the log have found.
+    fn list_searched_entries(&self) -> impl Iterator<Item = CommitIdEntry> {
+        let dated_searches = self.dated_searches.as_deref().into_iter().flatten().flatten();
+        let undated_entry = self.search.and_then(|search| search.entry);
+        undated_entry.into_iter().chain(dated_searches.filter_map(|search| search.entry))
+    }
 }
 
 /// The state of one epoch's writer. [`Shared::sequencer`](crate::shared::Shared) locks it.
@@ -81,7 +93,7 @@ pub(crate) struct Sequencer {
     pub pin_timer: PinTimer,
     /// Storage for the inbox's requests. Empty between calls.
     pub request_buffer: Vec<Request>,
-    ids: CommitIdTable,
+    pub ids: CommitIdTable,
     /// A gap starts an epoch, so these do not change.
     gaps: LsnGaps,
     overlay: ChangeSet,
@@ -102,7 +114,7 @@ impl Sequencer {
             epoch: writer.epoch(),
             queue: AppendQueue::new(writer.start_lsn(), config),
             writer,
-            pin_timer: PinTimer::new(config.retention_interval, &retention.pins),
+            pin_timer: PinTimer::new(config.retention_interval),
             retention,
             request_buffer: Vec::new(),
             ids,
@@ -145,14 +157,14 @@ impl Sequencer {
     /// Returns the decision for a commit whose id has an outcome already.
     fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
         let digest = commit.transaction.outcome.digest;
-        // An entry above `end_lsn` is of a later epoch, so the log fences whatever this one appends.
-        let searched_entry = commit
-            .search
-            .and_then(|search| search.entry)
-            .filter(|entry| entry.lsn <= self.queue.end_lsn);
         let CommitIdEntry { outcome, lsn } =
             commit.transaction.lookup_ids.iter().find_map(|&id| {
-                self.ids.find_entry(id).or(searched_entry.filter(|entry| entry.outcome.id == id))
+                // An entry above `end_lsn` is of a later epoch, so the log fences whatever this one
+                // appends.
+                let is_match = |entry: &CommitIdEntry| {
+                    entry.outcome.id == id && entry.lsn <= self.queue.end_lsn
+                };
+                self.ids.find_entry(id).or_else(|| commit.list_searched_entries().find(is_match))
             })?;
         let verdict = if outcome.digest == digest {
             outcome.conflict.map_or(Verdict::Duplicate, Verdict::Conflict)
@@ -163,29 +175,6 @@ impl Sequencer {
             )))
         };
         Some(Decision { durability: self.queue.watch_lsn(lsn), verdict })
-    }
-
-    /// Fails if an earlier attempt of an id with an age may have been forgotten. The ids that were
-    /// forgotten decide that, and a clock can only add refusals.
-    fn check_id_age(&self, commit: &PreparedCommit) -> Result<()> {
-        let (transaction, times) = (&commit.transaction, self.ids.get_forgotten_times());
-        let (age, forgotten_age) = (transaction.outcome.age, times.get_greatest());
-        let is_too_old =
-            || times.contains(age) || (commit.is_id_stale && transaction.since.is_none());
-        let forgotten_lsn = self.ids.get_forgotten_lsn();
-        let reason = match transaction.since {
-            Some(since) if since < forgotten_lsn => {
-                format!(
-                    "since={since} is too old to check: ids are remembered after lsn={forgotten_lsn}"
-                )
-            }
-            _ if age.has_time() && age <= forgotten_age && is_too_old() => format!(
-                "id_unix_seconds={} is too old to check: ids are remembered after unix_seconds={}",
-                age.0, forgotten_age.0
-            ),
-            _ => return Ok(()),
-        };
-        Err(Error::Expired(format!("{reason}. An earlier attempt may have committed")))
     }
 
     /// Fails if `commit` has an LSN that is not of this history (invariant 15).
@@ -294,7 +283,7 @@ impl Sequencer {
             return Err(OVERLOADED);
         }
         // This precedes every final error, which would imply that no attempt has committed.
-        self.check_id_age(commit)?;
+        check_id_age(commit, &self.ids)?;
         // A deposed primary lacks its successor's LSNs, so the rejection has to confirm the epoch.
         if let Err(error) = self.check_lsns(commit) {
             self.renew_page_lsns(commit)?;

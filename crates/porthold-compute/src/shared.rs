@@ -15,6 +15,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 use crate::ComputeConfig;
+use crate::forgotten_ids::ForgottenIds;
 use crate::inbox::{Inbox, Reply, Request};
 use crate::latest::LatestGroups;
 use crate::lease::Lease;
@@ -64,6 +65,8 @@ pub(crate) struct Shared {
     pub sequencer: CachePadded<Mutex<Option<Sequencer>>>,
     /// Mirrors [`Sequencer::get_search_lsn`].
     pub id_search_lsn: CachePadded<AtomicU64>,
+    /// Mirrors what [`Sequencer::ids`] has forgotten.
+    pub forgotten_ids: CachePadded<ForgottenIds>,
     /// Mirrors [`Sequencer::estimate_log_wait`].
     pub log_wait: CachePadded<AtomicCell<LogWait>>,
     pub inbox: CachePadded<Mutex<Inbox>>,
@@ -152,6 +155,7 @@ impl Shared {
 
     fn update_mirrors(&self, sequencer: &Sequencer) {
         self.log_wait.store(sequencer.estimate_log_wait());
+        self.forgotten_ids.copy_from(&sequencer.ids);
         let Lsn(search_lsn) = sequencer.get_search_lsn();
         // Every commit reads this, and it changes only if ids are undated.
         if self.id_search_lsn.load(Ordering::Relaxed) != search_lsn {

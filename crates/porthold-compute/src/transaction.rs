@@ -5,6 +5,7 @@ use std::fmt::Arguments;
 use bytes::{BufMut, Bytes};
 use porthold_core::{
     CommitId, Error, IdAge, Lsn, LsnGaps, Outcome, PAGE_SIZE, PageId, PageRange, Result,
+    create_uuid_v7, parse_lsn_id,
 };
 use smallvec::{SmallVec, smallvec};
 use uuid::fmt::{Hyphenated, Urn};
@@ -21,11 +22,12 @@ pub struct Transaction {
     /// the original LSN or conflict. Ids are compared as bytes, but a UUID's letter case is ignored.
     ///
     /// A UUIDv7 in hyphenated text, such as from [`create_commit_id`], carries its own age, and so
-    /// does an id with `since`. Such a commit fails with [`Error::Expired`] once it is too old to
-    /// check. The log keeps the outcome of any other id for 24 hours, on disk.
+    /// does an id from [`format_lsn_id`](porthold_core::format_lsn_id). Such a commit fails with
+    /// [`Error::Expired`] once it is too old to check. The log keeps the outcome of any other id for
+    /// 24 hours, and refuses a new one with [`Error::IdBudgetFull`] if it has no space for it.
     pub id: Bytes,
-    /// An LSN from before the first attempt. Store it with `id`: every attempt must pass it.
-    /// A later one is harmless for up to 24 hours, but only while the log's id budget has room.
+    /// An LSN from before the first attempt. If every attempt passes it, a resend after the id's 24
+    /// hours fails with [`Error::Expired`] instead of running again.
     ///
     /// An LSN past the log's end gives [`Error::Invalid`], and one that a restore has skipped gives
     /// [`Error::TooOld`].
@@ -152,7 +154,7 @@ impl Transaction {
     /// Creates a transaction that its caller never resends, so its id never expires and takes no
     /// disk space. After [`Error::Unknown`], only a read tells whether it committed.
     pub fn without_resend(operations: Vec<Operation>) -> Self {
-        Self::new([WITHOUT_RESEND_PREFIX, Uuid::now_v7().as_bytes()].concat(), operations)
+        Self::new([WITHOUT_RESEND_PREFIX, create_uuid_v7().as_bytes()].concat(), operations)
     }
 
     /// Returns whether `id` has the prefix that is reserved for [`Self::without_resend`].
@@ -163,7 +165,7 @@ impl Transaction {
 
 /// Returns a new id that carries the current time.
 pub fn create_commit_id() -> Bytes {
-    Uuid::now_v7().hyphenated().to_string().into()
+    create_uuid_v7().hyphenated().to_string().into()
 }
 
 /// Returns the age of a UUIDv7. Only the hyphenated form counts, since 1 in 64 random or hashed ids
@@ -212,16 +214,21 @@ pub(crate) struct CheckedTransaction {
     /// The hashes that an earlier attempt may be stored under, in order of precedence. Formats 1 and
     /// 2 hashed a UUID as it was sent, so a UUID has its own spelling, lower case and upper case.
     pub lookup_ids: SmallVec<[CommitId; 2]>,
+    /// The LSN that the id contains.
+    pub id_lsn: Option<Lsn>,
     pub since: Option<Lsn>,
     pub operations: Vec<Operation>,
 }
 
 impl CheckedTransaction {
     pub fn new(transaction: Transaction, page_count: u64) -> Result<Self> {
-        let default_age = match transaction.since {
-            _ if transaction.is_without_resend() => IdAge::WITHOUT_RESEND,
-            Some(_) => IdAge::SINCE,
-            None => IdAge::UNDATED,
+        let id_lsn = parse_lsn_id(&transaction.id)?;
+        let age = if transaction.is_without_resend() {
+            IdAge::WITHOUT_RESEND
+        } else if id_lsn.is_some() {
+            IdAge::LSN
+        } else {
+            parse_id_age(&transaction.id).unwrap_or(IdAge::UNDATED)
         };
         let Transaction { id, since, operations } = transaction;
         if id.is_empty() {
@@ -237,16 +244,15 @@ impl CheckedTransaction {
                 .map_err(|reason| Error::Invalid(format!("operation={index} {reason}")))?;
             digest = operation.compute_digest(digest);
         }
-        let age = parse_id_age(&id).unwrap_or(default_age);
         let (stored_id, lookup_ids) = hash_spellings(&id);
         let outcome = Outcome { age, ..Outcome::new(stored_id, digest) };
-        Ok(Self { outcome, lookup_ids, since, operations })
+        Ok(Self { outcome, lookup_ids, id_lsn, since, operations })
     }
 
     /// Returns whether the log may hold an earlier attempt in its archive. That includes a
     /// UUIDv7 that was dated in the future then, or that format 1 stored.
     pub fn may_be_archived(&self) -> bool {
-        self.outcome.age != IdAge::WITHOUT_RESEND
+        self.outcome.age.is_archived() || self.outcome.age.has_time()
     }
 
     /// Checks that a log with `gaps` that ends at `end_lsn` has issued each LSN of the transaction
@@ -260,6 +266,10 @@ impl CheckedTransaction {
                 "{name}={lsn} is past the log's end_lsn={end_lsn}: pass an LSN from a reply"
             )))
         };
+        if let Some(id_lsn) = self.id_lsn {
+            check_end(format_args!("id_lsn"), id_lsn)?;
+            gaps.check_restored(id_lsn)?;
+        }
         if let Some(since) = self.since {
             check_end(format_args!("since"), since)?;
             gaps.check_restored(since)?;

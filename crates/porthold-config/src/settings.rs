@@ -51,8 +51,13 @@ pub struct Settings {
     #[serde(with = "serde_duration")]
     pub log_retention: Duration,
     /// Bounds the disk space of each log node for the undated commit ids of the last 24 hours.
-    #[serde(with = "serde_size")]
-    pub commit_id_budget: ByteSize,
+    /// The default is a quarter of the space that is free or holds them, and at most 128 GiB.
+    #[serde(
+        serialize_with = "serde_size::serialize_option",
+        deserialize_with = "serde_size::deserialize",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub commit_id_budget: Option<ByteSize>,
     /// Where each compute also serves its client port, as the Unix socket `NAME.sock`.
     // It saves 20 to 45% of the CPU time of an unbatched read. Off by default because only the
     // operator knows a directory that local clients may enter. Set it for stock clients on the
@@ -75,7 +80,7 @@ impl Default for Settings {
             max_staleness: Duration::from_secs(5),
             retention: Duration::from_secs(60),
             log_retention: Duration::from_secs(120),
-            commit_id_budget: ByteSize::gib(4),
+            commit_id_budget: None,
             unix_socket_directory: None,
         }
     }

@@ -82,6 +82,21 @@ pub mod serde_size {
         Text(String),
     }
 
+    /// As [`serialize`], for an optional size.
+    ///
+    /// # Errors
+    ///
+    /// Those of `serializer`.
+    pub fn serialize_option<S: Serializer>(
+        size: &Option<ByteSize>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        match size {
+            Some(size) => serialize(size, serializer),
+            None => serializer.serialize_none(),
+        }
+    }
+
     /// Writes a size exactly. `ByteSize` alone rounds it to one decimal.
     ///
     /// # Errors

@@ -28,7 +28,8 @@ pub enum Error {
     /// The log has no space for another undated commit id. The attempt did not run.
     #[error(
         "OVERLOADED retry_after_ms=60000 the undated commit ids of the last 24 hours fill \
-         commit_id_budget: use SINCE or UUIDv7 ids on synchronized clocks, or raise that setting"
+         commit_id_budget: use ids of the form since-lsn:LSN:SUFFIX, or UUIDv7 ids on \
+         synchronized clocks, or raise that setting"
     )]
     IdBudgetFull,
     /// A node is starting, recovering or unreachable. Retry, on another node if there is one.

@@ -3,6 +3,7 @@
 mod affinity;
 mod age_set;
 mod counters;
+mod dated_ids;
 mod divergence;
 mod error;
 mod file_format;
@@ -26,6 +27,7 @@ mod wall_clock;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
 pub use age_set::IdAgeSet;
+pub use dated_ids::{create_uuid_v7, format_lsn_id, parse_lsn_id};
 pub use divergence::DivergenceLatch;
 pub use error::{Error, Result};
 pub use file_format::FileFormat;
@@ -40,7 +42,8 @@ pub use log_service::{
     PageChanges, PageChangesRequest, PageRecord, RecordSource, WriterIdentity,
 };
 pub use outcome::{
-    CommitIdBatch, CommitIdEntry, CommitIdSearch, IdAge, Outcome, REMEMBERED_COMMIT_IDS,
+    CommitIdBatch, CommitIdEntry, CommitIdSearch, DatedIdSearch, IdAge, Outcome,
+    REMEMBERED_COMMIT_IDS, SEARCHABLE_DATED_IDS,
 };
 pub use page_service::{ImageRequest, ImageSource, PageImage, PageRequest, PageService, Priority};
 pub use page_set::{PageSet, PageSetBuilder};

@@ -8,9 +8,9 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{BoxStream, StreamExt};
 
 use crate::{
-    CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage, LogBatch,
-    LogPosition, Lsn, PageId, PageRange, PageSet, Priority, Result, Retention, Shard, ShardBatch,
-    Source,
+    CommitId, CommitIdBatch, CommitIdSearch, DatedIdSearch, Deadline, Epoch, Error, Lineage,
+    LogBatch, LogPosition, Lsn, PageId, PageRange, PageSet, Priority, Result, Retention, Shard,
+    ShardBatch, Source,
 };
 
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
@@ -279,6 +279,18 @@ pub trait LogService: LogIndex {
         through_lsn: Lsn,
         deadline: Deadline,
     ) -> BoxFuture<'_, Result<CommitIdSearch>>;
+
+    /// Searches the last [`SEARCHABLE_DATED_IDS`](crate::SEARCHABLE_DATED_IDS) dated ids for `id`, at
+    /// least through the durable LSN `through_lsn`. A primary asks only about an id that is older
+    /// than those it remembers. Without this capability, such an id gets [`Error::Expired`].
+    fn find_dated_id(
+        &self,
+        _id: CommitId,
+        _through_lsn: Lsn,
+        _deadline: Deadline,
+    ) -> BoxFuture<'_, Result<DatedIdSearch>> {
+        Box::pin(future::ready(Err(Error::Unsupported("searches for dated ids"))))
+    }
 
     /// Returns a lineage that describes every readable LSN that this handle has returned. It never
     /// blocks.

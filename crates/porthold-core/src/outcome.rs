@@ -6,6 +6,9 @@ use crate::{CommitId, IdAgeSet, Lsn};
 
 /// The minimum number of recent outcomes that a log service and a primary remember.
 pub const REMEMBERED_COMMIT_IDS: usize = 4_000_000;
+/// The number of outcomes of dated ids that a log service keeps for a search: 1,000 s at 30,000
+/// commits a second.
+pub const SEARCHABLE_DATED_IDS: usize = 30_000_000;
 /// How far an id's time may be ahead of a clock and still count as the present.
 const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
 
@@ -18,11 +21,12 @@ pub struct IdAge(pub u32);
 impl IdAge {
     /// The id is undated or dated in the future, so the log keeps its outcome for a day.
     pub const UNDATED: Self = Self(0);
-    /// Each attempt names an LSN from before the first. The log keeps the outcome like an undated
-    /// id's while its budget has room, in case a resend names a later LSN.
+    /// How releases 0.2.0 to 0.4.0 stored an undated id whose commit had `SINCE`.
     pub const SINCE: Self = Self(1);
     /// The id has only one attempt.
     pub const WITHOUT_RESEND: Self = Self(2);
+    /// The id contains an LSN, which is below that of its record.
+    pub const LSN: Self = Self(3);
 
     /// Returns the age of an id that contains its own time, unless that is out of range.
     pub fn from_unix_seconds(seconds: u64) -> Option<Self> {
@@ -31,10 +35,15 @@ impl IdAge {
 
     /// Returns whether this is a result of [`Self::from_unix_seconds`].
     pub fn has_time(self) -> bool {
-        self > Self::WITHOUT_RESEND
+        self > Self::LSN
     }
 
-    /// Returns whether the log keeps the outcome of such an id for a search.
+    /// Returns whether the id contains a time or an LSN, and so needs no budget.
+    pub fn is_dated(self) -> bool {
+        self >= Self::LSN
+    }
+
+    /// Returns whether the log keeps the outcome of such an id for 24 hours, within its budget.
     pub fn is_archived(self) -> bool {
         self <= Self::SINCE
     }
@@ -167,4 +176,17 @@ pub struct CommitIdSearch {
     pub entry: Option<CommitIdEntry>,
     /// The search covered every undated id of the last 24 hours at or below this LSN.
     pub through_lsn: Lsn,
+}
+
+/// The result of a search for a [dated](IdAge::is_dated) id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DatedIdSearch {
+    /// The id's outcome, if it was found.
+    pub entry: Option<CommitIdEntry>,
+    /// The search covered every dated id in `(after_lsn, through_lsn]`.
+    pub after_lsn: Lsn,
+    /// The inclusive end of that interval.
+    pub through_lsn: Lsn,
+    /// The times of the ids at or below `after_lsn`.
+    pub forgotten_times: IdAgeSet,
 }

@@ -20,11 +20,15 @@ impl WallClock {
     pub fn get_unix_ms(&self) -> u64 {
         (self.0)()
     }
+
+    pub(crate) fn read_system_unix_ms() -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
 }
 
 impl Default for WallClock {
     fn default() -> Self {
-        Self::from_fn(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+        Self::from_fn(Self::read_system_unix_ms)
     }
 }
 

@@ -3,6 +3,8 @@
 use porthold_client::Commit;
 use porthold_core::{Lsn, PAGE_SIZE, PageId};
 use porthold_protocol::resp::{Reply, RespBuffer};
+use uuid::Builder;
+use uuid::fmt::Hyphenated;
 
 use crate::history::{CommitOutcome, CommitRecord, Failure, SliceRecord};
 use crate::layout::{CommitKind, SLICE_BYTES, compute_entry_offset};
@@ -12,7 +14,8 @@ pub const MAX_SLICES_PER_READ: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Position {
-    Latest,
+    /// With the session's token.
+    Latest(u64),
     Min(u64),
     At(u64),
 }
@@ -27,17 +30,15 @@ pub fn encode_read(
     timeout_ms: u64,
     slices: &[SliceRecord],
 ) {
-    let (keyword, lsn): (&[u8], _) = match position {
-        Position::Latest => (b"LATEST", None),
-        Position::Min(lsn) => (b"MIN", Some(lsn)),
-        Position::At(lsn) => (b"AT", Some(lsn)),
+    let (keywords, lsn): (&[&[u8]], _) = match position {
+        Position::Latest(token) => (&[b"LATEST", b"SESSION"], token),
+        Position::Min(lsn) => (&[b"MIN"], lsn),
+        Position::At(lsn) => (&[b"AT"], lsn),
     };
-    output.put_array_header(4 + usize::from(lsn.is_some()) + 3 * slices.len());
+    output.put_array_header(4 + keywords.len() + 3 * slices.len());
     output.put_bulk(b"PAGE.READ");
-    output.put_bulk(keyword);
-    if let Some(lsn) = lsn {
-        output.put_bulk_number(lsn);
-    }
+    keywords.iter().for_each(|keyword| output.put_bulk(keyword));
+    output.put_bulk_number(lsn);
     output.put_bulk(b"TIMEOUT");
     output.put_bulk_number(timeout_ms);
     for slice in slices {
@@ -72,18 +73,37 @@ pub fn decode_lsn(reply: Reply<'_>) -> Option<u64> {
     }
 }
 
+/// Returns a UUIDv7 of the commit's number and scheduled time, which takes no `commit_id_budget`.
+/// Unlike an id with an LSN, it can be generated again for a share that has failed.
+fn format_commit_id(commit: &CommitRecord, start_unix_seconds: u64) -> [u8; Hyphenated::LENGTH] {
+    let unix_ms = start_unix_seconds * 1000 + commit.timing.scheduled_us / 1000;
+    // The version and the variant replace bits of the bytes at the indexes 0 and 2.
+    let [highest_byte, lower_bytes @ ..] = commit.number.0.to_be_bytes();
+    let mut bytes = [0; 10];
+    bytes[1] = highest_byte;
+    bytes[3..].copy_from_slice(&lower_bytes);
+    let mut text = [0; Hyphenated::LENGTH];
+    let uuid = Builder::from_unix_timestamp_millis(unix_ms, &bytes).into_uuid();
+    uuid.hyphenated().encode_lower(&mut text);
+    text
+}
+
 pub fn encode_commit(
     output: &mut Vec<u8>,
     commit: &CommitRecord,
+    start_unix_seconds: u64,
+    token: u64,
     page_count: u64,
     timeout_ms: u64,
 ) {
     let has_balance_check = commit.number.get_kind() == CommitKind::Payment;
-    output.put_array_header(6 + 4 * usize::from(has_balance_check) + 8 * commit.pages.len());
+    output.put_array_header(8 + 4 * usize::from(has_balance_check) + 8 * commit.pages.len());
     output.put_bulk(b"TXN.COMMIT");
-    output.put_bulk_number(commit.number.0);
+    output.put_bulk(&format_commit_id(commit, start_unix_seconds));
     output.put_bulk(b"SINCE");
     output.put_bulk_number(commit.since_lsn);
+    output.put_bulk(b"SESSION");
+    output.put_bulk_number(token);
     output.put_bulk(b"TIMEOUT");
     output.put_bulk_number(timeout_ms);
     if has_balance_check {
@@ -106,11 +126,12 @@ pub fn encode_commit(
 }
 
 /// Returns the commit that [`encode_commit`] encodes, for the client library.
-pub fn build_commit(record: &CommitRecord, page_count: u64) -> Commit {
+pub fn build_commit(record: &CommitRecord, start_unix_seconds: u64, page_count: u64) -> Commit {
     let (number, since) = (record.number, Some(Lsn(record.since_lsn)));
+    let id = format_commit_id(record, start_unix_seconds);
     let mut commit = match record.outcome {
-        CommitOutcome::Rejected => Commit::with_id(number.0.to_string(), since),
-        _ => Commit::resume(number.0.to_string(), since),
+        CommitOutcome::Rejected => Commit::with_id(id, since),
+        _ => Commit::resume(id, since),
     };
     if number.get_kind() == CommitKind::Payment {
         commit = commit.check_minimum(PageId(record.pages[0]), 0, i64::MIN);

@@ -130,7 +130,7 @@ impl Reader<'_> {
             .map(|&page| SliceRecord::new(page, mix_bits(page).is_multiple_of(WHOLE_PAGE_PERIOD)))
             .collect();
         let mut command = Vec::new();
-        encode_read(&mut command, Position::Latest, READ_TIMEOUT_MS, &slices);
+        encode_read(&mut command, Position::Latest(0), READ_TIMEOUT_MS, &slices);
         connection.send(&command).await?;
         let result = match connection.receive().await? {
             reply @ Reply::Error(_) => Err(reply.into_error().into()),

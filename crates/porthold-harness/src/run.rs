@@ -26,6 +26,7 @@ use crate::read_back::{ReadBack, read_back_pages, select_pages};
 use crate::recovery::choose_sample_period_us;
 use crate::report::{Report, RunResults};
 use crate::scenario::{Action, Scenario};
+use crate::shares::RunStart;
 use crate::shares::{Follower, check_shares};
 use crate::trace::Trace;
 
@@ -210,12 +211,12 @@ impl Bench {
         &self,
         scenario: &Scenario,
         clock: Arc<Clock>,
-        run_number: u32,
-        start_lsn: u64,
+        start: RunStart,
         commits: HistoryWriter<CommitRecord>,
         stream: Option<&StreamingCheck>,
     ) -> Result<ActiveLoad> {
         self.progress.show_stage("connecting");
+        let RunStart { run_number, start_lsn, start_unix_seconds } = start;
         let config = &self.cluster.config();
         let (trace, share) = (self.trace.as_ref(), self.share);
         let plan = LoadPlan::new(scenario, trace, config, share, run_number, &self.load_cpus)?;
@@ -231,6 +232,7 @@ impl Bench {
             clock,
             run_number,
             start_lsn,
+            start_unix_seconds,
             queries: &queries,
             commits: &commits,
         };
@@ -266,6 +268,8 @@ impl Bench {
         self.wait_until_memory_committed().await;
         let clock = Arc::new(Clock::new(Instant::now(), 0));
         let start_lsn = read_end_lsn(&self.cluster).await?;
+        let start_unix_seconds = porthold_core::WallClock::default().get_unix_ms() / 1000;
+        let start = RunStart { run_number, start_lsn, start_unix_seconds };
         let mut followers = std::mem::take(&mut self.followers);
         let path = self.history.locate_commits(run_number, 0);
         let database = self.cluster.config().database;
@@ -273,10 +277,9 @@ impl Bench {
             Some(stream) => stream.create_commit_writer(HistoryFile::create(&path, database)?),
             None => HistoryWriter::create(&path, database)?,
         };
-        let starts =
-            followers.iter_mut().map(|other| other.start_run(&clock, run_number, start_lsn));
+        let starts = followers.iter_mut().map(|other| other.start_run(&clock, start));
         let (active, _) = tokio::try_join!(
-            self.start_load(scenario, clock.clone(), run_number, start_lsn, commits, stream),
+            self.start_load(scenario, clock.clone(), start, commits, stream),
             try_join_all(starts)
         )?;
 

@@ -78,6 +78,7 @@ pub async fn start_node_with_options(
         .unwrap_or_default();
     let retention_clocks = RetentionClocks::new(&cluster.settings, &options);
     let bulk_thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
+    let id_budget_remaining_seconds = options.undated_id_retention.as_secs().into();
     let shared = Arc::new(Shared {
         retention_clocks: retention_clocks.into(),
         expired_commit_lsn: Default::default(),
@@ -105,7 +106,11 @@ pub async fn start_node_with_options(
         contact: Default::default(),
         durable_reports: Default::default(),
         archive_index: Default::default(),
+        dated_id_index: Default::default(),
         undated_id_bytes: Default::default(),
+        id_budget_bytes: Default::default(),
+        id_budget_remaining_seconds,
+        dated_id_bytes: Default::default(),
         forwarded_streams: Default::default(),
         is_id_budget_full: Default::default(),
         is_disk_low: Default::default(),
@@ -205,6 +210,12 @@ impl Node for LogNode {
             ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
             ("log_is_disk_full", shared.is_disk_full.load(Ordering::Relaxed).into()),
             ("log_undated_id_bytes", shared.undated_id_bytes.load(Ordering::Relaxed)),
+            ("log_id_budget_bytes", shared.id_budget_bytes.load(Ordering::Relaxed)),
+            (
+                "log_id_budget_remaining_seconds",
+                shared.id_budget_remaining_seconds.load(Ordering::Relaxed),
+            ),
+            ("log_dated_id_bytes", shared.dated_id_bytes.load(Ordering::Relaxed)),
             ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_shard_subscribers", shared.shard_subscribers.receiver_count() as u64),
             ("log_shard_split_bytes_total", shared.shard_cache.split_bytes.load(Ordering::Relaxed)),

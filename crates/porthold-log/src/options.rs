@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{REMEMBERED_COMMIT_IDS, WallClock};
+use porthold_core::{REMEMBERED_COMMIT_IDS, SEARCHABLE_DATED_IDS, WallClock};
 
 /// The sizes and intervals of a log node. The defaults suit production, and tests shrink them.
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub struct LogOptions {
     pub result_cache_bytes: u64,
     /// The minimum number of commit ids that outlive truncation.
     pub remembered_commit_ids: usize,
+    /// The minimum number of dated ids that a search covers, if the disk has room for them.
+    pub searchable_dated_ids: usize,
     /// How long the outcome of an undated id is kept.
     pub undated_id_retention: Duration,
     /// With less free disk space than this, the writer is asked to refuse commits.
@@ -46,6 +48,7 @@ impl Default for LogOptions {
             max_index_bytes: 2 << 30,
             result_cache_bytes: 256 << 20,
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
+            searchable_dated_ids: SEARCHABLE_DATED_IDS,
             undated_id_retention: Duration::from_secs(24 * 3600),
             min_free_disk_bytes: 1 << 30,
             election_timeout: Duration::from_millis(400),

@@ -69,7 +69,14 @@ pub(crate) struct Shared {
     pub expired_commit_lsn: AtomicU64,
     pub observations: Observations,
     pub archive_index: ArchiveIndex,
+    pub dated_id_index: ArchiveIndex,
     pub undated_id_bytes: AtomicU64,
+    /// The limit of `undated_id_bytes`.
+    pub id_budget_bytes: AtomicU64,
+    /// The predicted time until that limit is reached, at most `undated_id_retention`.
+    pub id_budget_remaining_seconds: AtomicU64,
+    /// The disk space of the dated ids that a search covers.
+    pub dated_id_bytes: AtomicU64,
     /// Cloned by each stream that this node forwards to the leader, which counts them.
     pub forwarded_streams: Arc<()>,
     pub is_id_budget_full: AtomicBool,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use porthold_core::{
     Change, CommitId, Epoch, EpochId, EpochStart, Error, Lineage, LogBatch, LogStatus, Lsn, LsnGap,
     PageChangesRequest, PageId, PageRange, PageRecord, Patch, REMEMBERED_COMMIT_IDS, Record,
-    Result, Retention, WriterIdentity, encode_commit, encode_epoch, encode_epoch_after_gap,
-    encode_retention,
+    Result, Retention, SEARCHABLE_DATED_IDS, WriterIdentity, encode_commit, encode_epoch,
+    encode_epoch_after_gap, encode_retention,
 };
 
 use crate::history::History;
@@ -30,6 +30,8 @@ pub struct LogOptions {
     pub max_batch_records: usize,
     /// How many commit ids `read_commit_ids` returns. Default: [`REMEMBERED_COMMIT_IDS`].
     pub commit_id_limit: usize,
+    /// How many dated ids `find_dated_id` searches. Default: [`SEARCHABLE_DATED_IDS`].
+    pub dated_id_limit: usize,
     /// Determines the epochs' ids. Default: random.
     pub seed: u64,
 }
@@ -43,6 +45,7 @@ impl Default for LogOptions {
             segment_bytes: 4096,
             max_batch_records: 1024,
             commit_id_limit: REMEMBERED_COMMIT_IDS,
+            dated_id_limit: SEARCHABLE_DATED_IDS,
             seed: RandomState::new().hash_one(0),
         }
     }
@@ -65,7 +68,7 @@ pub struct LogGates {
     pub changed_pages: CallGates<(Lsn, Lsn)>,
     /// `read_commit_ids`, described by `(after_lsn, through_lsn)`.
     pub commit_ids: CallGates<(Lsn, Lsn)>,
-    /// `find_commit_id`.
+    /// `find_commit_id` and `find_dated_id`.
     pub id_search: CallGates<CommitId>,
 }
 
@@ -216,6 +219,11 @@ impl MemoryLog {
     /// Returns the gates of this connection.
     pub fn gates(&self) -> &LogGates {
         &self.gates
+    }
+
+    /// Returns the current options.
+    pub fn get_options(&self) -> LogOptions {
+        self.state.lock().options
     }
 
     /// Replaces the options, for every connection.

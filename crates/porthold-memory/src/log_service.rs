@@ -4,8 +4,8 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, IdAge, IdAgeSet,
-    Lineage, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, DatedIdSearch, Deadline, Epoch, Error,
+    IdAgeSet, Lineage, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges,
     PageChangesRequest, PageRecord, Patch, PatchView, Result, WriterIdentity,
 };
 use tokio::sync::{mpsc, oneshot};
@@ -109,6 +109,23 @@ impl MemoryLog {
         batches
     }
 
+    async fn search_dated_ids(&self, id: CommitId, through_lsn: Lsn) -> DatedIdSearch {
+        self.wait_for_lsn(through_lsn).await;
+        let state = self.state.lock();
+        let entries = state.history.commit_ids.iter();
+        let dated = Vec::from_iter(entries.filter(|entry| entry.outcome.age.is_dated()).copied());
+        let (forgotten, kept) =
+            dated.split_at(dated.len().saturating_sub(state.options.dated_id_limit));
+        let mut forgotten_times = IdAgeSet::default();
+        forgotten.iter().for_each(|entry| forgotten_times.insert_age(entry.outcome.age));
+        DatedIdSearch {
+            entry: kept.iter().find(|entry| entry.outcome.id == id).copied(),
+            after_lsn: forgotten.last().map_or(Lsn(0), |entry| entry.lsn),
+            through_lsn: state.history.end_lsn(),
+            forgotten_times,
+        }
+    }
+
     async fn read_next_batch(&self, start_lsn: Lsn) -> Result<LogBatch> {
         self.wait_for_lsn(Lsn(start_lsn.0 + 1)).await;
         let batch = {
@@ -207,14 +224,21 @@ impl LogService for MemoryLog {
             self.wait_for_lsn(through_lsn).await;
             let state = self.state.lock();
             let history = &state.history;
-            // A full budget leaves no room for ids with `SINCE`.
-            let mut archived = history.commit_ids.iter().filter(|entry| match entry.outcome.age {
-                IdAge::SINCE => !state.is_id_budget_full,
-                age => age.is_archived(),
-            });
+            let mut archived =
+                history.commit_ids.iter().filter(|entry| entry.outcome.age.is_archived());
             let entry = archived.find(|entry| entry.outcome.id == id).copied();
             Ok(CommitIdSearch { entry, through_lsn: history.end_lsn() })
         });
+        self.enforce_deadline(deadline, through_lsn, call).boxed()
+    }
+
+    fn find_dated_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<DatedIdSearch>> {
+        let call = self.gates().id_search.call(id, self.search_dated_ids(id, through_lsn).map(Ok));
         self.enforce_deadline(deadline, through_lsn, call).boxed()
     }
 

@@ -1,7 +1,7 @@
-//! The three kinds of commit id.
+//! The kinds of commit id.
 
 use porthold_compute::{Operation, Transaction};
-use porthold_core::Lsn;
+use porthold_core::{Lsn, parse_lsn_id};
 
 use crate::world::World;
 
@@ -15,6 +15,7 @@ pub(crate) enum IdKind {
     Undated,
     Since,
     UuidV7,
+    Lsn,
 }
 
 impl World {
@@ -29,6 +30,11 @@ impl World {
                 1000 * if is_future { FUTURE_UNIX_SECONDS } else { FIRST_UNIX_SECONDS + seconds };
             let (high, low) = (unix_ms >> 16, unix_ms & 0xFFFF);
             format!("{high:08x}-{low:04x}-7000-8000-{session_index:04x}{number:08x}")
+        } else if kind == IdKind::Lsn {
+            let Lsn(lsn) = self.checker.lock().acknowledged_lsn();
+            // Some clients have been idle, and name an old LSN.
+            let lsn = if context.draw_bool(0.1) { context.draw(0..=lsn) } else { lsn };
+            format!("since-lsn:{lsn}:s{session_index}-t{number}")
         } else {
             format!("s{session_index}-t{number}")
         };
@@ -41,21 +47,25 @@ impl World {
 /// Returns the time in an id from [`World::draw_id`], if it is a UUIDv7 of the past. One of the
 /// future must behave as an undated id, even with `since`.
 pub(crate) fn parse_unix_seconds(transaction: &Transaction) -> Option<u64> {
-    let id = str::from_utf8(&transaction.id).ok().filter(|id| id.len() == 36)?;
+    let id =
+        str::from_utf8(&transaction.id).ok().filter(|id| id.len() == 36 && !id.contains(':'))?;
     Some(u64::from_str_radix(&id[..13].replace('-', ""), 16).ok()? / 1000)
         .filter(|seconds| *seconds < FUTURE_UNIX_SECONDS)
 }
 
 pub(crate) fn is_undated(transaction: &Transaction) -> bool {
-    let is_uuid = transaction.id.len() == 36;
-    (is_uuid || transaction.since.is_none()) && parse_unix_seconds(transaction).is_none()
+    parse_id_lsn(transaction).is_none() && parse_unix_seconds(transaction).is_none()
 }
 
-/// Returns the highest LSN in the transaction's `since` and checks, or 0.
+pub(crate) fn parse_id_lsn(transaction: &Transaction) -> Option<Lsn> {
+    parse_lsn_id(&transaction.id).expect("the id is well formed")
+}
+
+/// Returns the highest LSN in the transaction's id, `since` and checks, or 0.
 pub(crate) fn find_highest_lsn(transaction: &Transaction) -> Lsn {
     let checked_lsns = transaction.operations.iter().filter_map(|operation| match operation {
         Operation::CheckLsn { lsn, .. } => Some(*lsn),
         _ => None,
     });
-    checked_lsns.chain(transaction.since).max().unwrap_or_default()
+    checked_lsns.chain(transaction.since).chain(parse_id_lsn(transaction)).max().unwrap_or_default()
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use porthold_cache::{CacheConfig, LastWrittenKind};
 use porthold_compute::{ComputeConfig, StartRole};
-use porthold_core::{PAGE_SIZE, PageId, REMEMBERED_COMMIT_IDS};
+use porthold_core::{PAGE_SIZE, PageId, REMEMBERED_COMMIT_IDS, SEARCHABLE_DATED_IDS};
 use porthold_memory::LogOptions;
 
 use crate::context::Context;
@@ -95,6 +95,7 @@ impl Parameters {
                 segment_bytes: context.choose(&[100, 1000, 20_000]),
                 max_batch_records: context.choose(&[1, 3, 1024]),
                 commit_id_limit: context.choose(&[3, 16, REMEMBERED_COMMIT_IDS]),
+                dated_id_limit: context.choose(&[0, 20, SEARCHABLE_DATED_IDS]),
                 seed: 0,
             },
             max_staleness: Duration::from_millis(context.choose(&[60, 200, 5000])),
@@ -105,11 +106,12 @@ impl Parameters {
             max_think_time_ms: context.choose(&[2, 10, 30]),
             commit_probability: context.choose(&[0.1, 0.4, 0.7]),
             id_kinds: context.choose(&[
-                &[IdKind::Undated, IdKind::Since, IdKind::UuidV7][..],
-                &[IdKind::Undated, IdKind::Since, IdKind::UuidV7],
+                &[IdKind::Undated, IdKind::Since, IdKind::UuidV7, IdKind::Lsn][..],
+                &[IdKind::Undated, IdKind::Since, IdKind::UuidV7, IdKind::Lsn],
                 &[IdKind::Undated],
                 &[IdKind::Since],
                 &[IdKind::UuidV7],
+                &[IdKind::Lsn],
             ]),
             hot_page_probability: context.choose(&[0.0, 0.3, 0.7]),
             discard_probability: context.choose(&[0.0, 0.01, 0.1]),

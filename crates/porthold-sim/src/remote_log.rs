@@ -7,9 +7,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, Deadline, Epoch, Error, Lineage,
-    LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
-    PageId, Result, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, DatedIdSearch, Deadline, Epoch, Error,
+    Lineage, LogBatch, LogIndex, LogService, LogStatus, LogWriter, Lsn, PageChanges,
+    PageChangesRequest, PageId, Result, WriterIdentity,
 };
 use porthold_memory::MemoryLog;
 use tokio::sync::{mpsc, oneshot};
@@ -212,6 +212,24 @@ impl LogService for RemoteLog {
             let search = log.find_commit_id(id, through_lsn, deadline).await?;
             let entry = search.entry.filter(|entry| entry.lsn <= through_lsn);
             Ok(if is_minimal { CommitIdSearch { entry, through_lsn } } else { search })
+        };
+        self.call(deadline, execute).boxed()
+    }
+
+    fn find_dated_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<DatedIdSearch>> {
+        let is_minimal = self.link.context.draw_bool(0.5);
+        let execute = move |log: MemoryLog, deadline| async move {
+            let search = log.find_dated_id(id, through_lsn, deadline).await?;
+            if !is_minimal {
+                return Ok(search);
+            }
+            let entry = search.entry.filter(|entry| entry.lsn <= through_lsn);
+            Ok(DatedIdSearch { entry, through_lsn, ..search })
         };
         self.call(deadline, execute).boxed()
     }

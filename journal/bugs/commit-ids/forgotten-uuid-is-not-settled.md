@@ -6,6 +6,5 @@
 - **Cause:** The log archives undated ids and those with `SINCE`, but no UUIDv7.
 - **Failed attempt:** With `IdAge::is_archived` true for dated ids, the resend settles against the log in memory. But every new UUIDv7 then waits for a search of the log, which fails
   `dated_ids_are_not_searched_in_a_log_without_undated_ids`. Six tests that expect `EXPIRED` fail too. It was not run on the real log.
-- **Open.** A fix to try: search only for an id that would get `EXPIRED`, and evict dated ids first.
-  The free part of `commit_id_budget` could hold them too, for an hour at that rate. Every such commit would then cost about 240 bytes of writes.
-- **Test:** `resend_settles_a_forgotten_uuid` is expected to fail.
+- **Fix:** The log keeps [30 million dated ids](../../design/dated-ids.md) in files of their own, and the primary searches them only for an id that would get `EXPIRED`.
+- **Test:** `resend_settles_a_forgotten_uuid`, and `tests/bugs/fixed/evicted_since_id_runs_again.py` on real processes.

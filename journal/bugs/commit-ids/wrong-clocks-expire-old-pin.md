@@ -13,6 +13,15 @@ A pin whose running time has passed now keeps 1 ms instead of 0. Otherwise a suc
 
 **Cost.** Downtime no longer counts for such a pin, and a clock that is slow at that first start keeps it longer.
 
-**What remains open.** Both clocks may be ahead at that first start (`upgrade_on_wrong_clocks_expires_pin`). The files and the clocks then equal those of a
-database that was down until its pin expired, and the record does not say when the pin was made. Keeping every expired pin until `SNAPSHOT.UNPIN` would
-let the pin of one interrupted export fill the page nodes' disks.
+**Both clocks may be ahead at that first start** (`upgrade_on_wrong_clocks_expires_pin`). The files and the clocks then equal those of a
+database that was down until its pin expired, and the record does not say when the pin was made.
+
+| Option | Verdict |
+|---|---|
+| Keep every expired pin until `SNAPSHOT.UNPIN` | The pin of one interrupted export would fill the page nodes' disks |
+| The times in a 0.2.0 log node's manifest | 0.3.0 replaced them, and they would need a field in the protocol for one upgrade |
+| The time of the last UUIDv7 in the primary's table, if it was committed after the pin | **Chosen.** The old primary checked it against its clock, to 10 s. An earlier commit may be a year old, and would keep a one-minute pin for a year |
+| 24 hours | **Chosen** if there is no such commit. It is logged |
+
+The clocks can only lengthen that time. The rule that such a pin also waits for the log's clock is gone, with the set of pins that it needed.
+The two `old_pin_` tests in `clock_steps.rs` replace the two `pin_without_running_time_` ones.

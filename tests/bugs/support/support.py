@@ -67,11 +67,12 @@ def read_number(nodes, name, page, *position):
 
 
 def send_filler(endpoint, commit_count, since):
-    """Commits one-byte writes. With `since`, their ids never reach the 24-hour archive."""
+    """Commits one-byte writes. With `since`, they name an LSN, in a way that no release refuses for its budget."""
     connection, prefix = cluster.Connection(endpoint, 120), secrets.token_hex(4).encode()
     options = ["SINCE", b"S" * 19] if since else []
+    id_prefix = b"since-lsn:" + b"S" * 19 + b":" if since else b""
     template = cluster.encode_command(
-        ["TXN.COMMIT", b"I" * 18, *options, "TIMEOUT", 60000, "WRITE", 9000, 0, "x"]
+        ["TXN.COMMIT", id_prefix + b"I" * 18, *options, "TIMEOUT", 60000, "WRITE", 9000, 0, "x"]
     )
     template = template.replace(b"I" * 18, prefix + b"%010d")
     sent_count = committed_count = 0

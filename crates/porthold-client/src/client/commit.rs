@@ -1,6 +1,6 @@
 //! Commits, and the retries that apply each at most once.
 
-use porthold_core::{Deadline, Error, Lsn, PageId, Result};
+use porthold_core::{Deadline, Error, Lsn, PageId, Result, create_uuid_v7, format_lsn_id};
 use porthold_protocol::resp::{MAX_OPERATIONS, RespBuffer};
 use smallvec::{SmallVec, smallvec};
 use uuid::Uuid;
@@ -38,12 +38,19 @@ impl Default for Commit {
 impl Commit {
     /// Creates an empty commit whose id is a new UUIDv7. Create it right before its first attempt.
     pub fn new() -> Self {
-        Self::with_id(Uuid::now_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()), None)
+        Self::with_id(create_uuid_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()), None)
     }
 
-    /// Creates an empty commit with an `id` that has never been sent. `since` is an LSN from before the
-    /// first attempt, such as that of a recent query. Without it, an `id` other than a UUIDv7 is stored on
-    /// the log's disks for 24 hours.
+    /// Creates an empty commit whose id contains `lsn`, and so does not depend on this machine's clock.
+    /// Pass the LSN of a query or a commit of the last minute.
+    pub fn with_lsn_id(lsn: Lsn) -> Self {
+        let suffix = create_uuid_v7().simple().to_string();
+        Self::with_id(format_lsn_id(lsn, suffix.as_bytes()), None)
+    }
+
+    /// Creates an empty commit with an `id` that has never been sent. Unless it is a UUIDv7 or from
+    /// [`format_lsn_id`], the log's disks store it for 24 hours, within `commit_id_budget`. `since` is
+    /// an LSN from before the first attempt, with which a still later resend fails instead of running.
     pub fn with_id(id: impl AsRef<[u8]>, since: Option<Lsn>) -> Self {
         Self {
             id: id.as_ref().into(),

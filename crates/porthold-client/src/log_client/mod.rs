@@ -18,9 +18,10 @@ use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Stream, StreamExt};
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
-    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, Deadline, Epoch,
-    EpochId, Error, Lineage, LogBatch, LogIndex, LogPosition, LogService, LogStatus, LogWriter,
-    Lsn, PageChanges, PageChangesRequest, RecordSource, Result, Shard, ShardBatch, WriterIdentity,
+    ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, DatedIdSearch,
+    Deadline, Epoch, EpochId, Error, IdAgeSet, Lineage, LogBatch, LogIndex, LogPosition,
+    LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest, RecordSource, Result,
+    Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -51,7 +52,9 @@ impl LogClient {
         let nodes = Arc::new(Nodes::new(cluster, transport, client_name)?);
         let mut tasks = JoinSet::new();
         tasks.spawn(repeated_calls::answer_statuses(nodes.clone()));
-        tasks.spawn(repeated_calls::answer_searches(nodes.clone()));
+        for is_dated in [false, true] {
+            tasks.spawn(repeated_calls::answer_searches(nodes.clone(), is_dated));
+        }
         tasks.spawn(history::fetch_missing_epochs(nodes.clone()));
         tasks.spawn(history::report_divergence(nodes.clone()));
         for index in 0..nodes.addresses.len() {
@@ -228,8 +231,27 @@ impl LogService for LogClient {
     ) -> BoxFuture<'_, Result<CommitIdSearch>> {
         Box::pin(self.nodes.run_until(deadline, through_lsn, async move {
             let reply = self.nodes.id_searches.fetch_reply((id, through_lsn)).await;
-            let (lsn, entries) = (*reply).as_ref().map_err(Error::clone)?;
-            Ok(CommitIdSearch { entry: entries.get(&id).copied(), through_lsn: *lsn })
+            let (interval, entries) = (*reply).as_ref().map_err(Error::clone)?;
+            let through_lsn = Lsn(interval.through_lsn);
+            Ok(CommitIdSearch { entry: entries.get(&id).copied(), through_lsn })
+        }))
+    }
+
+    fn find_dated_id(
+        &self,
+        id: CommitId,
+        through_lsn: Lsn,
+        deadline: Deadline,
+    ) -> BoxFuture<'_, Result<DatedIdSearch>> {
+        Box::pin(self.nodes.run_until(deadline, through_lsn, async move {
+            let reply = self.nodes.dated_id_searches.fetch_reply((id, through_lsn)).await;
+            let (interval, entries) = (*reply).as_ref().map_err(Error::clone)?;
+            Ok(DatedIdSearch {
+                entry: entries.get(&id).copied(),
+                after_lsn: Lsn(interval.after_lsn),
+                through_lsn: Lsn(interval.through_lsn),
+                forgotten_times: IdAgeSet::from_bounds(&interval.forgotten_times),
+            })
         }))
     }
 

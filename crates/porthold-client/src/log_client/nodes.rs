@@ -41,6 +41,7 @@ pub(super) struct Nodes {
     pub congested_at: Mutex<Option<Instant>>,
     /// A request is an id, and the LSN through which to search.
     pub id_searches: Rounds<(CommitId, Lsn), Result<Matches>>,
+    pub dated_id_searches: Rounds<(CommitId, Lsn), Result<Matches>>,
     /// The call that returned the last page set, while it is idle.
     pub page_set_call: Mutex<Option<Call<LogPageSet>>>,
     /// The position of the newest subscription to every record, while that lasts.
@@ -88,6 +89,7 @@ impl Nodes {
             last_status: Mutex::default(),
             congested_at: Mutex::default(),
             id_searches: Rounds::default(),
+            dated_id_searches: Rounds::default(),
             page_set_call: Mutex::default(),
             subscribed_lsn: Mutex::default(),
             report: Mutex::default(),

@@ -16,21 +16,24 @@ use super::nodes::Nodes;
 /// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The LSN through which a node searched, and the entries that it found.
-pub(super) type Matches = (Lsn, HashMap<CommitId, CommitIdEntry>);
+/// The interval that a node searched, and the entries that it found.
+pub(super) type Matches = (LogInterval, HashMap<CommitId, CommitIdEntry>);
 
-pub(super) async fn answer_searches(nodes: Arc<Nodes>) {
+/// Answers the searches for dated ids if `is_dated`, and otherwise those for undated ones.
+pub(super) async fn answer_searches(nodes: Arc<Nodes>, is_dated: bool) {
+    let searches = if is_dated { &nodes.dated_id_searches } else { &nodes.id_searches };
     let mut open_call = None::<Call<LogInterval>>;
     loop {
-        let round = nodes.id_searches.wait_for_round().await;
+        let round = searches.wait_for_round().await;
         let through_lsn = round.requests.iter().map(|(_, lsn)| *lsn).max().unwrap_or_default();
-        let (header, _) = create_request(LogMethod::FindCommitIds, Lsn(0), through_lsn);
+        let (mut header, _) = create_request(LogMethod::FindCommitIds, Lsn(0), through_lsn);
+        header.is_dated = is_dated;
         let request = (header, round.requests.iter().flat_map(|(id, _)| id.0).collect());
         let query = async {
             let (call, (interval, payload)) = nodes.call_log(open_call.take(), request).await?;
             open_call = Some(call);
             let entries = decode_commit_id_entries(&payload).map(|entry| (entry.outcome.id, entry));
-            Ok((Lsn(interval.through_lsn), entries.collect()))
+            Ok((interval, entries.collect()))
         };
         round.run_query(query).await;
     }

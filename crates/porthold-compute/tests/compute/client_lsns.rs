@@ -3,7 +3,7 @@
 use porthold_cache::ReadOptions;
 use porthold_compute::{Operation, Position, Transaction};
 use porthold_core::{Error, Lsn, PageId};
-use porthold_memory::MemoryPages;
+use porthold_memory::{LogOptions, MemoryPages};
 
 use crate::fixture::*;
 
@@ -145,6 +145,7 @@ async fn forgotten_id_is_expired_whatever_lsn_it_checks() {
     let mut cluster = Cluster::new();
     cluster.log = cluster.log.restore_above(Lsn(0), Lsn(1000));
     cluster.pages = MemoryPages::new(&cluster.log, None);
+    cluster.log.set_options(LogOptions { dated_id_limit: 2, ..cluster.log.get_options() });
     let primary = cluster.start_primary_with(|config| config.remembered_commit_ids = 2).await;
     for seconds in 1000..1005 {
         primary.run_commit(&format_dated_id(seconds, 0), &[create_add(1, 1)]).await.unwrap();

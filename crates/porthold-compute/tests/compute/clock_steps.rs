@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use porthold_compute::Position;
-use porthold_core::{Lsn, Pin, Retention, WallClock};
+use porthold_core::{
+    Epoch, IdAge, LogBatch, Lsn, Outcome, Pin, Retention, WallClock, encode_outcome,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -53,35 +55,56 @@ async fn promoted_compute_whose_clock_is_ahead_keeps_a_pin_for_its_ttl() {
     assert_eq!(count_pins(&replica).await, 0);
 }
 
-/// The pins of formats 1 and 2 have only an expiry time.
-#[tokio::test(start_paused = true)]
-async fn pin_without_running_time_expires_only_once_the_log_clock_agrees() {
-    let (cluster, expires_unix_ms) = (Cluster::new(), START_UNIX_MS + TTL.as_millis() as u64);
-    let pins = vec![Pin { id: 1, lsn: Lsn(0), expires_unix_ms, remaining_ms: 0 }];
-    cluster.log.commit_retention(&Retention { horizon: Lsn(0), pins });
-    cluster.log.set_unix_seconds(expires_unix_ms / 1000 - 1);
-    let primary = start_primary(&cluster, &create_clock(8 * HOUR_MS).0).await;
-    sleep(10 * SECOND).await;
-    assert_eq!(count_pins(&primary).await, 1);
-    cluster.log.set_unix_seconds(expires_unix_ms / 1000 + 1);
+/// Adds a pin of format 1 or 2, which has only an expiry time.
+fn add_old_pin(cluster: &Cluster, ttl: Duration) {
+    let expires_unix_ms = START_UNIX_MS + ttl.as_millis() as u64;
+    let pin = Pin { id: cluster.log.end_lsn().0, lsn: Lsn(0), expires_unix_ms, remaining_ms: 0 };
+    cluster.log.commit_retention(&Retention { horizon: Lsn(0), pins: vec![pin] });
+}
+
+/// Adds the commit of a UUIDv7 from `unix_ms`.
+fn add_dated_commit(cluster: &Cluster, unix_ms: u64) {
+    let age = IdAge::from_unix_seconds(unix_ms / 1000).unwrap();
+    let mut bytes = Vec::new();
+    encode_outcome(&mut bytes, Outcome { age, ..Outcome::default() }, &[], []);
+    let batch = LogBatch { start_lsn: cluster.log.end_lsn(), bytes: bytes.into() };
+    cluster.log.append_batch(Epoch(0), &batch).unwrap();
+}
+
+/// Returns the running time that a primary gives the only pin, with every clock `offset_ms` ahead.
+async fn read_assigned_time(cluster: &Cluster, offset_ms: i64) -> Duration {
+    cluster.log.set_unix_seconds(START_UNIX_MS.strict_add_signed(offset_ms) / 1000);
+    let primary = start_primary(cluster, &create_clock(offset_ms).0).await;
     sleep(2 * SECOND).await;
-    assert_eq!(count_pins(&primary).await, 0);
+    Duration::from_millis(primary.list_pins(create_deadline()).await.unwrap()[0].remaining_ms)
 }
 
 #[tokio::test(start_paused = true)]
-async fn pin_without_running_time_gets_its_remaining_time_from_the_first_primary() {
-    let (cluster, expires_unix_ms) = (Cluster::new(), START_UNIX_MS + TTL.as_millis() as u64);
-    let pins = vec![Pin { id: 1, lsn: Lsn(0), expires_unix_ms, remaining_ms: 0 }];
-    cluster.log.commit_retention(&Retention { horizon: Lsn(0), pins });
-    cluster.log.set_unix_seconds(START_UNIX_MS / 1000);
-    let _first = start_primary(&cluster, &create_clock(0).0).await;
-    sleep(2 * SECOND).await;
-    cluster.log.set_unix_seconds(START_UNIX_MS / 1000 + 8 * 3600);
-    let primary = start_primary(&cluster, &create_clock(8 * HOUR_MS).0).await;
-    sleep(TTL - 3 * SECOND).await;
-    assert_eq!(count_pins(&primary).await, 1);
+async fn old_pin_without_a_later_recorded_time_gets_24_hours_or_what_the_clocks_leave_it() {
+    let day = 24 * 3600 * SECOND;
+    for (ttl, offset_ms, expected) in
+        [(TTL, 8 * HOUR_MS, day), (3 * day, 100 * HOUR_MS, day), (3 * day, 0, 3 * day)]
+    {
+        let cluster = Cluster::new();
+        add_dated_commit(&cluster, START_UNIX_MS - 1000 * HOUR_MS as u64);
+        add_old_pin(&cluster, ttl);
+        let remaining = read_assigned_time(&cluster, offset_ms).await;
+        assert!((expected - 3 * SECOND..=expected).contains(&remaining), "{remaining:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_pin_gets_the_running_time_that_remained_at_the_last_recorded_time() {
+    let cluster = Cluster::new();
+    add_old_pin(&cluster, TTL);
+    add_dated_commit(&cluster, START_UNIX_MS);
+    read_assigned_time(&cluster, 8 * HOUR_MS).await;
+    let successor = start_primary(&cluster, &create_clock(8 * HOUR_MS).0).await;
+    // The recorded time may have been 10 s ahead.
+    sleep(TTL + 7 * SECOND).await;
+    assert_eq!(count_pins(&successor).await, 1);
     sleep(6 * SECOND).await;
-    assert_eq!(count_pins(&primary).await, 0);
+    assert_eq!(count_pins(&successor).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,8 @@
 //! An id has one final outcome (invariant 13).
 
 use porthold_compute::{Operation, Transaction, create_commit_id};
-use porthold_core::{Error, Lsn};
-use porthold_memory::LogOptions;
+use porthold_core::{Error, Lsn, SEARCHABLE_DATED_IDS};
+use porthold_memory::{LogOptions, MemoryPages};
 
 use crate::fixture::*;
 
@@ -95,8 +95,10 @@ async fn since_refuses_a_retry_older_than_the_remembered_ids() {
         assert_eq!(retry_since(&primary, "2", lsns[5]).await, Ok(lsns[2]));
         assert_eq!(primary.run_commit("2", &[create_add(1, 1)]).await, Ok(lsns[2]));
         cluster.log.set_id_budget_full(true);
-        assert_error!(retry_since(&primary, "2", lsns[1]).await, Error::Expired(_));
-        assert_error!(retry_since(&primary, "2", Lsn(lsns[2].0 - 1)).await, Error::Expired(_));
+        assert_eq!(retry_since(&primary, "2", lsns[5]).await, Ok(lsns[2]));
+        cluster.log.set_id_budget_full(false);
+        assert_error!(retry_since(&primary, "new", lsns[1]).await, Error::Expired(_));
+        assert_error!(retry_since(&primary, "new", Lsn(lsns[2].0 - 1)).await, Error::Expired(_));
         assert_eq!(retry_since(&primary, "3", Lsn(0)).await, Ok(lsns[3]));
         assert_eq!(primary.read_latest(1).await, 5);
         retry_since(&primary, "new", lsns[2]).await.unwrap();
@@ -192,11 +194,24 @@ async fn forgotten_uuid_is_found_in_either_letter_case() {
     .await;
 }
 
-/// Runs `check` on a primary that has forgotten all but the last 4 of `ids`, and on its successor.
+/// As [`check_with_dated_id_limit`], with a log that has forgotten as many dated ids as the primary.
 async fn check_after_forgetting(ids: &[String], check: impl AsyncFn(&Node, &[Result<Lsn, Error>])) {
+    check_with_dated_id_limit(ids, 4, check).await;
+}
+
+/// Runs `check` on a primary that has forgotten all but the last 4 of `ids`, and on its successor.
+async fn check_with_dated_id_limit(
+    ids: &[String],
+    dated_id_limit: usize,
+    check: impl AsyncFn(&Node, &[Result<Lsn, Error>]),
+) {
     for has_failover in [false, true] {
         let cluster = Cluster::new();
-        cluster.log.set_options(LogOptions { commit_id_limit: 4, ..LogOptions::default() });
+        cluster.log.set_options(LogOptions {
+            commit_id_limit: 4,
+            dated_id_limit,
+            ..LogOptions::default()
+        });
         let start_primary =
             || cluster.start_primary_with(|config| config.remembered_commit_ids = 4);
         let (mut primary, mut outcomes) = (start_primary().await, Vec::new());
@@ -303,13 +318,123 @@ async fn dated_id_is_refused_once_an_id_as_new_is_forgotten() {
     .await;
 }
 
-/// A known issue: see `journal/bugs/commit-ids/forgotten-uuid-is-not-settled.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: Err(Expired(")]
 async fn resend_settles_a_forgotten_uuid() {
     let ids = Vec::from_iter((0..8).map(|index| format_dated_id(1000 + index, 0)));
-    check_after_forgetting(&ids, async |primary, outcomes| {
-        assert_eq!(primary.run_commit(&ids[0], &create_operations(0)).await, outcomes[0]);
+    check_with_dated_id_limit(&ids, SEARCHABLE_DATED_IDS, async |primary, outcomes| {
+        assert_error!(&outcomes[1], Error::Conflict { .. });
+        for (index, id) in ids.iter().enumerate() {
+            let outcome = primary.run_commit(&id.to_uppercase(), &create_operations(index)).await;
+            assert_eq!(outcome, outcomes[index]);
+        }
+        assert_error!(primary.run_commit(&ids[0], &[create_add(1, 9)]).await, Error::Invalid(_));
+        // Without an answer from the log, the outcome stays open.
+        primary.log.gates().id_search.requests.hold_all();
+        let outcome = primary.run_commit(&ids[0], &create_operations(0)).await;
+        assert_error!(outcome, Error::Timeout { .. });
+        assert_eq!(primary.read_latest(1).await, 7);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_uuid_of_a_forgotten_second_runs_unless_the_log_has_forgotten_that_second_too() {
+    let ids = Vec::from_iter((0..8).map(|index| format_dated_id(1000 + index, 0)));
+    check_with_dated_id_limit(&ids, 6, async |primary, _| {
+        let since = primary.cache().visible_lsn();
+        let outcome = retry_since(primary, &format_dated_id(1001, 1), since).await;
+        assert_error!(outcome, Error::Expired(_));
+        retry_since(primary, &format_dated_id(1002, 1), since).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dated_id_that_is_forgotten_during_its_fetch_does_not_run_again() {
+    for id in [format_dated_id(1000, 0), "since-lsn:0:payment".into()] {
+        let primary =
+            Cluster::new().start_primary_with(|config| config.remembered_commit_ids = 4).await;
+        let payment = [create_add(1, 1)];
+        primary.pages.gates().requests.hold_all();
+        let late = create_transaction(&id, &payment);
+        let mut late = std::pin::pin!(primary.commit(late, create_deadline()));
+        assert!(futures::poll!(&mut late).is_pending());
+        primary.pages.gates().requests.open();
+        let lsn = primary.run_commit(&id, &payment).await.unwrap();
+        for _ in 0..4 {
+            let other = Transaction::without_resend(vec![create_add(2, 1)]);
+            primary.commit(other, create_deadline()).await.unwrap();
+        }
+        assert_error!(late.await, Error::Overloaded { .. });
+        assert_eq!(primary.run_commit(&id, &payment).await, Ok(lsn));
+        assert_eq!(primary.read_latest(1).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_with_an_lsn_gets_its_outcome_or_expires_whatever_its_since() {
+    let ids = Vec::from_iter((0..8).map(|index| format!("since-lsn:0:{index}")));
+    for has_failover in [false, true] {
+        let cluster = Cluster::new();
+        let start_primary =
+            || cluster.start_primary_with(|config| config.remembered_commit_ids = 4);
+        let mut primary = start_primary().await;
+        let mut lsns = Vec::new();
+        for id in &ids {
+            lsns.push(primary.run_commit(id, &[create_add(1, 1)]).await.unwrap());
+        }
+        cluster.log.set_options(LogOptions { dated_id_limit: 6, ..LogOptions::default() });
+        if has_failover {
+            primary = start_primary().await;
+        }
+        for (index, id) in ids.iter().enumerate() {
+            let outcome = retry_since(&primary, id, lsns[7]).await;
+            match index {
+                ..2 => assert_error!(outcome, Error::Expired(_)),
+                _ => assert_eq!(outcome, Ok(lsns[index])),
+            }
+        }
+        let commit_new_id = async |lsn: u64| {
+            primary.run_commit(&format!("since-lsn:{lsn}:new"), &[create_add(1, 1)]).await
+        };
+        assert_error!(commit_new_id(lsns[1].0 - 1).await, Error::Expired(_));
+        assert_error!(commit_new_id(lsns[7].0 + 1000).await, Error::Invalid(_));
+        commit_new_id(lsns[1].0).await.unwrap();
+        assert_eq!(primary.read_latest(1).await, 9);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_with_an_lsn_that_a_restore_has_dropped_never_runs() {
+    let mut cluster = Cluster::new();
+    let primary = cluster.start_primary().await;
+    let deposit = [create_add(1, 1)];
+    let kept_lsn = primary.run_commit("since-lsn:0:kept", &deposit).await.unwrap();
+    let lost_id = format!("since-lsn:{kept_lsn}:lost");
+    let lost_lsn = primary.run_commit(&lost_id, &deposit).await.unwrap();
+    let dependent_id = format!("since-lsn:{lost_lsn}:dependent");
+    primary.run_commit(&dependent_id, &deposit).await.unwrap();
+    drop(primary);
+
+    cluster.log = cluster.log.restore_above(kept_lsn, Lsn(1 << 40));
+    cluster.pages = MemoryPages::new(&cluster.log, None);
+    let primary = cluster.start_primary().await;
+    assert_eq!(primary.run_commit("since-lsn:0:kept", &deposit).await, Ok(kept_lsn));
+    assert_error!(primary.run_commit(&dependent_id, &deposit).await, Error::TooOld { .. });
+    let lsn = primary.run_commit(&lost_id, &deposit).await.unwrap();
+    assert_eq!(primary.run_commit(&lost_id, &deposit).await, Ok(lsn));
+    assert_eq!(primary.read_latest(1).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_id_with_an_lsn_is_not_searched_even_in_a_log_with_undated_ids() {
+    let ids = Vec::from_iter((0..8).map(|index| format!("payment-{index}")));
+    check_after_forgetting(&ids, async |primary, _| {
+        primary.log.gates().id_search.requests.hold_all();
+        for _ in 0..8 {
+            let id = format!("since-lsn:{}:payment", primary.cache().visible_lsn());
+            primary.run_commit(&id, &[create_add(1, 1)]).await.unwrap();
+        }
     })
     .await;
 }
@@ -326,7 +451,8 @@ async fn full_id_budget_refuses_only_new_undated_ids() {
         message.starts_with("OVERLOADED ") && message.contains("commit_id_budget"),
         "{message}"
     );
-    retry_since(&primary, "b", lsn).await.unwrap();
+    assert_eq!(retry_since(&primary, "b", lsn).await, Err(Error::IdBudgetFull));
+    primary.run_commit(&format!("since-lsn:{lsn}:b"), &deposit).await.unwrap();
     primary.run_commit(&format_dated_id(1000, 0), &deposit).await.unwrap();
     primary.commit(Transaction::without_resend(deposit.to_vec()), create_deadline()).await.unwrap();
 }

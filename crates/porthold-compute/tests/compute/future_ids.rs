@@ -12,7 +12,11 @@ const SKEW_SECONDS: u64 = 8 * 3600;
 
 fn create_cluster() -> Cluster {
     let cluster = Cluster::new();
-    cluster.log.set_options(LogOptions { commit_id_limit: REMEMBERED_COUNT, ..Default::default() });
+    cluster.log.set_options(LogOptions {
+        commit_id_limit: REMEMBERED_COUNT,
+        dated_id_limit: REMEMBERED_COUNT,
+        ..Default::default()
+    });
     cluster
 }
 

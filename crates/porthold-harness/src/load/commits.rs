@@ -207,8 +207,17 @@ impl Worker {
             return false;
         };
         let (timeout_ms, pending) = prepare_command(OperationKey::Commit(key), now_us, deadline_us);
+        let token = self.sessions[commit.session_index].token;
+        let state = &self.state;
         self.pool.send_command(Purpose::Commits, compute_index, pending, |output| {
-            encode_commit(output, &commit.record, self.state.page_count, timeout_ms);
+            encode_commit(
+                output,
+                &commit.record,
+                state.start_unix_seconds,
+                token,
+                state.page_count,
+                timeout_ms,
+            );
         });
         true
     }

@@ -241,7 +241,11 @@ impl Worker {
     }
 
     pub(super) fn spawn_commit(&mut self, library: Rc<Library>, key: usize, deadline_us: u64) {
-        let mut commit = build_commit(&self.commits[key].record, self.state.page_count);
+        let mut commit = build_commit(
+            &self.commits[key].record,
+            self.state.start_unix_seconds,
+            self.state.page_count,
+        );
         let session_index = self.commits[key].session_index;
         let session = self.load_session(session_index);
         spawn_local(async move {

@@ -61,6 +61,8 @@ pub struct LoadState {
     pub run_number: u32,
     /// An LSN that the log had reached before this run.
     pub start_lsn: u64,
+    /// The time of scenario time 0 in commit ids. It is not after the real one.
+    pub start_unix_seconds: u64,
     /// The indexes of the replicas to which this share sends queries.
     own_replicas: Vec<usize>,
     /// For each compute, the highest LSN at which it has answered a first step.
@@ -171,6 +173,8 @@ pub struct LoadContext<'a> {
     pub run_number: u32,
     /// An LSN that the log had reached before this run.
     pub start_lsn: u64,
+    /// The time of scenario time 0 in commit ids. It is not after the real one.
+    pub start_unix_seconds: u64,
     pub queries: &'a HistoryWriter<QueryRecord>,
     pub commits: &'a HistoryWriter<CommitRecord>,
 }
@@ -191,6 +195,7 @@ impl Load {
             workload: context.workload.clone(),
             run_number: context.run_number,
             start_lsn: context.start_lsn,
+            start_unix_seconds: context.start_unix_seconds,
             own_replicas: plan.own_replicas,
             acknowledged_lsn: AtomicU64::new(context.start_lsn).into(),
             watermark_bounds: Mutex::default(),

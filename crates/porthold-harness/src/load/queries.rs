@@ -172,7 +172,7 @@ impl Worker {
             compute_lsn: self.state.compute_lsns[compute_index].load(Relaxed),
             acknowledged_lsn: if is_latest { self.state.get_acknowledged_lsn() } else { 0 },
         };
-        if is_latest { Position::Latest } else { Position::Min(session_lsn) }
+        if is_latest { Position::Latest(session_lsn) } else { Position::Min(session_lsn) }
     }
 
     /// Returns the query's target if it is usable, or else moves the query to a random replica.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use porthold_cluster::FillerCommit;
 use porthold_compute::{Compute, ComputeConfig, Operation, Transaction};
 use porthold_compute_node::{ClientPort, Limits};
-use porthold_core::REMEMBERED_COMMIT_IDS;
+use porthold_core::{REMEMBERED_COMMIT_IDS, WallClock, format_lsn_id};
 use porthold_memory::{MemoryLog, MemoryPages};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -100,7 +100,8 @@ impl Fixture {
                 offset: filler.offset,
                 bytes: bytes.to_vec().into(),
             });
-            let transaction = Transaction::new(id.to_vec(), operations.into());
+            let transaction =
+                Transaction::new(format_lsn_id(self.log.end_lsn(), &id), operations.into());
             let lsn = self.computes[0]
                 .commit(transaction, tokio::time::Instant::now() + TEST_TIMEOUT)
                 .await;
@@ -139,6 +140,7 @@ impl Fixture {
             clock: clock.clone(),
             run_number: 0,
             start_lsn: 0,
+            start_unix_seconds: WallClock::default().get_unix_ms() / 1000,
             queries: &queries,
             commits: &commits,
         };
@@ -244,13 +246,21 @@ async fn a_commit_after_more_filler_than_the_remembered_ids_succeeds(interface: 
     assert_eq!((statistics.filler_commits, statistics.measured.commits.verified), (10, 1));
 }
 
+async fn a_full_id_budget_refuses_no_commit(interface: &str) {
+    let fixture = Fixture::start(interface, "trace = 'trace.csv'", "0,1,primary,commit,5\n").await;
+    fixture.log.set_id_budget_full(true);
+    assert_eq!(fixture.run_load(async {}).await.measured.commits.verified, 1);
+}
+
 async fn a_commit_whose_since_has_become_too_old_is_not_resent_for_ever(interface: &str) {
     // Both commits are sequenced before either is acknowledged, and the second displaces the first.
     let rows = "0,1,primary,commit,5\n0,2,primary,commit,6\n";
     let workload = "trace = 'trace.csv'\nlost_reply_share = 1.0";
     let fixture = Fixture::start_with_id_count(interface, workload, rows, 1).await;
     // Otherwise the log keeps the displaced id.
-    fixture.log.set_id_budget_full(true);
+    fixture
+        .log
+        .set_options(porthold_memory::LogOptions { dated_id_limit: 0, ..Default::default() });
     fixture.log.gates().append.replies.set_delay(Duration::from_secs(1));
     let statistics = fixture.run_load(async {}).await;
     assert_eq!((statistics.measured.commits.verified, statistics.unsettled_commits), (1, 1));
@@ -293,4 +303,5 @@ test_each_interface!(
     commits_follow_a_promotion_and_queries_leave_a_stopped_replica,
     a_commit_after_more_filler_than_the_remembered_ids_succeeds,
     a_commit_whose_since_has_become_too_old_is_not_resent_for_ever,
+    a_full_id_budget_refuses_no_commit,
 );

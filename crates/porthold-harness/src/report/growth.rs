@@ -17,6 +17,8 @@ const LOG_DISK_OVERHEAD_BYTES: f64 = 400e6;
 const LOG_MEMORY_OVERHEAD_BYTES: f64 = 500e6;
 /// The index's 24 bytes for a change, over the 79 bytes of log of a change of 64 bytes.
 const LOG_INDEX_SHARE: f64 = 24.0 / 79.0;
+/// The index of the dated ids has 3.2 bytes for each entry of 40.
+const LOG_ID_INDEX_SHARE: f64 = 0.08;
 const PAGE_MEMORY_OVERHEAD_BYTES: f64 = 400e6;
 const PAGE_INDEX_SHARE: f64 = 0.04;
 
@@ -101,10 +103,12 @@ impl Sizing<'_> {
             (Role::Log, Resource::Memory) => Some(
                 LOG_MEMORY_OVERHEAD_BYTES
                     + LOG_INDEX_SHARE * log_bytes
-                    + get_gauge("log_result_cache_bytes"),
+                    + get_gauge("log_result_cache_bytes")
+                    + LOG_ID_INDEX_SHARE * get_gauge("log_dated_id_bytes"),
             ),
             (Role::Log, Resource::Disk) => {
-                Some(2.0 * log_bytes + LOG_DISK_OVERHEAD_BYTES + get_gauge("log_undated_id_bytes"))
+                let id_bytes = get_gauge("log_undated_id_bytes") + get_gauge("log_dated_id_bytes");
+                Some(2.0 * log_bytes + LOG_DISK_OVERHEAD_BYTES + id_bytes)
             }
             (Role::Page, Resource::Memory) => {
                 Some(PAGE_MEMORY_OVERHEAD_BYTES + PAGE_INDEX_SHARE * page_disk_bytes)

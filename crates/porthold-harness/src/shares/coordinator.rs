@@ -113,15 +113,10 @@ impl Follower {
     }
 
     /// Starts the share's run, and serves clock samples until it has opened its connections.
-    pub async fn start_run(
-        &mut self,
-        clock: &Clock,
-        run_number: u32,
-        start_lsn: u64,
-    ) -> Result<()> {
+    pub async fn start_run(&mut self, clock: &Clock, start: super::RunStart) -> Result<()> {
         let share_index = self.share.index;
         let link = self.get_link()?;
-        link.send_message(Message::Welcome { run_number, start_lsn });
+        link.send_message(Message::Welcome(start));
         self.thread_count = loop {
             let result = link.receive_message().await;
             match result.with_context(|| format!("share {share_index} did not start"))? {
@@ -201,6 +196,7 @@ impl Follower {
             clock: own_load.clock.clone(),
             run_number,
             start_lsn: own_load.get_acknowledged_lsn(),
+            start_unix_seconds: own_load.start_unix_seconds,
             queries: &HistoryWriter::forward_blocks(|_| Ok(())),
             commits: &commits,
         };

@@ -110,17 +110,17 @@ async fn synchronize_clock(link: &mut Link) -> Result<Clock> {
 
 /// Returns the run's number once every request has ended.
 async fn drive_load(bench: &Bench, link: &mut Link, scenario: &Scenario) -> Result<u32> {
-    let Message::Welcome { run_number, start_lsn } = link.receive_message().await? else {
+    let Message::Welcome(start) = link.receive_message().await? else {
         bail!("the coordinator did not start a run");
     };
+    let run_number = start.run_number;
     let clock = Arc::new(synchronize_clock(link).await?);
     let send_message = link.create_sender();
     let commits = HistoryWriter::forward_blocks(move |block| {
         send_message(Message::Commits { block });
         Ok(())
     });
-    let active =
-        bench.start_load(scenario, clock.clone(), run_number, start_lsn, commits, None).await?;
+    let active = bench.start_load(scenario, clock.clone(), start, commits, None).await?;
     link.send_message(Message::Ready { thread_count: active.thread_count });
     while clock.get_interval().limit_us != u64::MAX {
         let Message::Run { interval, acknowledged_lsn } = link.receive_message().await? else {

@@ -25,6 +25,15 @@ use crate::clock::Interval;
 use crate::load::Share;
 use crate::scenario::{Scenario, Workload};
 
+/// The values that all shares of a run have in common. [`LoadContext`](crate::load::LoadContext)
+/// describes them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunStart {
+    pub run_number: u32,
+    pub start_lsn: u64,
+    pub start_unix_seconds: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
     /// Sent by both sides of a link that is otherwise idle.
@@ -37,10 +46,7 @@ enum Message {
         fingerprint: u32,
         history_address: SocketAddr,
     },
-    Welcome {
-        run_number: u32,
-        start_lsn: u64,
-    },
+    Welcome(RunStart),
     GetTime,
     Time {
         real_us: u64,

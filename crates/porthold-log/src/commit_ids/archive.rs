@@ -1,10 +1,9 @@
-//! The archive: sorted files of the undated ids and those with `SINCE`, each from one interval of the
-//! log. The latter use only the part of the budget that the former leave.
+//! The archive: sorted files of the undated ids, each from one interval of the log.
 //!
 //! New ids merge with the newest files while those are no more than twice as large, so an entry is
 //! rewritten about five times. A file is removed whole, once its newest entry has expired.
 
-use porthold_core::{CommitIdEntry, IdAge, Lsn, Result};
+use porthold_core::{Lsn, Result};
 use porthold_protocol::log_codec::decode_commit_id_entries;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
@@ -16,8 +15,6 @@ use crate::storage::{EncodedEntry, Storage, read_commit_id_entries, write_commit
 pub(super) const FILES_PER_RETENTION: u32 = 24;
 /// Bounds the memory of a merge: 80 MB for the file, and as much again for its inputs.
 const MAX_MERGED_ENTRIES: u64 = 2 << 20;
-/// A file's ids with `SINCE` are evicted together, so a merge stops at this fraction of the budget.
-const EVICTIONS_PER_BUDGET: u64 = 8;
 
 /// Adds the archived kinds of id that only the recent files of `snapshot` have.
 pub(super) fn archive_recent_files(
@@ -55,38 +52,6 @@ pub(super) fn archive_recent_files(
     Ok(())
 }
 
-/// Removes the oldest ids with `SINCE` until `files` and `pending_count` more entries fit the budget.
-pub(super) fn evict_since_ids(
-    shared: &Shared,
-    storage: &Storage,
-    files: &mut Vec<LogCommitIdFile>,
-    pending_count: u64,
-) -> Result<()> {
-    while files.iter().map(|file| file.entry_count).sum::<u64>() + pending_count
-        > count_budget_entries(shared)
-        && let Some(index) = files.iter().position(|file| file.since_count > 0)
-    {
-        let newer_files = files.split_off(index + 1);
-        let file = files.remove(index);
-        if file.since_count < file.entry_count {
-            let mut entries =
-                read_commit_id_entries(&storage.directory, &file)?.as_chunks().0.to_vec();
-            entries.retain(|entry| !has_since(entry));
-            add_file(shared, storage, files, file, entries)?;
-        }
-        files.extend(newer_files);
-    }
-    Ok(())
-}
-
-fn count_budget_entries(shared: &Shared) -> u64 {
-    shared.cluster.settings.commit_id_budget.as_u64() / CommitIdEntry::BYTES as u64
-}
-
-pub(super) fn has_since(entry: &EncodedEntry) -> bool {
-    CommitIdEntry::decode(entry).outcome.age == IdAge::SINCE
-}
-
 /// Returns the first LSN of the span that `through_lsn` is in, counting spans back from now.
 fn find_span_start(shared: &Shared, through_lsn: u64) -> u64 {
     let max_span = shared.options.undated_id_retention / FILES_PER_RETENTION;
@@ -104,14 +69,11 @@ fn add_file(
     mut entries: Vec<EncodedEntry>,
 ) -> Result<()> {
     let span_start_lsn = find_span_start(shared, file.through_lsn);
-    let max_since_count = count_budget_entries(shared) / EVICTIONS_PER_BUDGET;
-    file.since_count = entries.iter().filter(|entry| has_since(entry)).count() as u64;
     file.set_kind(LogCommitIdFileKind::Archive);
     while let Some(last) = files.pop_if(|last| {
         let entry_count = entries.len() as u64;
         last.entry_count <= 2 * entry_count
             && last.entry_count + entry_count <= MAX_MERGED_ENTRIES
-            && last.since_count + file.since_count <= max_since_count
             && last.after_lsn >= span_start_lsn
     }) {
         entries.extend(
@@ -120,7 +82,6 @@ fn add_file(
                 .0,
         );
         file.after_lsn = last.after_lsn;
-        file.since_count += last.since_count;
     }
     // The stable sort merges the sorted inputs.
     entries.sort();

@@ -1,7 +1,10 @@
 //! Keeps outcomes past the truncation of their records: the most recent ones of any id, in log
-//! order, and a day of undated ones and those with `SINCE`, sorted. See `journal/design/commit-ids.md`.
+//! order, and for searches a day of undated ones and 30 million dated ones, sorted.
+//! See `journal/design/commit-ids.md`.
 
 mod archive;
+mod budget;
+mod dated;
 mod recorder;
 mod rollback;
 mod search;

@@ -5,12 +5,14 @@ use std::time::Instant;
 
 use porthold_core::{CommitIdBatch, CommitIdEntry, IdAge, IdAgeSet, Lsn, Outcome, Record, Result};
 use porthold_protocol::log_codec::decode_commit_id_entries;
-use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+use porthold_protocol::wire::{
+    LogCommitIdFile, LogCommitIdFileKind, LogDatedIds, LogInterval, LogSnapshot,
+};
 use porthold_server::yield_cpu_if_due;
 
-use super::archive::{
-    FILES_PER_RETENTION, archive_recent_files, evict_since_ids, remove_expired_files,
-};
+use super::archive::{FILES_PER_RETENTION, archive_recent_files, remove_expired_files};
+use super::budget::BudgetMonitor;
+use super::dated::{measure_dated_ids, update_dated_ids};
 use crate::shared::Shared;
 use crate::storage::{
     EncodedEntry, Storage, read_commit_id_entries, scan_until_import, write_commit_id_file,
@@ -21,9 +23,15 @@ const MIN_FILE_ENTRIES: u64 = 32 << 10;
 /// The same for a file of ages: over an hour of seconds, in 160 KiB.
 const MIN_FILE_AGES: u64 = 4096;
 
-/// The outcomes in `(after_lsn, through_lsn]`, which follow the last file's.
 #[derive(Default)]
 pub(crate) struct Recorder {
+    pending: PendingOutcomes,
+    budget: BudgetMonitor,
+}
+
+/// The outcomes in `(after_lsn, through_lsn]`, which follow the last file's.
+#[derive(Default)]
+struct PendingOutcomes {
     after_lsn: u64,
     through_lsn: u64,
     entries: Vec<EncodedEntry>,
@@ -40,15 +48,16 @@ impl Recorder {
     pub fn record_outcomes(&mut self, shared: &Shared, storage: &Storage) -> Result<()> {
         // A copy of this disk must have no outcome without its record.
         let committed_lsn = storage.table.read().find_synced_commit_lsn();
+        let free_bytes = storage.directory.measure_free_bytes()?;
         loop {
             let saved = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
             let mut snapshot = saved.clone();
-            if self.collect_entries(shared, storage, &snapshot, committed_lsn)? {
-                self.write_file(storage, &mut snapshot)?;
+            if self.pending.collect_entries(shared, storage, &snapshot, committed_lsn)? {
+                self.pending.write_file(storage, &mut snapshot)?;
             }
             archive_recent_files(shared, storage, &mut snapshot)?;
             remove_expired_files(shared, &mut snapshot.archive_files);
-            evict_since_ids(shared, storage, &mut snapshot.archive_files, self.undated_count)?;
+            update_dated_ids(shared, storage, &mut snapshot, free_bytes)?;
             drop_oldest_files(storage, &mut snapshot, shared.options.remembered_commit_ids as u64)?;
             if snapshot != saved {
                 storage.manifest.update(|manifest| {
@@ -60,20 +69,25 @@ impl Recorder {
                     Ok(())
                 })?;
             }
-            if self.through_lsn >= committed_lsn || shared.stop.is_cancelled() {
+            if self.pending.through_lsn >= committed_lsn || shared.stop.is_cancelled() {
                 break;
             }
         }
         let snapshot = storage.manifest.pin_snapshot(None);
-        let archived_count: u64 =
-            snapshot.archive_files.iter().map(|file| file.entry_count - file.since_count).sum();
-        let used_bytes = (archived_count + self.undated_count) * CommitIdEntry::BYTES as u64;
-        let is_full = used_bytes >= shared.cluster.settings.commit_id_budget.as_u64();
-        shared.is_id_budget_full.store(is_full, Ordering::Relaxed);
-        shared.undated_id_bytes.store(used_bytes, Ordering::Relaxed);
-        shared.archive_index.load_files(&storage.directory, &snapshot)
+        let pending_count = self.pending.undated_count;
+        self.budget.check_budget(shared, &snapshot.archive_files, pending_count, free_bytes);
+        let interval = LogInterval { through_lsn: snapshot.archived_lsn, ..LogInterval::default() };
+        shared.archive_index.load_files(&storage.directory, &snapshot.archive_files, interval)?;
+        let dated_ids = snapshot.dated_ids.clone().unwrap_or_default();
+        shared.dated_id_bytes.store(measure_dated_ids(&dated_ids), Ordering::Relaxed);
+        let LogDatedIds { after_lsn, through_lsn, files, forgotten_times } = dated_ids;
+        let interval =
+            LogInterval { after_lsn, through_lsn, forgotten_times, ..LogInterval::default() };
+        shared.dated_id_index.load_files(&storage.directory, &files, interval)
     }
+}
 
+impl PendingOutcomes {
     /// Collects up to half a segment of log. Returns whether it is time to write a file.
     fn collect_entries(
         &mut self,
@@ -107,7 +121,7 @@ impl Recorder {
                     yield_cpu_if_due();
                     next.entries.push(entry.encode());
                     next.greatest_age = next.greatest_age.max(entry.outcome.age);
-                    next.undated_count += u64::from(entry.outcome.age == IdAge::UNDATED);
+                    next.undated_count += u64::from(entry.outcome.age.is_archived());
                 })?;
             if import.is_some() {
                 // No outcome precedes an import, so `next` has none.

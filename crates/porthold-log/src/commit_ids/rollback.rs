@@ -6,7 +6,6 @@
 use porthold_core::{CommitIdEntry, Lsn, Result};
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
 
-use super::archive::has_since;
 use crate::storage::{Directory, read_commit_id_entries, write_commit_id_file};
 
 /// Makes `snapshot` end at `end_lsn`. It writes new files, and changes none that a manifest names.
@@ -17,6 +16,12 @@ pub(crate) fn remove_outcomes_after(
 ) -> Result<()> {
     truncate_files(directory, &mut snapshot.age_files, end_lsn)?;
     truncate_files(directory, &mut snapshot.commit_id_files, end_lsn)?;
+    if let Some(dated_ids) = &mut snapshot.dated_ids {
+        dated_ids.after_lsn = dated_ids.after_lsn.min(end_lsn);
+        dated_ids.through_lsn = dated_ids.through_lsn.min(end_lsn);
+        truncate_files(directory, &mut dated_ids.files, end_lsn)?;
+        dated_ids.files.retain(|file| file.entry_count > 0);
+    }
     truncate_archive(directory, snapshot, end_lsn)
 }
 
@@ -42,9 +47,7 @@ fn truncate_files(
     let mut entries = read_commit_id_entries(directory, &file)?.as_chunks().0.to_vec();
     entries.retain(|entry| CommitIdEntry::decode(entry).lsn.0 <= end_lsn);
     (file.after_lsn, file.through_lsn) = (file.after_lsn.min(end_lsn), end_lsn);
-    if file.kind() == LogCommitIdFileKind::Archive {
-        file.since_count = entries.iter().filter(|entry| has_since(entry)).count() as u64;
-    } else if file.kind() != LogCommitIdFileKind::Ages {
+    if matches!(file.kind(), LogCommitIdFileKind::Recent | LogCommitIdFileKind::RecentShort) {
         let ages = entries.iter().map(|entry| CommitIdEntry::decode(entry).outcome.age.0);
         file.greatest_age = ages.fold(file.earlier_age, u32::max);
         file.set_kind(LogCommitIdFileKind::Recent);

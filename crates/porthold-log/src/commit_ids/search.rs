@@ -1,4 +1,4 @@
-//! Finds archived ids: in the archive through an index in memory, and past it in the log.
+//! Finds undated and dated ids: in their files through an index in memory, and past those in the log.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -10,7 +10,7 @@ use porthold_core::{
     BloomFilter, CommitId, CommitIdEntry, Error, FileFormat, Lsn, Result, compute_checksum,
 };
 use porthold_protocol::log_codec::decode_commit_id_entries;
-use porthold_protocol::wire::{LogCommitIdFile, LogSnapshot};
+use porthold_protocol::wire::{LogCommitIdFile, LogInterval};
 
 use crate::shared::Shared;
 use crate::storage::{Directory, Storage, describe_io, read_commit_id_entries, scan_commit_ids};
@@ -62,45 +62,61 @@ impl FileIndex {
     }
 }
 
-/// The indexes of the archive's files, and the LSN that they reach. Empty until they are loaded.
+/// The indexes of sorted files, and the interval that they cover. Empty until they are loaded.
 #[derive(Default)]
-pub(crate) struct ArchiveIndex(Mutex<Option<(Vec<Arc<FileIndex>>, Lsn)>>);
+pub(crate) struct ArchiveIndex(Mutex<Option<Arc<LoadedFiles>>>);
+
+#[derive(Default)]
+struct LoadedFiles {
+    /// Oldest first.
+    indexes: Vec<Arc<FileIndex>>,
+    interval: LogInterval,
+}
 
 impl ArchiveIndex {
-    /// Makes this the index of `snapshot`, reading only the files that are new.
-    pub(super) fn load_files(&self, directory: &Directory, snapshot: &LogSnapshot) -> Result<()> {
-        let (loaded, _) = self.0.lock().clone().unwrap_or_default();
-        let load_file =
-            |file: &LogCommitIdFile| match loaded.iter().find(|index| index.file == *file) {
+    /// Makes this the index of `files`, which cover `interval`, reading only those that are new.
+    pub(super) fn load_files(
+        &self,
+        directory: &Directory,
+        files: &[LogCommitIdFile],
+        interval: LogInterval,
+    ) -> Result<()> {
+        let loaded = self.0.lock().clone().unwrap_or_default();
+        let load_file = |file: &LogCommitIdFile| {
+            let position =
+                loaded.indexes.partition_point(|index| index.file.through_lsn < file.through_lsn);
+            match loaded.indexes.get(position).filter(|index| index.file == *file) {
                 Some(index) => Ok(index.clone()),
                 None => FileIndex::load(directory, *file).map(Arc::new),
-            };
-        let indexes = snapshot.archive_files.iter().map(load_file).collect::<Result<_>>()?;
-        *self.0.lock() = Some((indexes, Lsn(snapshot.archived_lsn)));
+            }
+        };
+        let indexes = files.iter().map(load_file).collect::<Result<_>>()?;
+        *self.0.lock() = Some(Arc::new(LoadedFiles { indexes, interval }));
         Ok(())
     }
 }
 
-/// Returns the entries of those `ids` that are archived, and the LSN that the search
-/// reached, which is at least the committed `through_lsn`. It may block.
+/// Returns the entries of those `ids` that `archive_index` or the log after it has, and the interval
+/// that the search covered, which reaches the committed `through_lsn`. It may block.
 pub(crate) fn search_commit_ids(
     shared: &Shared,
     storage: &Storage,
+    archive_index: &ArchiveIndex,
     ids: &[CommitId],
     through_lsn: Lsn,
-) -> Result<(Vec<CommitIdEntry>, Lsn)> {
+) -> Result<(Vec<CommitIdEntry>, LogInterval)> {
     let describe_loading =
         || Error::Unavailable(format!("{} is loading its commit ids", shared.name));
-    let (indexes, archived_lsn) =
-        shared.archive_index.0.lock().clone().ok_or_else(describe_loading)?;
+    let loaded = archive_index.0.lock().clone().ok_or_else(describe_loading)?;
+    let archived_lsn = Lsn(loaded.interval.through_lsn);
     let mut entries = Vec::new();
-    for index in &indexes {
+    for index in &loaded.indexes {
         for &id in ids.iter().filter(|id| index.filter.may_contain(extract_key(**id))) {
             entries.extend(index.find_entry(&storage.directory, id)?);
         }
     }
     if through_lsn <= archived_lsn {
-        return Ok((entries, archived_lsn));
+        return Ok((entries, loaded.interval.clone()));
     }
     // Only a primary that remembers few ids asks for so recent an LSN.
     let (ids, end_lsn) =
@@ -111,6 +127,7 @@ pub(crate) fn search_commit_ids(
     match scan {
         // Truncation has overtaken the index that was read.
         Err(Error::TooOld { .. }) => Err(describe_loading()),
-        scan => scan.map(|()| (entries, end_lsn)),
+        Err(error) => Err(error),
+        Ok(()) => Ok((entries, LogInterval { through_lsn: end_lsn.0, ..loaded.interval.clone() })),
     }
 }

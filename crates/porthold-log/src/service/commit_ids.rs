@@ -40,12 +40,14 @@ pub(super) async fn serve_searches(
         let through_lsn = Lsn(request.through_lsn);
         wait_for_lsn(&shared, through_lsn).await?;
         let batch: Vec<_> = ids.as_chunks().0.iter().copied().map(CommitId).collect();
+        let is_dated = request.is_dated;
         let search = shared.run_blocking(move |shared, storage| {
-            search_commit_ids(shared, storage, &batch, through_lsn)
+            let index = if is_dated { &shared.dated_id_index } else { &shared.archive_index };
+            search_commit_ids(shared, storage, index, &batch, through_lsn)
         });
-        let (entries, Lsn(through_lsn)) = search.await?;
+        let (entries, interval) = search.await?;
         let payload = entries.into_iter().flat_map(CommitIdEntry::encode).collect();
-        replies.send(LogInterval { through_lsn, ..LogInterval::default() }, payload).await?;
+        replies.send(interval, payload).await?;
         (request, ids) = requests.wait_for_packet().await?;
     }
 }

@@ -21,7 +21,9 @@ pub(crate) type EncodedEntry = [u8; CommitIdEntry::BYTES];
 
 /// Returns every commit id file of `snapshot`.
 pub(crate) fn list_files(snapshot: &LogSnapshot) -> impl Iterator<Item = &LogCommitIdFile> {
-    snapshot.commit_id_files.iter().chain(&snapshot.archive_files).chain(&snapshot.age_files)
+    let dated_files = snapshot.dated_ids.iter().flat_map(|dated_ids| &dated_ids.files);
+    let files = snapshot.commit_id_files.iter().chain(&snapshot.archive_files);
+    files.chain(&snapshot.age_files).chain(dated_files)
 }
 
 /// Returns the error of a request for commit ids while imported ones are not all in files.

@@ -42,6 +42,7 @@ fn format_stem(file: &LogCommitIdFile) -> String {
         LogCommitIdFileKind::RecentShort => interval,
         LogCommitIdFileKind::Recent => format!("{interval}-{checksum:08x}"),
         LogCommitIdFileKind::Archive => format!("archive-{interval}-{checksum:08x}"),
+        LogCommitIdFileKind::Dated => format!("dated-{interval}-{checksum:08x}"),
         LogCommitIdFileKind::Ages => format!("ages-{interval}-{checksum:08x}"),
     }
 }

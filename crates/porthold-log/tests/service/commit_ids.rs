@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use porthold_client::LogClient;
-use porthold_core::{CommitId, CommitIdBatch, CommitIdEntry, FileFormat, IdAge, LogService, Lsn};
-use porthold_protocol::wire::LogManifest;
+use porthold_core::{
+    CommitId, CommitIdBatch, CommitIdEntry, FileFormat, IdAge, LogService, Lsn, compute_checksum,
+};
+use porthold_protocol::wire::{LogCommitIdFile, LogManifest};
 use porthold_protocol::{AdminCommand, NodeState};
 use prost::Message;
 use tokio::time::Instant;
@@ -52,7 +55,7 @@ pub async fn check_searches(log: &LogClient, entries: &[CommitIdEntry]) {
         assert!(search.through_lsn >= through_lsn && absent.entry.is_none());
         assert!(
             search.entry == Some(*entry)
-                || (search.entry.is_none() && entry.outcome.age != IdAge::UNDATED),
+                || (search.entry.is_none() && !entry.outcome.age.is_archived()),
             "{entry:?} gave {search:?}"
         );
     };
@@ -128,12 +131,16 @@ async fn only_undated_ids_fill_the_budget_and_they_free_it_when_they_expire() {
     const RETENTION: Duration = Duration::from_secs(4);
     let (cluster, _log, mut history) = start_cluster(|cluster| {
         cluster.options.undated_id_retention = RETENTION;
-        cluster.config.settings.commit_id_budget.0 = 2000 * CommitIdEntry::BYTES as u64;
+        cluster.config.settings.commit_id_budget =
+            Some(ByteSize(2000 * CommitIdEntry::BYTES as u64));
     })
     .await;
     let start = Instant::now();
-    (0..20_000).for_each(|_| history.add_outcome(IdAge::SINCE, None));
-    (0..1999).for_each(|_| history.add_outcome(IdAge::UNDATED, None));
+    for age in [IdAge::LSN, IdAge(1000)] {
+        (0..10_000).for_each(|_| history.add_outcome(age, None));
+    }
+    (0..1000).for_each(|_| history.add_outcome(IdAge::SINCE, None));
+    (0..999).for_each(|_| history.add_outcome(IdAge::UNDATED, None));
     history.commit_batch().await;
     let count_ids =
         |index| cluster.get_metric(index, "log_undated_id_bytes") / CommitIdEntry::BYTES as u64;
@@ -142,6 +149,7 @@ async fn only_undated_ids_fill_the_budget_and_they_free_it_when_they_expire() {
     history.add_retention(&Default::default());
     history.commit_batch().await;
     assert!(!history.writer.is_id_budget_full());
+    assert_eq!(cluster.get_metric(0, "log_id_budget_bytes"), 2000 * CommitIdEntry::BYTES as u64);
     history.add_outcome(IdAge::UNDATED, None);
     history.commit_batch().await;
     wait_until("the budget is full", || history.writer.is_id_budget_full()).await;
@@ -174,9 +182,10 @@ async fn writer_learns_the_time_and_the_start_of_the_archive() {
 }
 
 #[tokio::test]
-async fn ids_with_since_use_the_free_budget_and_are_evicted_oldest_first() {
+async fn archive_that_exceeds_its_budget_evicts_no_id() {
     let (mut cluster, _log, mut history) = start_cluster(|cluster| {
-        cluster.config.settings.commit_id_budget.0 = 100_000 * CommitIdEntry::BYTES as u64;
+        cluster.config.settings.commit_id_budget =
+            Some(ByteSize(100_000 * CommitIdEntry::BYTES as u64));
     })
     .await;
     for index in 0..180_000 {
@@ -189,24 +198,47 @@ async fn ids_with_since_use_the_free_budget_and_are_evicted_oldest_first() {
     cluster.start_all().await;
     let log = cluster.connect_to_node(0);
     wait_until("the ids are counted", || {
-        cluster.get_metric(0, "log_undated_id_bytes") == 45_000 * CommitIdEntry::BYTES as u64
+        cluster.get_metric(0, "log_undated_id_bytes") == 180_000 * CommitIdEntry::BYTES as u64
     })
     .await;
-    let undated = Vec::from_iter(history.commits[..150_000].iter().copied().step_by(4));
-    check_searches(&log, &undated).await;
-    for (index, is_kept) in [(1, false), (80_001, false), (140_001, true), (179_999, true)] {
-        let entry = history.commits[index];
-        let search = log.find_commit_id(entry.outcome.id, entry.lsn, create_deadline()).await;
-        assert_eq!(search.unwrap().entry, is_kept.then_some(entry), "index={index}");
-    }
+    check_searches(&log, &history.commits).await;
+    assert_eq!(cluster.get_metric(0, "log_id_budget_remaining_seconds"), 0);
+}
+
+#[tokio::test]
+async fn node_predicts_when_its_default_budget_fills() {
+    let (cluster, _log, mut history) = start_cluster(|cluster| {
+        // The first ids then fill any disk within the retention period.
+        cluster.options.undated_id_retention = Duration::from_secs(1 << 30);
+    })
+    .await;
+    let get_budget_bytes = || cluster.get_metric(0, "log_id_budget_bytes");
+    let get_remaining_seconds = || cluster.get_metric(0, "log_id_budget_remaining_seconds");
+    wait_until("the budget is measured", || get_budget_bytes() > 0).await;
+    assert_eq!(get_remaining_seconds(), 1 << 30);
+    write_outcomes(&mut history, 15_000).await;
+    wait_until("the budget is predicted to fill", || get_remaining_seconds() < 1 << 30).await;
+    assert!(get_remaining_seconds() > 0 && !history.writer.is_id_budget_full());
+}
+
+/// Rewrites the archive's `file` as a release before 0.4.0 wrote it.
+fn remove_since_ids(directory: &std::path::Path, file: &mut LogCommitIdFile) {
+    let locate_file = |LogCommitIdFile { after_lsn, through_lsn, checksum, .. }| {
+        directory.join(format!("archive-{after_lsn:020}-{through_lsn:020}-{checksum:08x}.ids"))
+    };
+    let bytes = std::fs::read(locate_file(*file)).unwrap();
+    let (header, entries) = bytes.split_at(FileFormat::HEADER_BYTES);
+    let mut entries = entries.as_chunks().0.to_vec();
+    entries.retain(|entry| CommitIdEntry::decode(entry).outcome.age == IdAge::UNDATED);
+    file.entry_count = entries.len() as u64;
+    file.checksum = compute_checksum(entries.as_flattened());
+    std::fs::write(locate_file(*file), [header, entries.as_flattened()].concat()).unwrap();
 }
 
 #[tokio::test]
 async fn upgrade_archives_the_since_ids_of_the_recent_files() {
-    // Without a budget, the archive keeps only undated ids, as it did before 0.4.0.
     let (mut cluster, log, mut history) = start_cluster(|cluster| {
         cluster.options.remembered_commit_ids = 40_000;
-        cluster.config.settings.commit_id_budget.0 = 0;
     })
     .await;
     for index in 0..100_000 {
@@ -215,14 +247,15 @@ async fn upgrade_archives_the_since_ids_of_the_recent_files() {
             history.commit_batch().await;
         }
     }
-    let has_counted_ids = |cluster: &TestCluster| {
-        let bytes = 25_000 * CommitIdEntry::BYTES as u64;
-        (0..NODE_COUNT).all(|index| cluster.get_metric(index, "log_undated_id_bytes") == bytes)
+    let count_ids = |cluster: &TestCluster| {
+        let get_bytes = |index| cluster.get_metric(index, "log_undated_id_bytes");
+        Vec::from_iter((0..NODE_COUNT).map(|index| get_bytes(index) / CommitIdEntry::BYTES as u64))
     };
-    wait_until("the ids are counted", || has_counted_ids(&cluster)).await;
+    wait_until("the ids are counted", || count_ids(&cluster) == [100_000; NODE_COUNT]).await;
     let commits = std::mem::take(&mut history.commits);
     drop((log, history));
     cluster.stop_all().await;
+    let mut kept_counts = Vec::new();
     for index in 0..NODE_COUNT {
         let (path, database) =
             (cluster.locate_directory(index).join("manifest"), cluster.config.database);
@@ -233,16 +266,25 @@ async fn upgrade_archives_the_since_ids_of_the_recent_files() {
         let snapshot = manifest.snapshot.as_mut().unwrap();
         assert!(snapshot.commit_id_files[0].after_lsn > 0, "no recent file was dropped");
         snapshot.has_archived_since_ids = false;
+        for file in &mut snapshot.archive_files {
+            remove_since_ids(&cluster.locate_directory(index), file);
+        }
+        let start_lsn = Lsn(snapshot.commit_id_files[0].after_lsn);
+        let is_kept =
+            |entry: &&CommitIdEntry| entry.lsn > start_lsn || entry.outcome.age == IdAge::UNDATED;
+        kept_counts.push(commits.iter().filter(is_kept).count() as u64);
         let old_format = FileFormat { version: 3, ..format };
         std::fs::write(path, old_format.encode_file(database, &manifest.encode_to_vec())).unwrap();
     }
-    cluster.config.settings.commit_id_budget.0 = 1 << 30;
     cluster.wipe_disk(0);
     cluster.start_all().await;
-    wait_until("each undated id is counted once", || has_counted_ids(&cluster)).await;
+    // The wiped node reads every id from the log, which was not truncated.
+    kept_counts[0] = 100_000;
+    wait_until("each id is counted once", || count_ids(&cluster) == kept_counts).await;
     for index in 0..NODE_COUNT {
         let log = cluster.connect_to_node(index);
-        check_searches(&log, &commits[..80_000]).await;
+        let undated = Vec::from_iter(commits[..80_000].iter().copied().step_by(4));
+        check_searches(&log, &undated).await;
         for entry in [commits[50_001], commits[80_001]] {
             let search = log.find_commit_id(entry.outcome.id, entry.lsn, create_deadline()).await;
             assert_eq!(search.unwrap().entry, Some(entry), "index={index}");

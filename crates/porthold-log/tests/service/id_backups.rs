@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::cluster::{NODE_COUNT, TIMEOUT, create_deadline, wait_until};
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
+use crate::dated_ids::check_dated_searches;
 use crate::history::create_identity;
 
 /// A time after those of `write_outcomes`.
@@ -234,6 +235,9 @@ async fn imported_outcomes_are_served_whole_by_every_node_or_not_at_all() {
         assert!(ages.filter(|age| age.has_time()).all(|age| times.contains(age)));
         assert!(!times.contains(UNUSED_AGE), "{times:?}");
         check_searches(&log, &outcomes).await;
+        let search = check_dated_searches(&log, &outcomes).await;
+        assert!(search.after_lsn <= recent[0].after_lsn, "{search:?}");
+        assert!(!search.forgotten_times.contains(UNUSED_AGE), "{search:?}");
         assert_export(&export_batches(&log, end_lsn).await, &outcomes);
     }
 }

@@ -3,6 +3,7 @@
 mod catch_up;
 mod cluster;
 mod commit_ids;
+mod dated_ids;
 mod failover;
 mod history;
 mod id_backups;

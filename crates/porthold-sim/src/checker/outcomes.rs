@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Checker;
 use crate::context::{require, trace};
-use crate::ids::{find_highest_lsn, is_undated, parse_unix_seconds};
+use crate::ids::{find_highest_lsn, is_undated, parse_id_lsn, parse_unix_seconds};
 use crate::world::format_node_name;
 
 #[derive(Clone)]
@@ -285,12 +285,29 @@ impl Checker {
         let forgettable = self.outcomes.list_forgettable(start.node_index);
         let is_too_old = |(lsn, other): &(Lsn, &Transaction)| {
             sent.since.is_some_and(|since| since < *lsn)
+                || parse_id_lsn(sent).is_some_and(|id_lsn| id_lsn < *lsn)
                 || (seconds.is_some() && seconds <= parse_unix_seconds(other))
         };
         require!(context, forgettable.iter().any(is_too_old), "{id:?} expired, but is not too old");
         let is_remembered =
             self.is_outcome_known(start) && forgettable.iter().all(|(_, other)| other.id != id);
         require!(context, !is_remembered, "{id:?} expired, but its outcome is remembered");
-        context.count(if sent.since.is_some() { "expired.since" } else { "expired.uuid_v7" });
+        let is_searchable = self.is_outcome_known(start) && self.is_outcome_searchable(sent);
+        require!(context, !is_searchable, "{id:?} expired, but the log keeps its outcome");
+        let event = match (sent.since, parse_id_lsn(sent)) {
+            (Some(_), _) => "expired.since",
+            (None, Some(_)) => "expired.lsn_id",
+            (None, None) => "expired.uuid_v7",
+        };
+        context.count(event);
+    }
+
+    /// Returns whether the outcome of `sent` is among those that the log must keep.
+    fn is_outcome_searchable(&self, sent: &Transaction) -> bool {
+        let Outcomes { records, transactions, .. } = &self.outcomes;
+        let newest_first = records.iter().rev().map(|record| &transactions[&record.id].transaction);
+        let dated = newest_first.filter(|transaction| !is_undated(transaction));
+        let mut searchable = dated.take(self.log.get_options().dated_id_limit);
+        is_undated(sent) || searchable.any(|transaction| transaction.id == sent.id)
     }
 }
