@@ -16,12 +16,14 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::cores::reserve_cores;
 use crate::history_directory::HistoryDirectory;
 use crate::load::{LoadPlan, Share, list_computes};
+use crate::page_memory::PageMemoryCgroups;
 use crate::progress::ProgressLine;
 use crate::report::Report;
 use crate::run::{Bench, RunKind, read_end_lsn};
 use crate::scenario::{Scenario, list_built_in_names};
 use crate::search::{search_rate, validate_search};
 use crate::shares::{Follower, follow_coordinator};
+use crate::stored_pages::store_queried_pages;
 use crate::trace::Trace;
 
 const EXIT_BROKEN_PROMISE: u8 = 1;
@@ -90,6 +92,7 @@ struct Inputs {
     target: Target,
     notes: Vec<String>,
     load_cpus: Vec<usize>,
+    page_memory: Option<PageMemoryCgroups>,
 }
 
 /// Runs `porthold bench`. The current executable must be `porthold`, which it starts as each node.
@@ -157,7 +160,13 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
             std::fs::read_dir(directory).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_empty, "--dir {} is not empty", directory.display());
     }
-    Ok(Inputs { arguments, scenario, trace, target, notes, load_cpus })
+    let mut page_memory = None;
+    if let (Target::Local(_), Some(bytes)) = (&target, scenario.cluster.get_page_memory_bytes()) {
+        page_memory = Some(PageMemoryCgroups::create(&config, bytes).context(
+            "page_node_memory needs a memory cgroup: run as root, or --set page_node_memory=0B",
+        )?);
+    }
+    Ok(Inputs { arguments, scenario, trace, target, notes, load_cpus, page_memory })
 }
 
 fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
@@ -271,6 +280,7 @@ async fn run_on_cluster(
     let (text, exit_code) = if let (1.., Some(address)) = (share.index, &arguments.coordinator) {
         follow_coordinator(&bench, address, scenario).await?
     } else {
+        prepare_page_nodes(inputs, &bench).await?;
         let mut report = match arguments.search {
             true => search_rate(&mut bench, scenario).await?,
             false => bench.run_scenario(scenario, RunKind::Final).await?,
@@ -286,6 +296,17 @@ async fn run_on_cluster(
     let _ = std::io::stdout().write_all(text.as_bytes());
     join_all(bench.followers.into_iter().map(|other| other.send_report(&text, exit_code))).await;
     Ok(exit_code)
+}
+
+/// Writes the stored pages, and then limits the page nodes' memory, of which ingest needs more.
+async fn prepare_page_nodes(inputs: &Inputs, bench: &Bench) -> Result<()> {
+    if let Some(cgroups) = &inputs.page_memory {
+        cgroups.add_nodes(&bench.cluster).await?;
+    }
+    if inputs.scenario.workload.stored_pages {
+        store_queried_pages(bench, inputs.scenario.seed).await?;
+    }
+    inputs.page_memory.as_ref().map_or(Ok(()), PageMemoryCgroups::apply_limit)
 }
 
 /// Checks that `path` can be written, and that it holds nothing but an earlier report.

@@ -46,6 +46,8 @@ pub enum CommitKind {
     Payment,
     /// The blind writes of a `lag` fault, at offset 0.
     Filler,
+    /// Overwrites whole pages. See [`crate::page_image`].
+    Image,
 }
 
 /// Identifies a commit among all runs on one database: 2 bits of kind, 22 of run, 40 of sequence.
@@ -64,7 +66,8 @@ impl CommitNumber {
     }
 
     pub fn get_kind(self) -> CommitKind {
-        [CommitKind::Plain, CommitKind::Payment, CommitKind::Filler][(self.0 >> 62).min(2) as usize]
+        let kinds = [CommitKind::Plain, CommitKind::Payment, CommitKind::Filler, CommitKind::Image];
+        kinds[(self.0 >> 62) as usize]
     }
 
     /// Returns the run number and the sequence as one integer.

@@ -18,6 +18,8 @@ mod history_directory;
 mod layout;
 mod load;
 mod metrics;
+mod page_image;
+mod page_memory;
 mod payments;
 mod progress;
 mod protocol;
@@ -29,6 +31,7 @@ mod run;
 mod scenario;
 mod search;
 mod shares;
+mod stored_pages;
 mod trace;
 
 pub use command::{BenchArguments, run_bench};

@@ -13,6 +13,9 @@ use crate::scenario::{Rates, Workload};
 pub const MIN_PAGE_COUNT: u64 = 10_000;
 const MAX_ACCOUNT_COUNT: u64 = 16_000_000;
 const PAGES_PER_ACCOUNT: u64 = 24;
+/// A query reads this many of an account's pages, from its first.
+const QUERIED_PAGES_PER_ACCOUNT: u32 = 5;
+const ROOT_PAGE: u64 = 0;
 const ZIPF_EXPONENT: f64 = 1.1;
 /// The number of accounts that `Hot` queries draw from.
 const HOT_ACCOUNT_COUNT: u64 = 64;
@@ -69,6 +72,21 @@ impl Accounts {
         self.first_page + PAGES_PER_ACCOUNT * account
     }
 
+    fn locate_queried_pages(&self, account: u64) -> Item {
+        Item::Pages { first: self.locate_account(account), count: QUERIED_PAGES_PER_ACCOUNT }
+    }
+
+    /// Returns every page that a query on an account can read, in ascending order.
+    pub fn list_queried_pages(self) -> impl Iterator<Item = u64> {
+        let inner_pages = locate_inner_page(0)..=locate_inner_page(self.count - 1);
+        let leaves = locate_leaf(0)..=locate_leaf(self.count - 1);
+        let account_pages = (0..self.count).flat_map(move |account| {
+            let first = self.locate_account(account);
+            first..first + u64::from(QUERIED_PAGES_PER_ACCOUNT)
+        });
+        [ROOT_PAGE].into_iter().chain(inner_pages).chain(leaves).chain(account_pages)
+    }
+
     fn draw_query(&self, class: QueryClass, rng: &mut SmallRng) -> SmallVec<[Item; 8]> {
         if class == QueryClass::Random {
             return smallvec![Item::from_page(rng.random_range(0..self.page_count))];
@@ -76,15 +94,30 @@ impl Accounts {
         let account = self.draw_account(class, rng);
         let end_step = Item::EndStep { wait_us: 0 };
         smallvec![
-            Item::from_page(0),
+            Item::from_page(ROOT_PAGE),
             end_step,
-            Item::from_page(1 + account / 1_000_000),
+            Item::from_page(locate_inner_page(account)),
             end_step,
-            Item::from_page(1_000 + account / 1_000),
+            Item::from_page(locate_leaf(account)),
             end_step,
-            Item::Pages { first: self.locate_account(account), count: 5 },
+            self.locate_queried_pages(account),
         ]
     }
+}
+
+fn locate_inner_page(account: u64) -> u64 {
+    1 + account / 1_000_000
+}
+
+fn locate_leaf(account: u64) -> u64 {
+    1_000 + account / 1_000
+}
+
+#[derive(Clone, Copy)]
+enum Arrival {
+    Payment,
+    Rewrite,
+    Query(QueryClass),
 }
 
 /// The part of the workload that one load thread generates.
@@ -119,17 +152,18 @@ impl PaymentsGenerator {
         Self { accounts, partition, phases, time_us: 0.0, rng }
     }
 
-    /// Advances to the next arrival and returns its class, or `Some(None)` for a payment.
-    fn draw_arrival(&mut self) -> Option<Option<QueryClass>> {
+    /// Advances to the next arrival and returns its kind.
+    fn draw_arrival(&mut self) -> Option<Arrival> {
         loop {
             let (end_us, rates) = *self.phases.last()?;
             let scale = self.partition.query_fraction * self.partition.targets.len() as f64;
             let streams = [
-                (None, rates.commits as f64 * self.partition.commit_fraction),
-                (Some(QueryClass::Regular), rates.queries as f64 * scale),
-                (Some(QueryClass::Hot), rates.hot_queries as f64 * scale),
-                (Some(QueryClass::Uniform), rates.uniform_queries as f64 * scale),
-                (Some(QueryClass::Random), rates.random_queries as f64 * scale),
+                (Arrival::Payment, rates.commits as f64 * self.partition.commit_fraction),
+                (Arrival::Rewrite, rates.rewrites as f64 * self.partition.commit_fraction),
+                (Arrival::Query(QueryClass::Regular), rates.queries as f64 * scale),
+                (Arrival::Query(QueryClass::Hot), rates.hot_queries as f64 * scale),
+                (Arrival::Query(QueryClass::Uniform), rates.uniform_queries as f64 * scale),
+                (Arrival::Query(QueryClass::Random), rates.random_queries as f64 * scale),
             ];
             let total_rate: f64 = streams.iter().map(|(_, rate)| rate).sum();
             self.time_us += self.rng.sample::<f64, _>(Exp1) * 1e6 / total_rate;
@@ -140,9 +174,9 @@ impl PaymentsGenerator {
                 continue;
             }
             let mut remainder = self.rng.random::<f64>() * total_rate;
-            for (class, rate) in streams {
+            for (arrival, rate) in streams {
                 if remainder < rate {
-                    return Some(class);
+                    return Some(arrival);
                 }
                 remainder -= rate;
             }
@@ -154,17 +188,26 @@ impl Iterator for PaymentsGenerator {
     type Item = Request;
 
     fn next(&mut self) -> Option<Request> {
-        let class = self.draw_arrival()?;
+        let arrival = self.draw_arrival()?;
         let Self { accounts, partition, rng, .. } = self;
         let session_index = rng.random_range(0..partition.session_count);
-        let (kind, items) = if let Some(class) = class {
-            let target = partition.targets[session_index as usize % partition.targets.len()];
-            (RequestKind::Query { class, target }, accounts.draw_query(class, rng))
-        } else {
-            let payer = accounts.locate_account(accounts.draw_account(QueryClass::Uniform, rng));
-            let payee = accounts.locate_account(accounts.draw_account(QueryClass::Regular, rng));
-            let pages = [payer, payee, payee + rng.random_range(1..=4)];
-            (RequestKind::Payment, pages.into_iter().map(Item::from_page).collect())
+        let (kind, items) = match arrival {
+            Arrival::Query(class) => {
+                let target = partition.targets[session_index as usize % partition.targets.len()];
+                (RequestKind::Query { class, target }, accounts.draw_query(class, rng))
+            }
+            Arrival::Rewrite => {
+                let account = accounts.draw_account(QueryClass::Uniform, rng);
+                (RequestKind::Rewrite, smallvec![accounts.locate_queried_pages(account)])
+            }
+            Arrival::Payment => {
+                let payer =
+                    accounts.locate_account(accounts.draw_account(QueryClass::Uniform, rng));
+                let payee =
+                    accounts.locate_account(accounts.draw_account(QueryClass::Regular, rng));
+                let pages = [payer, payee, payee + rng.random_range(1..=4)];
+                (RequestKind::Payment, pages.into_iter().map(Item::from_page).collect())
+            }
         };
         Some(Request { scheduled_us: self.time_us as u64, session_index, kind, items })
     }
@@ -190,6 +233,21 @@ mod tests {
         assert!(!permuted.is_sorted());
         permuted.sort_unstable();
         assert!(permuted.into_iter().eq(0..accounts.count));
+    }
+
+    #[test]
+    fn lists_exactly_the_pages_that_queries_read() {
+        let accounts = Accounts::new(30_000, 7);
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut read_pages = std::collections::BTreeSet::new();
+        for _ in 0..30_000 {
+            for item in accounts.draw_query(QueryClass::Uniform, &mut rng) {
+                if let Item::Pages { first, count } = item {
+                    read_pages.extend(first..first + u64::from(count));
+                }
+            }
+        }
+        assert!(accounts.list_queried_pages().eq(read_pages));
     }
 
     #[test]

@@ -7,7 +7,8 @@ use uuid::Builder;
 use uuid::fmt::Hyphenated;
 
 use crate::history::{CommitOutcome, CommitRecord, Failure, SliceRecord};
-use crate::layout::{CommitKind, SLICE_BYTES, compute_entry_offset};
+use crate::layout::{CommitKind, CommitNumber, SLICE_BYTES, compute_entry_offset};
+use crate::page_image::fill_page_image;
 
 /// Wider steps are sent as several consecutive reads at the same LSN.
 pub const MAX_SLICES_PER_READ: usize = 1024;
@@ -97,7 +98,9 @@ pub fn encode_commit(
     timeout_ms: u64,
 ) {
     let has_balance_check = commit.number.get_kind() == CommitKind::Payment;
-    output.put_array_header(8 + 4 * usize::from(has_balance_check) + 8 * commit.pages.len());
+    let is_image = commit.number.get_kind() == CommitKind::Image;
+    let page_argument_count = if is_image { 4 } else { 8 } * commit.pages.len();
+    output.put_array_header(8 + 4 * usize::from(has_balance_check) + page_argument_count);
     output.put_bulk(b"TXN.COMMIT");
     output.put_bulk(&format_commit_id(commit, start_unix_seconds));
     output.put_bulk(b"SINCE");
@@ -114,6 +117,13 @@ pub fn encode_commit(
         output.put_bulk_number(i64::MIN);
     }
     for &page in &commit.pages {
+        if is_image {
+            output.put_bulk(b"WRITE");
+            output.put_bulk_number(page);
+            output.put_bulk(b"0");
+            output.put_bulk(&generate_image(commit.number, page));
+            continue;
+        }
         output.put_bulk(b"ADD");
         output.put_bulk_number(page);
         output.put_bulk(b"0");
@@ -137,10 +147,19 @@ pub fn build_commit(record: &CommitRecord, start_unix_seconds: u64, page_count: 
         commit = commit.check_minimum(PageId(record.pages[0]), 0, i64::MIN);
     }
     record.pages.iter().fold(commit, |commit, &page| {
+        if number.get_kind() == CommitKind::Image {
+            return commit.write_bytes(PageId(page), 0, &generate_image(number, page));
+        }
         let offset = compute_entry_offset(number.locate_entry(page, page_count));
         let commit = commit.add_i64(PageId(page), 0, 1);
         commit.write_bytes(PageId(page), offset, &number.generate_entry(page))
     })
+}
+
+fn generate_image(number: CommitNumber, page: u64) -> Vec<u8> {
+    let mut image = vec![0; PAGE_SIZE];
+    fill_page_image(number, page, &mut image);
+    image
 }
 
 /// Returns the kind of an error reply.

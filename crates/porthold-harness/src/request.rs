@@ -42,6 +42,8 @@ pub enum RequestKind {
     Commit,
     /// A commit that also appends to the ledger.
     Payment,
+    /// A commit that overwrites its pages whole.
+    Rewrite,
 }
 
 /// The compute that a query tries first.

@@ -1,6 +1,6 @@
 //! The state of each page after the commits that the model has folded.
 //!
-//! It takes 41 bytes for each written page, and about as much again for a ledger page, however many
+//! It takes 49 bytes for each written page, and about as much again for a ledger page, however many
 //! commits changed them.
 
 use rustc_hash::FxHashMap;
@@ -11,21 +11,23 @@ use crate::layout::{CommitNumber, ORDINARY_ENTRY_COUNT, mix_bits};
 /// Growing a hash table needs half of its new size again, so the pages are in many small ones.
 const SHARD_COUNT: u64 = 256;
 
-/// Marks an entry that no commit has written. No [`CommitKind`](crate::layout::CommitKind) has
-/// these bits.
+/// Marks an entry or an image that no commit has written. No run reaches this number.
 pub const NO_COMMIT: CommitNumber = CommitNumber(u64::MAX);
 
 /// What determines the bytes of a written page.
 pub struct PageState {
     pub page_lsn: u64,
     pub counter: u64,
-    /// The last commit that wrote each of the page's first entries, or [`NO_COMMIT`].
+    /// The last commit that overwrote the whole page, or [`NO_COMMIT`].
+    pub image: CommitNumber,
+    /// The last later commit that wrote each of the page's first entries, or [`NO_COMMIT`].
     pub entries: SmallVec<[CommitNumber; ORDINARY_ENTRY_COUNT]>,
 }
 
 struct FoldedPage {
     page_lsn: u64,
     counter: u64,
+    image: CommitNumber,
     entries: [CommitNumber; ORDINARY_ENTRY_COUNT],
 }
 
@@ -57,7 +59,9 @@ impl FoldedPages {
     /// Overwrites `state`, which is that of an unwritten page, if `page` was written.
     pub fn load_state(&self, page: u64, state: &mut PageState) {
         let Some(folded) = self.shards[locate_shard(page)].get(&page) else { return };
-        (state.page_lsn, state.counter) = (folded.page_lsn, folded.counter);
+        state.page_lsn = folded.page_lsn;
+        state.counter = folded.counter;
+        state.image = folded.image;
         state.entries[..ORDINARY_ENTRY_COUNT].copy_from_slice(&folded.entries);
         if state.entries.len() == ORDINARY_ENTRY_COUNT {
             return;
@@ -72,9 +76,9 @@ impl FoldedPages {
 
     /// Replaces the state of `page` with `state`, which must have every entry of the page.
     pub fn store_state(&mut self, page: u64, state: &PageState) {
-        let &PageState { page_lsn, counter, ref entries } = state;
+        let &PageState { page_lsn, counter, image, ref entries } = state;
         let (&ordinary, others) = entries.split_first_chunk().expect("it has the ordinary entries");
-        let folded = FoldedPage { page_lsn, counter, entries: ordinary };
+        let folded = FoldedPage { page_lsn, counter, image, entries: ordinary };
         self.shards[locate_shard(page)].insert(page, folded);
         let mut ranges = SmallVec::<[EntryRange; 1]>::new();
         for (index, &number) in (ORDINARY_ENTRY_COUNT as u8..).zip(others) {
@@ -91,7 +95,9 @@ impl FoldedPages {
                 }
             }
         }
-        if !ranges.is_empty() {
+        if ranges.is_empty() {
+            self.ledger_entries.remove(&page);
+        } else {
             self.ledger_entries.insert(page, ranges);
         }
     }

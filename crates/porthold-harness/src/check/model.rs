@@ -22,6 +22,7 @@ use crate::layout::{
     COUNTER_BYTES, CommitKind, CommitNumber, ENTRY_BYTES, LEDGER_ENTRY_COUNT, ORDINARY_ENTRY_COUNT,
     compute_entry_offset, create_filler, locate_ledger,
 };
+use crate::page_image::fill_page_image;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RankedCommit {
@@ -44,6 +45,7 @@ pub struct Model {
     later_acknowledged_us: u64,
     changes: ChangeIndex,
     filler_changes: ChangeIndex,
+    image_changes: ChangeIndex,
     has_ledger: bool,
     /// For each page of an unsettled commit, the highest LSN at which its contents are certain.
     uncertain_pages: FxHashMap<u64, u64>,
@@ -97,6 +99,7 @@ impl Model {
             later_acknowledged_us: u64::MAX,
             changes: ChangeIndex::default(),
             filler_changes: ChangeIndex::default(),
+            image_changes: ChangeIndex::default(),
             has_ledger: false,
             uncertain_pages: FxHashMap::default(),
         };
@@ -112,9 +115,10 @@ impl Model {
         records: &[CommitRecord],
         later_records: &[CommitRecord],
     ) -> Result<()> {
-        let keys = self.changes.keys.iter().chain(&self.filler_changes.keys);
+        let indexes = [&self.changes, &self.filler_changes, &self.image_changes];
+        let keys = indexes.into_iter().flat_map(|index| &index.keys);
         let mut pages = Vec::from_iter(keys.map(|key| key / self.commits.len() as u64));
-        // A stable sort merges the two sorted parts in linear time.
+        // A stable sort merges the sorted parts in linear time.
         pages.sort();
         pages.dedup();
         for page in pages {
@@ -163,20 +167,26 @@ impl Model {
             "cannot check {commit_count} commits on page_count={page_count}: the product exceeds 64 bits"
         );
 
-        let keys = Mutex::new([Vec::new(), Vec::new()]);
+        let keys = Mutex::new([Vec::new(), Vec::new(), Vec::new()]);
         scan_records(&|records| {
-            let mut block_keys = [Vec::new(), Vec::new()];
+            let mut block_keys = [Vec::new(), Vec::new(), Vec::new()];
             for record in records {
                 let Some(lsn) = find_lsn(record) else { continue };
                 let rank = commits.partition_point(|commit| {
                     (commit.lsn, commit.number.0) < (lsn, record.number.0)
                 });
-                block_keys[usize::from(record.number.get_kind() == CommitKind::Filler)]
+                let kind_index = match record.number.get_kind() {
+                    CommitKind::Plain | CommitKind::Payment => 0,
+                    CommitKind::Filler => 1,
+                    CommitKind::Image => 2,
+                };
+                block_keys[kind_index]
                     .extend(record.pages.iter().map(|page| page * commit_count + rank as u64));
             }
             keys.lock().iter_mut().zip(block_keys).for_each(|(keys, block)| keys.extend(block));
         })?;
-        [self.changes, self.filler_changes] = keys.into_inner().map(ChangeIndex::new);
+        [self.changes, self.filler_changes, self.image_changes] =
+            keys.into_inner().map(ChangeIndex::new);
         self.has_ledger |=
             commits.iter().any(|commit| commit.number.get_kind() == CommitKind::Payment);
         self.commits = commits;
@@ -214,7 +224,10 @@ impl Model {
     pub fn compute_page(&self, page: u64, visible_count: usize, bytes: &mut [u8]) -> u64 {
         let entry_count = (bytes.len() - COUNTER_BYTES) / ENTRY_BYTES;
         let state = self.compute_state(page, visible_count, entry_count);
-        self.fill_initial_bytes(page, bytes);
+        match state.image {
+            NO_COMMIT => self.fill_initial_bytes(page, bytes),
+            number => fill_page_image(number, page, bytes),
+        }
         bytes[..COUNTER_BYTES].copy_from_slice(&state.counter.to_le_bytes());
         for (index, &number) in state.entries.iter().enumerate() {
             let entry = &mut bytes[compute_entry_offset(index)..][..ENTRY_BYTES];
@@ -237,6 +250,7 @@ impl Model {
         let mut state = PageState {
             page_lsn: 0,
             counter: u64::from_le_bytes(counter),
+            image: NO_COMMIT,
             entries: smallvec![NO_COMMIT; entry_count],
         };
         self.folded_pages.load_state(page, &mut state);
@@ -244,8 +258,16 @@ impl Model {
         let base = page * self.commits.len() as u64;
         let end = base + visible_count as u64;
         let get_commit = |key: &u64| self.commits[(key - base) as usize];
-        let changes = self.changes.find_range(base, end);
-        let filler_key = self.filler_changes.find_range(base, end).last();
+        let image_key = self.image_changes.find_range(base, end).last();
+        if let Some(commit) = image_key.map(get_commit) {
+            fill_page_image(commit.number, page, &mut counter);
+            state.counter = u64::from_le_bytes(counter);
+            state.image = commit.number;
+            state.entries.fill(NO_COMMIT);
+        }
+        let start = image_key.copied().unwrap_or(base);
+        let changes = self.changes.find_range(start, end);
+        let filler_key = self.filler_changes.find_range(start, end).last();
         let filler_position =
             filler_key.map_or(0, |filler_key| changes.partition_point(|key| key < filler_key));
         let (before_filler, after_filler) = changes.split_at(filler_position);
@@ -256,7 +278,7 @@ impl Model {
         }
         self.update_entries(page, after_filler.iter().map(get_commit), &mut state.entries);
         state.counter = state.counter.wrapping_add(after_filler.len() as u64);
-        if let Some(key) = changes.last().max(filler_key) {
+        if let Some(key) = changes.last().max(filler_key).max(image_key) {
             state.page_lsn = get_commit(key).lsn;
         }
         state

@@ -74,6 +74,8 @@ impl Fixture {
                 let writes = create_filler(&self.config).get_commit(number.get_index()).writes;
                 image[..64]
                     .copy_from_slice(&writes.iter().rfind(|write| write.0.0 == page).unwrap().1);
+            } else if number.get_kind() == CommitKind::Image {
+                crate::page_image::fill_page_image(number, page, &mut image);
             } else {
                 let counter = i64::from_le_bytes(image[..8].try_into().unwrap()) + 1;
                 image[..8].copy_from_slice(&counter.to_le_bytes());
@@ -258,6 +260,42 @@ fn accepts_a_correct_history_with_filler_and_ledger_pages() {
     let (findings, statistics) = fixture.check_history(&Vec::from_iter(0..100));
     assert_eq!(findings.examples, [""; 0]);
     assert_eq!(statistics.measured.queries.verified, 10_000);
+}
+
+#[test]
+fn accepts_a_correct_history_in_which_images_replace_earlier_changes() {
+    let mut fixture = Fixture::new(100);
+    let mut rng = SmallRng::seed_from_u64(2);
+    for _ in 0..1000 {
+        let pages = [rng.random_range(0..100), rng.random_range(0..3), locate_ledger(100)];
+        match rng.random_range(0..10) {
+            0 => fixture.commit_pages(CommitKind::Filler, &[]),
+            1 => fixture.commit_pages(CommitKind::Image, &pages),
+            _ => fixture.commit_pages(CommitKind::Payment, &pages),
+        }
+    }
+    for _ in 0..5000 {
+        let lsn = rng.random_range(0..=fixture.end_lsn);
+        let slice = fixture.read_slice(rng.random_range(0..100), lsn, rng.random());
+        fixture.add_query(lsn, slice);
+    }
+    let (findings, statistics) = fixture.check_history(&Vec::from_iter(0..100));
+    assert_eq!(findings.examples, [""; 0]);
+    assert_eq!(statistics.measured.queries.verified, 5000);
+}
+
+#[test]
+fn catches_a_byte_of_an_image_that_a_later_one_replaced() {
+    let mut fixture = Fixture::new(100);
+    fixture.commit_pages(CommitKind::Image, &[7]);
+    fixture.commit_pages(CommitKind::Image, &[7]);
+    let (_, old_image) = fixture.read_page(7, 100);
+    let (page_lsn, mut image) = fixture.read_page(7, 200);
+    image[4096] = old_image[4096];
+    let mut slice = SliceRecord::new(7, true);
+    slice.set_answer(page_lsn, &image);
+    fixture.add_query(200, slice);
+    assert_eq!(fixture.find_violations(&[]), Violations { wrong_reads: 1, ..Default::default() });
 }
 
 #[test]

@@ -102,7 +102,11 @@ impl Worker {
         let state = &self.state;
         let sequence = self.commit_sequence.take_next();
         let is_payment = request.kind == RequestKind::Payment;
-        let kind = if is_payment { CommitKind::Payment } else { CommitKind::Plain };
+        let kind = match request.kind {
+            RequestKind::Payment => CommitKind::Payment,
+            RequestKind::Rewrite => CommitKind::Image,
+            _ => CommitKind::Plain,
+        };
         let number = CommitNumber::new(kind, state.run_number, sequence);
         let mut pages = SmallVec::new();
         for item in &request.items {

@@ -157,7 +157,11 @@ impl LoadPlan {
             || {
                 let query_scale = 4 * replicas.len().max(1) as u64;
                 let phases = workload.list_phases().into_iter();
-                phases.map(|(_, rates)| rates.commits + query_scale * rates.sum_queries()).max()
+                phases
+                    .map(|(_, rates)| {
+                        rates.commits + rates.rewrites + query_scale * rates.sum_queries()
+                    })
+                    .max()
             },
             |trace| Some(trace.find_peak_rate()),
         );

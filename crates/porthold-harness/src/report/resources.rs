@@ -34,6 +34,8 @@ pub struct Cpu {
     pub replica_us_per_query: f64,
     /// The coordinator's. It includes the commits, and generating and recording the load.
     pub client_us_per_query: f64,
+    /// Divided by the fetches instead. It includes ingest and merges.
+    pub page_us_per_fetch: f64,
 }
 
 /// The injected delay of fetches as it was delivered: the lowest p1 and p50 and the highest p99 of
@@ -49,7 +51,12 @@ pub fn summarize_cpu(observations: &Observations, query_count: u64) -> Cpu {
     let Observations { metrics, share_count, .. } = observations;
     let compute_us = |seconds: f64| compute_ratio(seconds * 1e6, query_count as f64);
     let replica_seconds = get_counter(&metrics.roles, Role::Replica, "cpu_seconds_total");
+    let get_page_counter = |name| get_counter(&metrics.roles, Role::Page, name);
     Cpu {
+        page_us_per_fetch: compute_ratio(
+            get_page_counter("cpu_seconds_total") * 1e6,
+            get_page_counter("fetches_served_total"),
+        ),
         replica_us_per_query: compute_us(replica_seconds),
         client_us_per_query: compute_us(metrics.measured_cpu_seconds * *share_count as f64),
     }

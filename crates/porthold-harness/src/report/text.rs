@@ -301,12 +301,17 @@ impl Report {
             format!("{role} {:.2}", compute_ratio(cpu_seconds, self.measured_s))
         }));
         write_row(formatter, "cores used", cores.join(", "))?;
-        let Cpu { replica_us_per_query: replica_us, client_us_per_query: client_us } = self.cpu;
+        let Cpu {
+            replica_us_per_query: replica_us,
+            client_us_per_query: client_us,
+            page_us_per_fetch,
+        } = self.cpu;
         let mut text = format!("replica {replica_us:.1} us, client {client_us:.1} us");
         if let Some(count) = self.generator.requests_per_write {
             text += &format!(", with {count:.1} requests a write");
         }
         write_row(formatter, "CPU a query", text)?;
+        write_row(formatter, "CPU a fetch", format!("page nodes {page_us_per_fetch:.1} us"))?;
         let rates = Vec::from_iter(self.network.iter().map(|(role, network)| {
             let (bytes_in, bytes_out) = (network.bytes_in_per_second, network.bytes_out_per_second);
             format!("{role} {:.1}/{:.1}", bytes_in / 1e6, bytes_out / 1e6)

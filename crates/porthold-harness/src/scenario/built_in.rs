@@ -1,7 +1,8 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 12] = [
+pub const SCENARIOS: [(&str, &str); 13] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
+    ("payments-stored", include_str!("../../scenarios/payments-stored.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
     ("soak", include_str!("../../scenarios/soak.toml")),

@@ -22,7 +22,8 @@ pub use built_in::list_names as list_built_in_names;
 pub use workload::{Interface, Rates, ReadPosition, Workload};
 
 use crate::layout::mix_bits;
-use crate::payments::MIN_PAGE_COUNT;
+use crate::payments::{Accounts, MIN_PAGE_COUNT};
+use crate::stored_pages::MAX_STORED_PAGE_COUNT;
 use crate::trace::Trace;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +56,9 @@ pub struct ClusterSection {
     pub cache_size: Option<ByteSize>,
     #[serde(deserialize_with = "serde_size::deserialize")]
     pub log_memory: Option<ByteSize>,
+    /// Bounds each page node's memory, with the kernel's page cache of its files. 0 is no limit.
+    #[serde(deserialize_with = "serde_size::deserialize")]
+    pub page_node_memory: Option<ByteSize>,
     /// Cores reserved for each replica.
     pub replica_cores: Option<u16>,
     /// Whether every connection uses TLS and a token.
@@ -77,6 +81,12 @@ pub struct ClusterSection {
     pub log_stream_delay: DelayRange,
     pub log_read_delay: Option<DelayRange>,
     pub log_read_rate_limit: Option<u64>,
+}
+
+impl ClusterSection {
+    pub fn get_page_memory_bytes(&self) -> Option<u64> {
+        self.page_node_memory.map(|size| size.0).filter(|&bytes| bytes > 0)
+    }
 }
 
 /// A `[[fault]]` table.
@@ -260,6 +270,26 @@ impl Scenario {
             trace.is_some() || page_count >= MIN_PAGE_COUNT,
             "page_count = {page_count} is below the {MIN_PAGE_COUNT} that payments needs"
         );
+        if self.workload.stored_pages {
+            let pages = Accounts::new(page_count, self.seed).list_queried_pages();
+            ensure!(
+                pages.take(MAX_STORED_PAGE_COUNT as usize + 1).count() as u64
+                    <= MAX_STORED_PAGE_COUNT,
+                "stored_pages with page_count = {page_count} writes over {MAX_STORED_PAGE_COUNT} pages"
+            );
+        }
+        if self.cluster.get_page_memory_bytes().is_some() {
+            let starts_page_node = |fault: &ScheduledFault| {
+                use FaultAction::{Restart, Start, WipeDisk};
+                let nodes = config.match_nodes(&fault.nodes).unwrap_or_default();
+                matches!(fault.action, Action::Fault(Restart | Start | WipeDisk))
+                    && nodes.iter().any(|node| node.role == Role::Page)
+            };
+            ensure!(
+                self.chaos.is_none() && !self.faults.iter().any(starts_page_node),
+                "page_node_memory cannot limit a page node that a fault starts again"
+            );
+        }
         ensure!(
             self.workload.primary_connections.is_none()
                 || config.list_nodes(Role::Replica).next().is_some(),

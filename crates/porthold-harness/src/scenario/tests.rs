@@ -24,6 +24,18 @@ fn built_in_scenarios_are_valid() {
 }
 
 #[test]
+fn refuses_stored_pages_that_it_cannot_write_or_limit() {
+    let text = built_in::find_scenario("payments-stored").unwrap();
+    for (assignment, expected) in [
+        ("page_count=390000000", "writes over 16777216 pages"),
+        ("fault=[{at='1s',action='restart',nodes=['page-0']}]", "page_node_memory cannot limit"),
+    ] {
+        let message = format!("{:#}", parse_scenario(text, &[assignment]).unwrap_err());
+        assert!(message.contains(expected), "{assignment}: {message}");
+    }
+}
+
+#[test]
 fn trace_path_is_relative_to_the_scenario_file() {
     let scenario = parse_scenario(TRACE_SCENARIO, &[]).unwrap();
     assert_eq!(scenario.workload.trace, Some("cases/trace.csv".into()));

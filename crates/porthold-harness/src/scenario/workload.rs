@@ -55,7 +55,11 @@ pub struct Workload {
     pub streaming_check: Option<bool>,
     /// The generator's number of sessions.
     pub sessions: Option<u32>,
+    /// Whether every page that a query on an account reads is written before the load starts.
+    pub stored_pages: bool,
     pub commits_per_second: Option<u64>,
+    /// Commits that overwrite the queried pages of one account whole.
+    pub rewrites_per_second: Option<u64>,
     /// For each replica, as are the other query rates.
     pub queries_per_second: Option<u64>,
     pub hot_queries_per_second: Option<u64>,
@@ -85,7 +89,9 @@ impl Default for Workload {
             load_threads: None,
             streaming_check: None,
             sessions: None,
+            stored_pages: false,
             commits_per_second: None,
+            rewrites_per_second: None,
             queries_per_second: None,
             hot_queries_per_second: None,
             uniform_queries_per_second: None,
@@ -130,6 +136,7 @@ pub struct Phase {
     #[serde(with = "serde_duration")]
     pub until: Option<Duration>,
     pub commits_per_second: Option<u64>,
+    pub rewrites_per_second: Option<u64>,
     pub queries_per_second: Option<u64>,
     pub hot_queries_per_second: Option<u64>,
     pub uniform_queries_per_second: Option<u64>,
@@ -140,6 +147,7 @@ pub struct Phase {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rates {
     pub commits: u64,
+    pub rewrites: u64,
     pub queries: u64,
     pub hot_queries: u64,
     pub uniform_queries: u64,
@@ -163,7 +171,9 @@ impl Workload {
             ("duration", self.duration.is_some()),
             ("sessions", self.sessions.is_some()),
             ("primary_connections", self.primary_connections.is_some()),
+            ("stored_pages", self.stored_pages),
             ("commits_per_second", self.commits_per_second.is_some()),
+            ("rewrites_per_second", self.rewrites_per_second.is_some()),
             ("queries_per_second", self.queries_per_second.is_some()),
             ("hot_queries_per_second", self.hot_queries_per_second.is_some()),
             ("uniform_queries_per_second", self.uniform_queries_per_second.is_some()),
@@ -204,8 +214,9 @@ impl Workload {
             ensure!(*from < until, "phase from = {from:?} is not before until = {until:?}");
         }
         for (_, rates) in self.list_phases() {
-            let Rates { commits, queries, hot_queries, uniform_queries, random_queries } = rates;
-            for rate in [commits, queries, hot_queries, uniform_queries, random_queries] {
+            let Rates { commits, rewrites, queries, hot_queries, uniform_queries, random_queries } =
+                rates;
+            for rate in [commits, rewrites, queries, hot_queries, uniform_queries, random_queries] {
                 ensure!(rate <= MAX_RATE, "a rate of {rate} a second exceeds {MAX_RATE}");
             }
         }
@@ -235,6 +246,7 @@ impl Workload {
     fn compute_rates(&self, time: Duration) -> Rates {
         let base_rates = Rates {
             commits: self.commits_per_second.unwrap_or(1_000),
+            rewrites: self.rewrites_per_second.unwrap_or(0),
             queries: self.queries_per_second.unwrap_or(1_000),
             hot_queries: self.hot_queries_per_second.unwrap_or(0),
             uniform_queries: self.uniform_queries_per_second.unwrap_or(0),
@@ -245,6 +257,7 @@ impl Workload {
             .filter(|phase| (phase.from..phase.until.unwrap_or(Duration::MAX)).contains(&time))
             .fold(base_rates, |rates, phase| Rates {
                 commits: phase.commits_per_second.unwrap_or(rates.commits),
+                rewrites: phase.rewrites_per_second.unwrap_or(rates.rewrites),
                 queries: phase.queries_per_second.unwrap_or(rates.queries),
                 hot_queries: phase.hot_queries_per_second.unwrap_or(rates.hot_queries),
                 uniform_queries: phase.uniform_queries_per_second.unwrap_or(rates.uniform_queries),

@@ -93,6 +93,19 @@ fn runs_through_the_client_library_over_tls_and_reports_its_costs() {
 }
 
 #[test]
+fn checks_pages_that_it_has_stored_and_rewrites() {
+    let workspace = create_workspace(&format!(
+        "{CLUSTER}page_count = 20_000\nretention = '1s'\nmax_staleness = '1s'\n\
+         {PAYMENTS}stored_pages = true\nrewrites_per_second = 50\n"
+    ));
+    workspace.run("bench scenario.toml --json report.json");
+    let report = read_clean_report(&workspace);
+    // 739 accounts have 5 queried pages each.
+    let data_bytes = report["nodes"]["page-0"]["gauges"]["disk_bytes"].as_f64().unwrap();
+    assert!(data_bytes > 739.0 * 5.0 * 8192.0, "data_bytes={data_bytes}");
+}
+
+#[test]
 fn answers_correctly_after_restarts_from_corrupt_caches_and_hot_lists() {
     let mut scenario = format!("{CLUSTER}{PAYMENTS}");
     for index in 0..8 {
