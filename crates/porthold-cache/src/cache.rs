@@ -15,14 +15,15 @@ use tokio::sync::Notify;
 
 use crate::config::check_memory_size;
 use crate::dense_extents::ExtentDetector;
-use crate::frames::{FramePool, FrameTable};
+use crate::frames::FrameTable;
 use crate::guarded_redo::GuardedRedo;
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::miss::{FragmentPolicy, LoadTable, Prefetcher, ScanDetector};
+use crate::pool::FramePool;
 use crate::sampling::{ReadSample, spawn_tuner};
 use crate::source::Sources;
-use crate::sync::{AtomicU64, Mutex};
+use crate::sync::Mutex;
 use crate::{CacheConfig, CacheWriter, Snapshot};
 
 /// Frames visited for each hold of the lock by an operation on the whole cache.
@@ -46,16 +47,10 @@ pub struct Cache(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub(crate) frames: Arc<FrameTable>,
-    pub(crate) horizon: AtomicU64,
     /// Whether replay sets `horizon`, which then alone decides whether an LSN is too old.
     pub(crate) has_horizon: AtomicBool,
-    /// The end of the last of `gaps`, so that newer snapshots take no lock.
-    pub(crate) gaps_end_lsn: AtomicU64,
     pub(crate) gaps: Mutex<LsnGaps>,
-    /// [`LsnGaps::get_min_page_lsn`] of `gaps`.
-    pub(crate) min_page_lsn: AtomicU64,
     pub(crate) sample: ReadSample,
-    pub(crate) visible_lsn: CachePadded<AtomicU64>,
     pub(crate) publication: CachePadded<Notify>,
     pub(crate) state: CachePadded<Mutex<State>>,
     pub(crate) sources: Sources,
@@ -118,13 +113,9 @@ impl Cache {
             history.use_shared_memory(&pool);
             Shared {
                 frames: pool.table().clone(),
-                horizon: AtomicU64::default(),
                 has_horizon: AtomicBool::new(false),
-                gaps_end_lsn: AtomicU64::default(),
                 gaps: Mutex::default(),
-                min_page_lsn: AtomicU64::default(),
                 sample: ReadSample::new(),
-                visible_lsn: CachePadded::default(),
                 publication: CachePadded::default(),
                 state: CachePadded::new(Mutex::new(State {
                     pool,
@@ -167,13 +158,13 @@ impl Cache {
     /// Returns the newest published LSN.
     #[inline]
     pub fn visible_lsn(&self) -> Lsn {
-        Lsn(self.0.visible_lsn.load(Acquire))
+        Lsn(self.0.frames.control.visible_lsn.load(Acquire))
     }
 
     /// Returns the lowest readable LSN.
     #[inline]
     pub fn horizon(&self) -> Lsn {
-        Lsn(self.0.horizon.get())
+        Lsn(self.0.frames.control.horizon.get())
     }
 
     /// Returns the latch that records an [`Error::Diverged`] from [`CacheServices::log`]. Once it has
@@ -244,7 +235,7 @@ impl Cache {
         if lsn > self.visible_lsn() {
             return Err(self.describe_replay_timeout(lsn));
         }
-        if lsn.0 <= self.0.gaps_end_lsn.get() {
+        if lsn.0 <= self.0.frames.control.gaps_end_lsn.get() {
             self.0.gaps.lock().check_readable(lsn)?;
         }
         let snapshot = Snapshot { cache: self, lsn };
@@ -254,7 +245,7 @@ impl Cache {
 
     /// Drops every cached page. Reads in progress and guards are unaffected.
     pub fn clear(&self) {
-        self.0.state.lock().pool.abandon_survivors();
+        self.0.state.lock().pool.abandon_stale_frames();
         self.sweep_frames(0, FramePool::remove_pages);
     }
 

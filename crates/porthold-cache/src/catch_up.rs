@@ -10,8 +10,8 @@ use tokio::time::sleep;
 
 use crate::cache::{Shared, State};
 use crate::discard::to_inclusive;
-use crate::frames::FramePool;
 use crate::metrics::Counter;
+use crate::pool::FramePool;
 
 /// Pages or frames handled for each hold of the lock, which takes under 1 ms. Each hold is followed
 /// by a yield, which on a busy runtime takes about as long.
@@ -86,43 +86,45 @@ impl CatchUp {
         })
     }
 
-    /// Makes current every surviving frame whose page has not changed since it was last current.
+    /// Makes current every stale frame whose page has not changed since it was last current.
     async fn revalidate_frames(&self) -> Option<()> {
-        while self.run_step(|state| state.pool.restore_frames(2 * CHUNK_LENGTH)).await? {}
-        // Every surviving frame is now linked, so replay marks those that change above this LSN.
-        let step = |state: &mut State| (state.pool.get_surviving_lsn(), state.replayed_lsn);
-        let (Some(surviving_lsn), mut through_lsn) = self.run_step(step).await? else {
+        while self.run_step(|state| state.pool.link_inherited_frames(2 * CHUNK_LENGTH)).await? {}
+        // Every stale frame is now linked, so replay flags those that change above this LSN.
+        let step = |state: &mut State| (state.pool.get_stale_lsn(), state.replayed_lsn);
+        let (Some(stale_lsn), mut through_lsn) = self.run_step(step).await? else {
             return Some(());
         };
         let mut discarded = RangeInclusiveSet::new();
-        while through_lsn > surviving_lsn {
-            let set = match self.read_page_set(surviving_lsn, through_lsn).await? {
+        while through_lsn > stale_lsn {
+            let set = match self.read_page_set(stale_lsn, through_lsn).await? {
                 PageSetReply::Loaded(set) => set,
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => {
                     self.run_pass(|pool, start| pool.remove_stale_frames(start, CHUNK_LENGTH))
                         .await?;
-                    return self.run_step(|state| state.pool.abandon_survivors()).await;
+                    return self.run_step(|state| state.pool.abandon_stale_frames()).await;
                 }
             };
-            self.visit_pages(&set.pages, |state, pages| state.pool.mark_changed(pages)).await?;
+            self.visit_pages(&set.pages, |state, pages| state.pool.flag_changed_pages(pages))
+                .await?;
             for ranges in set.discards.chunks(CHUNK_LENGTH) {
                 discarded.extend(ranges.iter().copied().filter_map(to_inclusive));
                 if discarded.len() >= MAX_DISCARDED_RANGES {
-                    self.discard_survivors(std::mem::take(&mut discarded)).await?;
+                    self.discard_stale_frames(std::mem::take(&mut discarded)).await?;
                 }
                 tokio::task::yield_now().await;
             }
             through_lsn = set.after_lsn;
         }
         if !discarded.is_empty() {
-            self.discard_survivors(discarded).await?;
+            self.discard_stale_frames(discarded).await?;
         }
-        self.run_pass(|pool, start| pool.promote_survivors(start, 2 * CHUNK_LENGTH)).await
+        self.run_pass(|pool, start| pool.revalidate_frames(start, 2 * CHUNK_LENGTH)).await
     }
 
-    async fn discard_survivors(&self, discarded: RangeInclusiveSet<u64>) -> Option<()> {
-        self.run_pass(|pool, start| pool.discard_survivors(&discarded, start, CHUNK_LENGTH)).await
+    async fn discard_stale_frames(&self, discarded: RangeInclusiveSet<u64>) -> Option<()> {
+        self.run_pass(|pool, start| pool.discard_stale_frames(&discarded, start, CHUNK_LENGTH))
+            .await
     }
 
     /// Runs `visit` from frame 0, and then from each frame that it returns.

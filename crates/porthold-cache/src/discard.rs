@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 use porthold_core::{PageId, PageRange};
 
 use crate::cache::Shared;
-use crate::frames::FramePool;
+use crate::pool::FramePool;
 
 /// Pages looked up for each hold of the lock.
 const CHUNK_PAGES: usize = 256;

@@ -66,10 +66,10 @@ impl Snapshot<'_> {
         let resident_lsn = state
             .pool
             .prepare_read(page)
-            .then(|| shared.frames.read(page, lsn, 0, &mut []))
+            .then(|| shared.frames.get_reader().read(page, lsn, 0, &mut []))
             .flatten();
         let source = match resident_lsn {
-            Some(_) if shared.frames.pin(page, lsn).is_some() => ReadSource::Hit,
+            Some(_) if shared.frames.acquire_guard(page, lsn).is_some() => ReadSource::Hit,
             Some(_) => ReadSource::OlderVersion,
             None => load.predict_source(),
         };

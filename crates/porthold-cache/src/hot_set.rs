@@ -6,7 +6,8 @@ use porthold_core::PageId;
 
 use crate::Cache;
 use crate::cache::State;
-use crate::eviction::{FREQUENCY_COUNT, Placement};
+use crate::eviction::Placement;
+use crate::frames::FREQUENCY_COUNT;
 
 /// The resident pages of a cache.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,7 +55,7 @@ impl Cache {
         CacheStatus {
             capacity_pages: pool.count_usable_frames() as usize,
             resident_pages: pool.resident_count() as usize,
-            is_restored: pool.is_restored(),
+            is_restored: pool.has_inherited_frames(),
             is_revalidating: pool.is_revalidating(),
             fetch_latency: loads.congestion.get_fetch_latency(),
             is_overloaded: loads.congestion.are_fetches_late(Duration::ZERO),

@@ -11,7 +11,7 @@
 //! 2. One mutex, around `State`, orders every mutation: replay, planning a fetch, installing an
 //!    image and eviction. It is never held across I/O or the copy of a fetched page, and replay holds
 //!    it for a bounded chunk.
-//! 3. Nothing waits for a reader. A frame that a [`PageGuard`] pins is copied on write.
+//! 3. Nothing waits for a reader. A frame that a [`PageGuard`] borrows is copied on write.
 
 mod cache;
 mod catch_up;
@@ -25,10 +25,12 @@ mod guarded_redo;
 mod hash;
 mod history;
 mod hot_set;
+mod memory;
 mod metrics;
 mod miss;
 #[cfg(test)]
 mod model_checking;
+mod pool;
 mod replay;
 mod sampling;
 mod snapshot;
@@ -39,9 +41,9 @@ pub use cache::{Cache, CacheServices};
 pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
 pub use explain::{Explanation, ReadSource};
 pub use frames::PageGuard;
-#[doc(hidden)]
-pub use frames::{PrefaultedArray, prefetch_line};
 pub use hot_set::{CacheStatus, HotSet};
+#[doc(hidden)]
+pub use memory::{PrefaultedArray, prefetch_line};
 pub use miss::PendingRead;
 pub use replay::CacheWriter;
 pub use snapshot::{ReadOptions, Slice, Snapshot};

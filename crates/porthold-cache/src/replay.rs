@@ -66,8 +66,8 @@ impl CacheWriter {
         self.has_diverged |= self.locate(lsn).is_some_and(|position| !lineage.contains(position));
         // Invariant 15. Publishing an LSN past a gap releases these stores.
         *self.cache.0.gaps.lock() = lineage.gaps().clone();
-        self.cache.0.gaps_end_lsn.set(lineage.gaps().get_end_lsn().0);
-        self.cache.0.min_page_lsn.set(lineage.gaps().get_min_page_lsn().0);
+        self.cache.0.frames.control.gaps_end_lsn.set(lineage.gaps().get_end_lsn().0);
+        self.cache.0.frames.control.min_page_lsn.set(lineage.gaps().get_min_page_lsn().0);
         self.lineage = Some(lineage);
         // At LSN 0 the log's end is not known yet, so the first skip decides on the saved frames.
         if lsn > Lsn(0) {
@@ -85,15 +85,15 @@ impl CacheWriter {
     }
 
     /// Marks the shared file as being at `lsn`. Returns whether an earlier process's frames in it
-    /// became survivors. Such frames are left as they are until there is a lineage.
+    /// were kept. Such frames are left as they are until there is a lineage.
     fn claim_shared_file(&self, state: &mut State, lsn: Lsn) -> bool {
-        let is_restored = match &self.lineage {
+        let is_accepted = match &self.lineage {
             Some(lineage) => state.pool.accept_saved_frames(lineage, lsn),
             None if state.pool.has_saved_frames() => return false,
             None => false,
         };
         state.pool.save_marker(self.locate(lsn));
-        is_restored
+        is_accepted
     }
 
     /// Starts the background work that follows a skip, and ends any earlier such work.
@@ -156,7 +156,7 @@ impl CacheWriter {
     }
 
     fn set_visible_lsn(&self, lsn: Lsn) {
-        self.cache.0.visible_lsn.store(lsn.0, Release);
+        self.cache.0.frames.control.visible_lsn.store(lsn.0, Release);
         self.cache.0.publication.notify_waiters();
     }
 
@@ -179,7 +179,7 @@ impl CacheWriter {
         if self.has_diverged {
             // Open snapshots have read the lost history, and `visible_lsn` may be inside a
             // transaction of the new one.
-            self.cache.0.horizon.set(self.cache.horizon().0.max(visible_lsn.0 + 1));
+            self.cache.0.frames.control.horizon.set(self.cache.horizon().0.max(visible_lsn.0 + 1));
         }
         let lsn = lsn.max(visible_lsn);
         let mut state = self.cache.0.state.lock();
@@ -188,7 +188,7 @@ impl CacheWriter {
         let old_history = state.history.skip_to(lsn);
         let mut abandoned_waiters = Vec::new();
         if std::mem::take(&mut self.has_diverged) {
-            state.pool.abandon_survivors();
+            state.pool.abandon_stale_frames();
             abandoned_waiters = state.loads.remove_all_loads();
         }
         self.claim_shared_file(&mut state, lsn);
@@ -208,7 +208,7 @@ impl CacheWriter {
     pub fn set_horizon(&mut self, lsn: Lsn) {
         self.cache.0.has_horizon.store(true, std::sync::atomic::Ordering::Relaxed);
         if lsn > self.cache.horizon() {
-            self.cache.0.horizon.set(lsn.0);
+            self.cache.0.frames.control.horizon.set(lsn.0);
         }
     }
 }

@@ -76,7 +76,7 @@ impl<'a> Snapshot<'a> {
         if record_lsn > Lsn(0) {
             return record_lsn;
         }
-        let min_page_lsn = Lsn(self.cache.0.min_page_lsn.load(Relaxed));
+        let min_page_lsn = Lsn(self.cache.0.frames.control.min_page_lsn.load(Relaxed));
         if min_page_lsn <= self.lsn { min_page_lsn } else { record_lsn }
     }
 
@@ -94,7 +94,9 @@ impl<'a> Snapshot<'a> {
             return None;
         }
         self.cache.0.sample.record_read(page);
-        Some(self.resolve_page_lsn(self.cache.0.frames.read(page, self.lsn, offset, output)?))
+        Some(self.resolve_page_lsn(
+            self.cache.0.frames.get_reader().read(page, self.lsn, offset, output)?,
+        ))
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, without locking, allocating or waiting.
@@ -216,7 +218,9 @@ impl<'a> Snapshot<'a> {
             for slice in chunk {
                 let bytes = &mut output[output_offset..][..slice.length];
                 shared.sample.record_read(slice.page);
-                if let Some(lsn) = shared.frames.read(slice.page, self.lsn, slice.offset, bytes) {
+                if let Some(lsn) =
+                    shared.frames.get_reader().read(slice.page, self.lsn, slice.offset, bytes)
+                {
                     page_lsns[index] = self.resolve_page_lsn(lsn);
                 } else {
                     misses.reserve(PIPELINE_WIDTH.min(slices.len() - index));
@@ -247,7 +251,8 @@ impl<'a> Snapshot<'a> {
         }
         let capacity = u64::from(shared.frames.get_frame_limit());
         let is_hit = |page| shared.frames.is_hit(page);
-        let refresh_page = |page| shared.frames.read(page, self.lsn, 0, &mut []).is_some();
+        let refresh_page =
+            |page| shared.frames.get_reader().read(page, self.lsn, 0, &mut []).is_some();
         let is_overloaded = || self.cache.get_status().is_overloaded;
         let (scan_pages, extent_pages) = {
             let ((scans, extents), pages) = (&mut *shared.detectors.lock(), first..=last);
@@ -291,7 +296,7 @@ impl<'a> Snapshot<'a> {
     pub fn try_read_page(self, page: PageId) -> Option<PageGuard<'a>> {
         self.check_horizon().ok()?;
         self.cache.0.sample.record_read(page);
-        let mut guard = self.cache.0.frames.pin(page, self.lsn)?;
+        let mut guard = self.cache.0.frames.acquire_guard(page, self.lsn)?;
         guard.page_lsn = self.resolve_page_lsn(guard.page_lsn);
         self.cache.0.metrics.add(Counter::Reads, 1);
         Some(guard)
@@ -309,8 +314,8 @@ impl<'a> Snapshot<'a> {
         let mut image = vec![0; self.cache.page_size()];
         let page_lsn = self.read(page, 0, &mut image, options).await?;
         let shared = &self.cache.0;
-        let mut guard = (shared.frames.pin(page, self.lsn))
-            .or_else(|| shared.state.lock().pool.pin_copy(&shared.frames, page_lsn, &image))
+        let mut guard = (shared.frames.acquire_guard(page, self.lsn))
+            .or_else(|| shared.state.lock().pool.copy_into_guard(&shared.frames, page_lsn, &image))
             .ok_or(Error::Overloaded { retry_after_ms: 1 })?;
         guard.page_lsn = page_lsn;
         Ok(guard)

@@ -77,6 +77,20 @@ pub(crate) fn fence(ordering: Ordering) {
     atomic::fence(ordering);
 }
 
+/// A value that shares no pair of cache lines with another. Unlike `CachePadded`, its layout is fixed.
+#[derive(Debug, Default)]
+#[repr(C, align(128))]
+pub(crate) struct CacheAligned<T>(T);
+
+impl<T> std::ops::Deref for CacheAligned<T> {
+    type Target = T;
+
+    #[inline(always)]
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Mutex<T>(parking_lot::Mutex<T>);
 

@@ -3,9 +3,9 @@
 use porthold_core::PageId;
 use rustc_hash::FxHashMap;
 
-use crate::frames::FrameId;
+use crate::frames::{FrameId, Usage};
 use crate::hash::hash_for_sample;
-use crate::policy::{EvictionPolicy, Placement, Usage};
+use crate::policy::{EvictionPolicy, Placement};
 use crate::tuner::Tuner;
 
 pub struct SimulatedCache {

@@ -8,10 +8,15 @@ mod shadow;
 #[path = "../../../crates/porthold-cache/src/eviction/tuner.rs"]
 #[allow(dead_code)]
 mod tuner;
+#[path = "../../../crates/porthold-cache/src/frames/usage.rs"]
+mod usage;
 mod frames {
+    pub(crate) use crate::usage::{FREQUENCY_COUNT, Usage};
+
     #[derive(Clone, Copy)]
     pub struct FrameId(pub u32);
-
+}
+mod memory {
     pub fn prefetch_line<T>(_: *const T) {}
 }
 mod cache;

@@ -6,10 +6,15 @@
 mod eviction;
 #[path = "../../../crates/porthold-cache/src/hash.rs"]
 mod hash;
+#[path = "../../../crates/porthold-cache/src/frames/usage.rs"]
+mod usage;
 mod frames {
+    pub(crate) use crate::usage::{FREQUENCY_COUNT, Usage};
+
     #[derive(Clone, Copy)]
     pub struct FrameId(pub u32);
-
+}
+mod memory {
     pub fn prefetch_line<T>(_: *const T) {}
 }
 

@@ -11,7 +11,7 @@ mod global_floor;
 #[allow(clippy::redundant_closure, reason = "the crate's own `prefetch_line` takes a pointer")]
 #[allow(dead_code, reason = "there is no log tail here")]
 mod window;
-mod frames {
+mod memory {
     pub use porthold_cache::PrefaultedArray;
 
     pub fn prefetch_line<T: Copy>(value: &T) {

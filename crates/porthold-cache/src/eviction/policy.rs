@@ -8,15 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use porthold_core::PageId;
 
-use crate::frames::{FrameId, prefetch_line};
+use crate::frames::{FREQUENCY_COUNT, FrameId, Usage};
 use crate::hash::{hash_page, hash_to_index};
+use crate::memory::prefetch_line;
 
 /// Ticks for each capacity's worth of insertions.
 const TICKS_PER_TURNOVER: usize = 64;
 /// A page is not evicted in its first ticks while there is an older one.
 const MIN_AGE_TICKS: i64 = 4;
-/// Frequency 0 is a page of a scan, 1 a page read once, and each later tick with a read adds one.
-pub(crate) const FREQUENCY_COUNT: usize = 5;
 /// The bonus in ticks, by weight and frequency. Weight 0 is LRU, except that scans go first.
 const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
     [[i64::MIN, 0, 0, 0, 0], [i64::MIN, 0, 48, 64, 96], [i64::MIN, 0, 192, 384, 768]];
@@ -40,31 +39,17 @@ pub(crate) enum Placement {
     HotWithoutEviction,
 }
 
-/// A frame's frequency and the low bits of the tick of its last read.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Usage {
-    pub(crate) frequency: u8,
-    pub(crate) tick: u16,
-}
-
-impl Usage {
-    /// Returns the usage after a read in another `tick` than the last one.
-    pub(crate) fn add_read(self, tick: u16) -> Self {
-        Self { frequency: self.frequency.saturating_add(1).min(FREQUENCY_COUNT as u8 - 1), tick }
-    }
-}
-
 /// What the policy reads in a frame. Readers change the usage concurrently.
 pub(crate) trait FrameUsage {
     fn get_page(&self, frame: FrameId) -> PageId;
     fn get_usage(&self, frame: FrameId) -> Usage;
 }
 
-/// It is obsolete once the frame's ticket has changed.
+/// It is obsolete once its frame has been removed again.
 #[derive(Clone, Copy)]
 struct Entry {
     frame: FrameId,
-    ticket: u32,
+    removal_count: u32,
 }
 
 /// The queue that is being cleared of obsolete entries.
@@ -79,7 +64,8 @@ struct Cursor {
 pub(crate) struct EvictionPolicy {
     /// By frequency, then by tick. No queue is empty.
     queues: [BTreeMap<i64, VecDeque<Entry>>; FREQUENCY_COUNT],
-    tickets: Vec<u32>,
+    /// By frame, how many times it has been removed.
+    removal_counts: Vec<u32>,
     obsolete_count: usize,
     cursor: Cursor,
     /// The fingerprint and frequency of recently evicted pages, direct-mapped.
@@ -95,7 +81,7 @@ impl EvictionPolicy {
         self.tick_length = frame_count / TICKS_PER_TURNOVER;
         self.ghosts = vec![0; 2 * frame_count + 1];
         // Growing it later would copy it under the cache's lock.
-        self.tickets.reserve(frame_count.saturating_sub(self.tickets.len()));
+        self.removal_counts.reserve(frame_count.saturating_sub(self.removal_counts.len()));
     }
 
     /// Returns the tick that reads record.
@@ -116,7 +102,8 @@ impl EvictionPolicy {
     pub(crate) fn insert(&mut self, frame: FrameId, page: PageId, placement: Placement) -> Usage {
         self.insertions_in_tick += 1;
         if self.insertions_in_tick >= self.tick_length {
-            (self.tick, self.insertions_in_tick) = (self.tick + 1, 0);
+            self.tick += 1;
+            self.insertions_in_tick = 0;
         }
         let mut usage = Usage { frequency: placement as u8, tick: self.get_tick() };
         let (ghost, fingerprint) = self.get_ghost(page);
@@ -131,14 +118,14 @@ impl EvictionPolicy {
     /// Tracks a frame that has the given `usage`.
     pub(crate) fn track(&mut self, frame: FrameId, usage: Usage) {
         let index = frame.0 as usize;
-        if index >= self.tickets.len() {
-            self.tickets.resize(index + 1, 0);
+        if index >= self.removal_counts.len() {
+            self.removal_counts.resize(index + 1, 0);
         }
         let (frequency, tick) = self.locate_queue(usage);
         self.queues[frequency]
             .entry(tick)
             .or_default()
-            .push_back(Entry { frame, ticket: self.tickets[index] });
+            .push_back(Entry { frame, removal_count: self.removal_counts[index] });
     }
 
     fn locate_queue(&self, usage: Usage) -> (usize, i64) {
@@ -148,10 +135,10 @@ impl EvictionPolicy {
 
     /// Stops tracking a frame.
     pub(crate) fn remove(&mut self, frame: FrameId) {
-        let ticket = &mut self.tickets[frame.0 as usize];
-        *ticket = ticket.wrapping_add(1);
+        let removal_count = &mut self.removal_counts[frame.0 as usize];
+        *removal_count = removal_count.wrapping_add(1);
         self.obsolete_count += 1;
-        if self.obsolete_count > self.tickets.len() / 4 {
+        if self.obsolete_count > self.removal_counts.len() / 4 {
             (0..COMPACTION_STEPS).for_each(|_| self.compact_entry());
         }
     }
@@ -173,7 +160,7 @@ impl EvictionPolicy {
         };
         self.cursor.remaining_count -= 1;
         let entry = queue.pop_front().expect("no queue is empty");
-        if self.tickets[entry.frame.0 as usize] == entry.ticket {
+        if self.removal_counts[entry.frame.0 as usize] == entry.removal_count {
             queue.push_back(entry);
         } else {
             self.obsolete_count -= 1;
@@ -192,28 +179,31 @@ impl EvictionPolicy {
             return Some((Placement::Ordinary as usize, tick));
         }
         // A loop, because `min_by_key` copies its accumulator in a way that stalls store forwarding.
-        let (mut best_rank, mut choice) = ((true, i64::MAX), None);
+        let mut best_rank = (true, i64::MAX);
+        let mut choice = None;
         for (frequency, queues) in self.queues.iter().enumerate() {
             let Some((&tick, _)) = queues.first_key_value() else { continue };
             let is_new = self.tick - tick < MIN_AGE_TICKS;
             let rank = (is_new, tick.saturating_add(BONUS_TICKS[self.weight][frequency]));
             if rank < best_rank {
-                (best_rank, choice) = (rank, Some((frequency, tick)));
+                best_rank = rank;
+                choice = Some((frequency, tick));
             }
         }
         choice
     }
 
-    /// Returns the frames that [`Self::evict`] is likely to examine next, and starts loading their tickets.
+    /// Returns the frames that [`Self::evict`] is likely to examine next, and starts loading their
+    /// removal counts.
     pub(crate) fn predict_victims(&self) -> impl Iterator<Item = FrameId> {
         let queue =
             self.choose_queue(false).map(|(frequency, tick)| &self.queues[frequency][&tick]);
         let frames = queue.into_iter().flatten().map(|entry| entry.frame);
-        frames.inspect(|&frame| self.prefetch_ticket(frame))
+        frames.inspect(|&frame| self.prefetch_removal_count(frame))
     }
 
-    pub(crate) fn prefetch_ticket(&self, frame: FrameId) {
-        prefetch_line(self.tickets.as_ptr().wrapping_add(frame.0 as usize));
+    pub(crate) fn prefetch_removal_count(&self, frame: FrameId) {
+        prefetch_line(self.removal_counts.as_ptr().wrapping_add(frame.0 as usize));
     }
 
     /// Chooses a frame to evict and stops tracking it.
@@ -227,7 +217,7 @@ impl EvictionPolicy {
             if queue.is_empty() {
                 self.queues[frequency].remove(&tick);
             }
-            if self.tickets[entry.frame.0 as usize] != entry.ticket {
+            if self.removal_counts[entry.frame.0 as usize] != entry.removal_count {
                 self.obsolete_count -= 1;
                 continue;
             }
@@ -269,7 +259,8 @@ mod tests {
             policy.insert(frame, PageId(frame.0.into()), Placement::Hot);
         }
         assert_eq!(list_entries(&policy).count(), FRAME_COUNT as usize + policy.obsolete_count);
-        let is_live = |entry: &&Entry| policy.tickets[entry.frame.0 as usize] == entry.ticket;
+        let is_live =
+            |entry: &&Entry| policy.removal_counts[entry.frame.0 as usize] == entry.removal_count;
         assert_eq!(list_entries(&policy).filter(is_live).count(), FRAME_COUNT as usize);
     }
 }

@@ -3,8 +3,8 @@
 use porthold_core::PageId;
 use rustc_hash::FxHashMap;
 
-use super::policy::{EvictionPolicy, FrameUsage, Placement, Usage};
-use crate::frames::FrameId;
+use super::policy::{EvictionPolicy, FrameUsage, Placement};
+use crate::frames::{FrameId, Usage};
 
 impl FrameUsage for Vec<(PageId, Usage)> {
     fn get_page(&self, frame: FrameId) -> PageId {
@@ -34,7 +34,8 @@ impl ShadowCache {
     /// Returns whether the read is a hit.
     pub(crate) fn read_page(&mut self, page: PageId) -> bool {
         if let Some(frame) = self.table.get(&page) {
-            let (usage, tick) = (&mut self.frames[frame.0 as usize].1, self.policy.get_tick());
+            let usage = &mut self.frames[frame.0 as usize].1;
+            let tick = self.policy.get_tick();
             if usage.tick != tick {
                 *usage = usage.add_read(tick);
             }

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::stamp::get_generation;
-use super::table::FrameHeader;
+use super::header::FrameHeader;
+use super::state::get_generation;
 
 /// The smallest page size.
 const BLOCK_BYTES: usize = 64;
@@ -29,7 +29,7 @@ pub(super) fn hash_image(image: &[u8]) -> u64 {
 /// Hashes the frame's page, LSN and generation. `seed` identifies the database.
 pub(super) fn hash_identity(header: &FrameHeader, seed: u64) -> u64 {
     let fields =
-        [header.page.get(), header.page_lsn.get(), get_generation(header.stamp.get()).into()];
+        [header.page.get(), header.page_lsn.get(), get_generation(header.state.get()).into()];
     xxh3_64_with_seed(bytemuck::bytes_of(&fields), seed)
 }
 

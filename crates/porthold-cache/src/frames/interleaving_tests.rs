@@ -7,10 +7,11 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use porthold_core::{Lsn, PageId};
 use shuttle::scheduler::{PctScheduler, RandomScheduler};
 
+use super::FrameTable;
 use super::test_pages::{FillRedo, PAGE_SIZE, compute_byte, install_page};
-use super::{FramePool, FrameTable};
 use crate::CacheConfig;
 use crate::model_checking::IS_UNDER_SHUTTLE;
+use crate::pool::FramePool;
 use crate::sync::AtomicU64;
 
 const PAGE_COUNT: u64 = 3;
@@ -21,7 +22,7 @@ const ITERATION_COUNT: usize = 3000;
 struct HitCounts {
     newest: usize,
     older: usize,
-    pinned: usize,
+    borrowed: usize,
 }
 
 thread_local! {
@@ -33,10 +34,12 @@ fn check_reads(table: &FrameTable, visible_lsn: &AtomicU64) {
     for round in 0..6 {
         let (page, lsn) = (round % PAGE_COUNT, visible_lsn.load(Acquire));
         let expected = [compute_byte(page, lsn); PAGE_SIZE];
-        let guard = table.pin(PageId(page), Lsn(lsn));
+        let guard = table.acquire_guard(PageId(page), Lsn(lsn));
         for read_lsn in [lsn, lsn.saturating_sub(2), lsn / 2] {
             let mut bytes = [0; PAGE_SIZE];
-            if let Some(page_lsn) = table.read(PageId(page), Lsn(read_lsn), 0, &mut bytes) {
+            if let Some(page_lsn) =
+                table.get_reader().read(PageId(page), Lsn(read_lsn), 0, &mut bytes)
+            {
                 assert_eq!(
                     (page_lsn.0, bytes),
                     (read_lsn, [compute_byte(page, read_lsn); PAGE_SIZE])
@@ -48,7 +51,7 @@ fn check_reads(table: &FrameTable, visible_lsn: &AtomicU64) {
         }
         if let Some(guard) = guard {
             assert_eq!((guard.page_lsn().0, &guard[..]), (lsn, &expected[..]));
-            HIT_COUNTS.with_borrow_mut(|counts| counts.pinned += 1);
+            HIT_COUNTS.with_borrow_mut(|counts| counts.borrowed += 1);
         }
     }
 }
@@ -90,9 +93,9 @@ fn explore(has_undo_log: bool, scenario: fn()) {
         .run(scenario);
     shuttle::Runner::new(PctScheduler::new_from_seed(1, 4, ITERATION_COUNT), config())
         .run(scenario);
-    let counts @ HitCounts { newest, older, pinned } = HIT_COUNTS.take();
+    let counts @ HitCounts { newest, older, borrowed } = HIT_COUNTS.take();
     let execution_count = 2 * ITERATION_COUNT;
-    assert!(newest.min(pinned) >= execution_count, "{counts:?}");
+    assert!(newest.min(borrowed) >= execution_count, "{counts:?}");
     assert!(older >= execution_count || !has_undo_log, "{counts:?}");
 }
 

@@ -2,42 +2,39 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `region` | Raw mapped memory |
-//! | `atomic_copy` | Copies that may race |
-//! | `table` | Frame headers, the hash table and the read side of the sequence lock |
-//! | `writer`, `reservation` | The write side: the only code that changes a frame |
+//! | `header`, `state`, `usage` | A frame's metadata |
+//! | `control` | The scalars that readers load |
+//! | `table` | The frames, and the hash table over them |
 //! | `undo` | Previous contents of changed bytes |
-//! | `pool` | Allocation and eviction |
-//! | `versions` | Installing images and applying records |
-//! | `stamp`, `survivors` | Generations, and frames that survive a skip or a restart |
-//! | `shared_file`, `shared_table`, `checksum` | The shared memory that outlives the process |
-//! | `prefault`, `prefaulted_array` | Commit memory ahead of use |
+//! | `reader` | The read side of the sequence lock, which copies |
+//! | `guard` | Reads that borrow a frame |
+//! | `writer`, `reservation` | The write side: the only code that changes a frame |
+//! | `checksum` | Protects the frames that outlive their process |
 
-mod atomic_copy;
 mod checksum;
+mod control;
+mod guard;
+#[cfg(test)]
+mod guard_tests;
+mod header;
 #[cfg(test)]
 mod interleaving_tests;
 #[cfg(test)]
 mod ordering_tests;
-mod pool;
-mod prefault;
-mod prefaulted_array;
-mod region;
+mod reader;
 mod reservation;
-mod shared_file;
-mod shared_table;
-mod stamp;
-mod survivors;
+pub(crate) mod state;
 mod table;
 #[cfg(test)]
 mod test_pages;
 mod undo;
-mod versions;
+mod usage;
 mod writer;
 
-pub(crate) use pool::FramePool;
-pub use prefaulted_array::PrefaultedArray;
-pub use region::prefetch_line;
+pub use guard::PageGuard;
+pub(crate) use header::{FrameHeader, FrameId, Version};
 pub(crate) use reservation::ReservedFrame;
-pub use table::PageGuard;
-pub(crate) use table::{FrameId, FrameTable};
+pub(crate) use table::{BUCKETS_PER_FRAME, FrameTable};
+pub(crate) use undo::MAX_UNDO_BYTES;
+pub(crate) use usage::{FREQUENCY_COUNT, Usage};
+pub(crate) use writer::FrameWriter;

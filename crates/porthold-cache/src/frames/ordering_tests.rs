@@ -69,7 +69,7 @@ fn copy_oldest(cache: &Cache) -> bool {
     check_copy(cache, Lsn(1))
 }
 
-fn pin_newest(cache: &Cache) -> bool {
+fn borrow_newest(cache: &Cache) -> bool {
     let snapshot = cache.snapshot();
     let Some(guard) = snapshot.try_read_page(PageId(0)) else { return false };
     let expected = [compute_byte(0, snapshot.lsn().0); PAGE_SIZE];
@@ -110,9 +110,9 @@ const OLD_VERSION: Scenario = Scenario {
 
 const SCENARIOS: [Scenario; 10] = [
     CHANGE,
-    Scenario { name: "pin beside a change", read: pin_newest, ..CHANGE },
+    Scenario { name: "guard beside a change", read: borrow_newest, ..CHANGE },
     REUSE,
-    Scenario { name: "pin beside the reuse of its frame", read: pin_newest, ..REUSE },
+    Scenario { name: "guard beside the reuse of its frame", read: borrow_newest, ..REUSE },
     OLD_VERSION,
     Scenario {
         name: "old version beside a resize of the undo log",
@@ -145,14 +145,14 @@ const SCENARIOS: [Scenario; 10] = [
     },
     Scenario { name: "copy beside a skip", write: |writer| writer.skip_to(Lsn(2)), ..CHANGE },
     Scenario {
-        name: "pin beside the first use of a frame that an earlier process left",
+        name: "guard beside the first use of a frame that an earlier process left",
         prepare: |writer| {
             let pool = &mut writer.cache().0.state.lock().pool;
             pool.writer.rehash(1, 1);
             pool.table().get_header(FrameId(1)).next_link.set(u32::MAX);
         },
         write: |writer| install(writer, 1),
-        read: pin_newest,
+        read: borrow_newest,
         ..CHANGE
     },
 ];
@@ -246,7 +246,7 @@ fn reads_are_exact_and_fail_if_an_ordering_is_weakened() {
         failure.is_none()
     });
     let descriptions: Vec<_> = undetected_sites.map(|&site| describe_site(site)).collect();
-    // The fence in `pin` matters only if sequentially consistent operations take effect in another
+    // The fence in `acquire_guard` matters only if sequentially consistent operations take effect in another
     // order than they execute, which loom does not model.
-    assert_eq!(descriptions, ["table.rs: fence(Acquire);"]);
+    assert_eq!(descriptions, ["guard.rs: fence(Acquire);"]);
 }

@@ -1,15 +1,16 @@
 //! A frame that one thread fills without the cache's lock.
 #![allow(unsafe_code)]
 
-use super::atomic_copy::fence_bypassing_stores;
 use super::checksum::hash_image;
-use super::table::{FrameId, FrameTable};
+use super::header::FrameId;
+use super::table::FrameTable;
+use crate::memory::fence_bypassing_stores;
 
 /// An unlinked frame with no guard, whose sequence number stays odd until it is returned to the pool.
-/// So no reader accepts or pins it, no later process adopts it, and the writer leaves it alone.
+/// So no reader accepts or borrows it, no later process adopts it, and the writer leaves it alone.
 #[must_use = "a reserved frame is lost unless it is returned to the pool"]
 pub(crate) struct ReservedFrame {
-    pub(super) frame: FrameId,
+    pub(crate) frame: FrameId,
     /// The [`hash_image`] of its contents, if the frames carry checksums.
     pub(super) word_sum: Option<u64>,
     pub(super) is_filled: bool,
@@ -30,35 +31,5 @@ impl ReservedFrame {
         }
         fence_bypassing_stores();
         self.is_filled = true;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use porthold_core::{Lsn, PageId, PageImage, PatchRedo};
-
-    use super::super::FramePool;
-    use crate::CacheConfig;
-    use crate::eviction::Placement;
-
-    #[test]
-    fn filled_frame_survives_a_release_and_is_installed_only_below_the_limit() {
-        for (final_bytes, expected) in [(0, None), (1 << 20, Some(vec![7; 1 << 16]))] {
-            let config = CacheConfig {
-                page_size: 1 << 16,
-                capacity_bytes: 1 << 20,
-                ..CacheConfig::default()
-            };
-            let (mut pool, mut placement) = (FramePool::new(&config).unwrap(), Placement::Ordinary);
-            let (page, lsn, bytes) = (PageId(1), Lsn(0), vec![7; 1 << 16].into());
-            let image = PageImage { page, page_lsn: lsn, through_lsn: lsn, bytes };
-            let mut frame = pool.reserve_frame_for(page, &mut placement).unwrap();
-            frame.fill(pool.table(), &image.bytes);
-            pool.set_capacity(0).unwrap();
-            pool.release_frames(0..1);
-            pool.set_capacity(final_bytes).unwrap();
-            pool.install(frame, &image, [], &PatchRedo, placement).unwrap();
-            assert!(pool.table().pin(page, lsn).map(|guard| guard.to_vec()) == expected);
-        }
     }
 }

@@ -2,8 +2,8 @@
 
 use porthold_core::{Lsn, PageId, PageImage, PageMut, Redo, Result};
 
-use super::FramePool;
 use crate::eviction::Placement;
+use crate::pool::FramePool;
 
 pub(super) const PAGE_SIZE: usize = 64;
 
@@ -25,7 +25,8 @@ pub(super) fn compute_byte(page: u64, lsn: u64) -> u8 {
 
 /// Caches `page` as of `lsn`, unless it is resident.
 pub(super) fn install_page(pool: &mut FramePool, page: u64, lsn: u64) {
-    let (page_lsn, bytes) = (Lsn(lsn), vec![compute_byte(page, lsn); PAGE_SIZE].into());
+    let page_lsn = Lsn(lsn);
+    let bytes = vec![compute_byte(page, lsn); PAGE_SIZE].into();
     let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };
     let mut placement = Placement::Ordinary;
     if let Some(mut frame) = pool.reserve_frame_for(image.page, &mut placement) {

@@ -11,24 +11,18 @@
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bytemuck::{Pod, Zeroable};
-use crossbeam_utils::CachePadded;
 use porthold_core::Lsn;
 
-use super::region::Region;
-use crate::sync::{AtomicU64, fence};
+use super::header::Version;
+use crate::memory::Region;
+use crate::sync::{AtomicU64, CacheAligned, fence};
 
-pub(super) const MAX_UNDO_BYTES: u64 = 256 << 20;
+pub(crate) const MAX_UNDO_BYTES: u64 = 256 << 20;
+/// The second half keeps a read in bounds when it races with a change of the capacity.
+pub(super) const RING_BYTES: usize = 2 * MAX_UNDO_BYTES as usize;
 pub(super) const CHECKPOINT_INTERVAL: u8 = 64;
 /// A position that is never live.
 const NO_POSITION: u64 = 0;
-
-/// A version of a page and the heads of the chains that lead to older ones.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Version {
-    pub(super) page_lsn: Lsn,
-    pub(super) undo_position: u64,
-    pub(super) checkpoint_position: u64,
-}
 
 /// Followed by the `length` bytes that were at `offset`.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -60,33 +54,40 @@ struct Checkpoint {
     jump_distance: u64,
 }
 
-/// The shared side of the undo log.
-pub(super) struct UndoLog {
-    pub(super) ring: Region,
+/// The undo log's part of the control block.
+#[derive(Default)]
+#[repr(C)]
+pub(super) struct UndoControl {
     /// Zero or a power of two.
     capacity: AtomicU64,
     /// Entries below this position may have been overwritten.
-    live_position: CachePadded<AtomicU64>,
+    live_position: CacheAligned<AtomicU64>,
 }
 
-impl UndoLog {
-    pub(super) fn reserve() -> std::io::Result<Self> {
-        // The second half keeps a read in bounds when it races with a change of `capacity`.
-        let ring = Region::reserve(2 * MAX_UNDO_BYTES as usize)?;
-        let log =
-            Self { ring, capacity: AtomicU64::default(), live_position: CachePadded::default() };
-        log.live_position.set(NO_POSITION + 1);
-        Ok(log)
+impl UndoControl {
+    pub(super) fn new() -> Self {
+        let control = Self::default();
+        control.live_position.set(NO_POSITION + 1);
+        control
     }
+}
 
+/// A view of the shared side of the undo log.
+#[derive(Clone, Copy)]
+pub(super) struct UndoLog<'a> {
+    pub(super) ring: &'a Region,
+    pub(super) control: &'a UndoControl,
+}
+
+impl UndoLog<'_> {
     fn get_offset(&self, position: u64) -> usize {
-        (position & self.capacity.get().saturating_sub(1)) as usize
+        (position & self.control.capacity.get().saturating_sub(1)) as usize
     }
 
     /// Returns whether everything copied so far from `position` or above was intact.
     fn is_live(&self, position: u64) -> bool {
         fence(Acquire);
-        position >= self.live_position.get()
+        position >= self.control.live_position.get()
     }
 
     fn read_header<T: Pod>(&self, position: u64) -> Option<T> {
@@ -158,12 +159,12 @@ impl UndoWriter {
     }
 
     /// Drops every entry and sets the ring's size to `capacity`: zero or a power of two.
-    pub(super) fn resize(&mut self, log: &UndoLog, capacity: u64) {
-        let previous_capacity = log.capacity.get();
+    pub(super) fn resize(&mut self, log: UndoLog<'_>, capacity: u64) {
+        let previous_capacity = log.control.capacity.get();
         if capacity != previous_capacity {
-            log.live_position.set(self.end_position);
+            log.control.live_position.set(self.end_position);
             fence(Release);
-            log.capacity.set(capacity);
+            log.control.capacity.set(capacity);
             // SAFETY: nothing borrows the ring.
             unsafe { log.ring.release(capacity as usize..previous_capacity as usize) };
         }
@@ -171,8 +172,8 @@ impl UndoWriter {
 
     /// Returns the entry's position, or `NO_POSITION` if it is too large for the ring.
     #[inline(always)]
-    fn append(&mut self, log: &UndoLog, header: &[u8], body: &[u8]) -> u64 {
-        let capacity = log.capacity.get();
+    fn append(&mut self, log: UndoLog<'_>, header: &[u8], body: &[u8]) -> u64 {
+        let capacity = log.control.capacity.get();
         let length = (header.len() + body.len()).next_multiple_of(8) as u64;
         if length > capacity / 2 {
             return NO_POSITION;
@@ -182,9 +183,9 @@ impl UndoWriter {
             position = position.next_multiple_of(capacity);
         }
         self.end_position = position + length;
-        if self.end_position > log.live_position.get() + capacity {
+        if self.end_position > log.control.live_position.get() + capacity {
             // Advancing in large steps keeps this cache line shared among readers.
-            log.live_position.set(self.end_position - capacity + capacity / 64);
+            log.control.live_position.set(self.end_position - capacity + capacity / 64);
             fence(Release);
         }
         let offset = log.get_offset(position);
@@ -200,7 +201,7 @@ impl UndoWriter {
     #[inline(always)]
     pub(super) fn save_bytes(
         &mut self,
-        log: &UndoLog,
+        log: UndoLog<'_>,
         version: &mut Version,
         lsn: Lsn,
         offset: usize,
@@ -217,7 +218,12 @@ impl UndoWriter {
     }
 
     /// Saves `image`, the whole of `version`, as its newest checkpoint.
-    pub(super) fn save_checkpoint(&mut self, log: &UndoLog, version: &mut Version, image: &[u8]) {
+    pub(super) fn save_checkpoint(
+        &mut self,
+        log: UndoLog<'_>,
+        version: &mut Version,
+        image: &[u8],
+    ) {
         let mut checkpoint = Checkpoint {
             page_lsn: version.page_lsn.0,
             undo_position: version.undo_position,
@@ -228,13 +234,16 @@ impl UndoWriter {
                 position: version.checkpoint_position,
                 page_lsn: previous.page_lsn,
             };
-            (checkpoint.jump, checkpoint.jump_distance) =
-                match log.read_header::<Checkpoint>(previous.jump.position) {
-                    Some(target) if target.jump_distance == previous.jump_distance => {
-                        (target.jump, 2 * target.jump_distance + 1)
-                    }
-                    _ => (checkpoint.previous, 1),
-                };
+            let target = log.read_header::<Checkpoint>(previous.jump.position);
+            if let Some(target) = target
+                && target.jump_distance == previous.jump_distance
+            {
+                checkpoint.jump = target.jump;
+                checkpoint.jump_distance = 2 * target.jump_distance + 1;
+            } else {
+                checkpoint.jump = checkpoint.previous;
+                checkpoint.jump_distance = 1;
+            }
         }
         version.checkpoint_position = self.append(log, bytemuck::bytes_of(&checkpoint), image);
     }

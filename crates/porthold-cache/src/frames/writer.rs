@@ -12,15 +12,16 @@ use std::sync::atomic::Ordering::{Release, SeqCst};
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
 use super::checksum::{hash_identity, hash_image, hash_range};
-use super::prefaulted_array::SequentialPrefaulter;
+use super::guard::PageGuard;
+use super::header::{FrameHeader, FrameId, Version, load_link, store_link};
 use super::reservation::ReservedFrame;
-use super::shared_file::SharedFile;
-use super::stamp::{POISONED, UNLINKED};
-use super::table::{FrameHeader, FrameId, FrameTable, PageGuard, load_link, store_link};
-use super::undo::{CHECKPOINT_INTERVAL, UndoWriter, Version};
+use super::state::{POISONED, UNLINKED};
+use super::table::FrameTable;
+use super::undo::{CHECKPOINT_INTERVAL, UndoWriter};
+use crate::memory::SequentialPrefaulter;
 use crate::sync::{AtomicU32, fence};
 
-pub(super) struct FrameWriter {
+pub(crate) struct FrameWriter {
     table: Arc<FrameTable>,
     undo: UndoWriter,
     undo_prefaulter: SequentialPrefaulter,
@@ -31,48 +32,49 @@ pub(super) struct FrameWriter {
 }
 
 impl FrameWriter {
-    pub(super) fn new(
-        page_size: usize,
-        max_frame_count: usize,
-        file: Option<&SharedFile>,
-    ) -> std::io::Result<Self> {
-        let table = Arc::new(FrameTable::reserve(page_size, max_frame_count, file)?);
-        let staging = vec![0; page_size].into();
-        Ok(Self {
-            table,
+    /// `checksum_seed` is present if the frames of `table` outlive the process.
+    pub(crate) fn new(table: FrameTable, checksum_seed: Option<u64>) -> Self {
+        Self {
+            staging: vec![0; table.page_size].into(),
+            table: Arc::new(table),
             undo: UndoWriter::new(),
             undo_prefaulter: SequentialPrefaulter::new(0),
-            staging,
-            checksum_seed: file.map(|file| file.seed),
-        })
+            checksum_seed,
+        }
     }
 
-    pub(super) fn table(&self) -> &Arc<FrameTable> {
+    pub(crate) fn table(&self) -> &Arc<FrameTable> {
         &self.table
     }
 
     /// Returns the frame linked for `page`, current or stale.
-    pub(super) fn find_frame(&self, page: PageId) -> Option<FrameId> {
+    pub(crate) fn find_frame(&self, page: PageId) -> Option<FrameId> {
         self.table.walk_chain(page).find(|&frame| self.table.get_header(frame).page.get() == page.0)
     }
 
-    pub(super) fn get_image(&self, frame: FrameId) -> &[u8] {
-        assert_ne!(self.table.get_header(frame).stamp.get(), UNLINKED);
+    pub(crate) fn get_image(&self, frame: FrameId) -> &[u8] {
+        assert_ne!(self.table.get_header(frame).state.get(), UNLINKED);
         // SAFETY: writing a linked frame needs `&mut self`.
         unsafe {
             self.table.images.get_bytes(self.table.get_image_offset(frame), self.table.page_size)
         }
     }
 
-    /// Opens `frame` for writing, unless it is pinned.
+    /// Opens `frame` for writing, unless it has a guard.
     #[inline(always)]
-    pub(super) fn edit(&mut self, frame: FrameId) -> Option<FrameEditor<'_>> {
-        self.open_frame(frame).then(|| self.create_editor(frame, None))
+    pub(crate) fn edit(&mut self, frame: FrameId) -> Option<FrameEditor<'_>> {
+        if !self.open_frame(frame) {
+            return None;
+        }
+        Some(self.create_editor(frame, None))
     }
 
-    /// Hands an unlinked `frame` to the caller, unless it is pinned.
-    pub(super) fn reserve(&mut self, frame: FrameId) -> Option<ReservedFrame> {
-        self.open_frame(frame).then(|| ReservedFrame {
+    /// Hands an unlinked `frame` to the caller, unless it has a guard.
+    pub(crate) fn reserve(&mut self, frame: FrameId) -> Option<ReservedFrame> {
+        if !self.open_frame(frame) {
+            return None;
+        }
+        Some(ReservedFrame {
             frame,
             word_sum: self.checksum_seed.map(|_| 0),
             is_filled: false,
@@ -81,8 +83,8 @@ impl FrameWriter {
     }
 
     /// Takes back a filled frame as `version` of `page`. It is unreadable until
-    /// [`FrameEditor::set_stamp`].
-    pub(super) fn edit_reserved(
+    /// [`FrameEditor::set_state`].
+    pub(crate) fn edit_reserved(
         &mut self,
         ReservedFrame { frame, word_sum, is_filled, .. }: ReservedFrame,
         page: PageId,
@@ -90,7 +92,8 @@ impl FrameWriter {
     ) -> FrameEditor<'_> {
         assert!(is_filled);
         let mut editor = self.create_editor(frame, word_sum);
-        (editor.version, editor.lsn) = (version, version.page_lsn);
+        editor.version = version;
+        editor.lsn = version.page_lsn;
         editor.section.0.page.set(page.0);
         editor.section.0.undo_depth.set(0);
         editor.store_version();
@@ -98,29 +101,33 @@ impl FrameWriter {
     }
 
     /// Takes back a frame, which stays unlinked.
-    pub(super) fn cancel_reservation(&mut self, reserved: ReservedFrame) -> FrameId {
+    pub(crate) fn cancel_reservation(&mut self, reserved: ReservedFrame) -> FrameId {
         drop(WriteSection(self.table.get_header(reserved.frame)));
         reserved.frame
     }
 
     /// Returns whether a frame that this process has adopted is reserved.
-    pub(super) fn is_reserved(&self, frame: FrameId) -> bool {
+    pub(crate) fn is_reserved(&self, frame: FrameId) -> bool {
         self.table.get_header(frame).sequence.get() & 1 == 1
     }
 
-    /// Leaves the sequence number of `frame` odd and returns true, unless it is pinned. It must not be
+    /// Leaves the sequence number of `frame` odd and returns true, unless it has a guard. It must not be
     /// reserved.
     #[inline(always)]
     fn open_frame(&mut self, frame: FrameId) -> bool {
         let section = WriteSection::begin(self.table.get_header(frame));
-        (!section.0.is_pinned()).then(|| std::mem::forget(section)).is_some()
+        if section.0.has_guard() {
+            return false;
+        }
+        std::mem::forget(section);
+        true
     }
 
     /// Edits an open frame. `word_sum` is that of its contents, if they were replaced.
     #[inline(always)]
     fn create_editor(&mut self, frame: FrameId, word_sum: Option<u64>) -> FrameEditor<'_> {
         let undo_bytes = self.undo.end_position as usize;
-        self.undo_prefaulter.advance(undo_bytes, &self.table, |table| &table.undo.ring);
+        self.undo_prefaulter.advance(undo_bytes, &self.table, |table| &table.undo_ring);
         let section = WriteSection(self.table.get_header(frame));
         let version = section.0.load_version();
         let checksum = self.checksum_seed.map(|seed| RunningChecksum {
@@ -141,46 +148,47 @@ impl FrameWriter {
     }
 
     /// Takes over a frame that this process has never used, and leaves it unlinked. Returns the
-    /// stamp that an earlier process left on it, unless it was killed while writing the frame.
-    pub(super) fn adopt(&mut self, frame: FrameId) -> Option<u32> {
+    /// state that an earlier process left on it, unless it was killed while writing the frame.
+    pub(crate) fn adopt(&mut self, frame: FrameId) -> Option<u32> {
         let header = self.table.get_header(frame);
-        let saved_stamp = (header.sequence.get() & 1 == 0).then(|| header.stamp.get());
-        header.stamp.set(UNLINKED);
+        let saved_state = (header.sequence.get() & 1 == 0).then(|| header.state.get());
+        header.state.set(UNLINKED);
         header.sequence.set(0);
-        header.pin_count.set(0);
+        header.guard_count.set(0);
         header.undo_position.set(0);
         header.checkpoint_position.set(0);
-        saved_stamp
+        saved_state
     }
 
-    /// Changes the stamp of a linked frame whose contents stay the same.
-    pub(super) fn update_stamp(&mut self, frame: FrameId, update: impl FnOnce(u32) -> u32) {
+    /// Changes the state of a linked frame whose contents stay the same.
+    pub(crate) fn update_state(&mut self, frame: FrameId, update: impl FnOnce(u32) -> u32) {
         let header = self.table.get_header(frame);
         let hash = || self.checksum_seed.map_or(0, |seed| hash_identity(header, seed));
         let word_sum = header.checksum.get().wrapping_sub(hash());
-        header.stamp.store(update(header.stamp.get()), Release);
+        header.state.store(update(header.state.get()), Release);
         header.checksum.set(word_sum.wrapping_add(hash()));
     }
 
-    pub(super) fn is_checksum_valid(&self, frame: FrameId) -> bool {
-        let (header, image) = (self.table.get_header(frame), self.get_image(frame));
+    pub(crate) fn is_checksum_valid(&self, frame: FrameId) -> bool {
+        let header = self.table.get_header(frame);
+        let image = self.get_image(frame);
         self.checksum_seed.is_some_and(|seed| {
             header.checksum.get() == hash_image(image).wrapping_add(hash_identity(header, seed))
         })
     }
 
     /// Adds a frame, whose header names its page, to that page's hash chain.
-    pub(super) fn link(&mut self, frame: FrameId) {
+    pub(crate) fn link(&mut self, frame: FrameId) {
         let header = self.table.get_header(frame);
         let bucket = self.table.get_bucket(PageId(header.page.get()));
         store_link(&header.next_link, load_link(bucket));
         store_link(bucket, Some(frame));
     }
 
-    /// Removes a linked frame from its chain. No read or pin of it succeeds afterwards.
-    pub(super) fn unlink(&mut self, frame: FrameId) {
+    /// Removes a linked frame from its chain. No read or guard of it succeeds afterwards.
+    pub(crate) fn unlink(&mut self, frame: FrameId) {
         let section = WriteSection::begin(self.table.get_header(frame));
-        section.0.stamp.set(UNLINKED);
+        section.0.state.set(UNLINKED);
         section.0.checksum.set(0);
         let mut link = self.table.get_bucket(PageId(section.0.page.get()));
         while load_link(link) != Some(frame) {
@@ -190,44 +198,44 @@ impl FrameWriter {
         store_link(link, load_link(&section.0.next_link));
     }
 
-    pub(super) fn is_pinned(&self, frame: FrameId) -> bool {
-        self.table.get_header(frame).is_pinned()
+    pub(crate) fn has_guard(&self, frame: FrameId) -> bool {
+        self.table.get_header(frame).has_guard()
     }
 
-    /// Pins an unlinked frame that the caller has filled. `table` is this writer's table.
-    pub(super) fn pin_unlinked<'a>(
+    /// Borrows an unlinked frame that the caller has filled. `table` is this writer's table.
+    pub(crate) fn acquire_unlinked_guard<'a>(
         &mut self,
         table: &'a FrameTable,
         frame: FrameId,
         page_lsn: Lsn,
     ) -> PageGuard<'a> {
         assert!(std::ptr::eq(table, &*self.table));
-        table.get_header(frame).pin_count.fetch_add(1, SeqCst);
+        table.get_header(frame).guard_count.fetch_add(1, SeqCst);
         PageGuard { table, frame, page_lsn }
     }
 
     /// Rebuilds the chains of the frames below `frame_count` over `bucket_count` buckets.
-    pub(super) fn rehash(&mut self, bucket_count: usize, frame_count: u32) {
+    pub(crate) fn rehash(&mut self, bucket_count: usize, frame_count: u32) {
         let buckets = self.table.buckets.as_atomics::<AtomicU32>();
-        for bucket in &buckets[..self.table.bucket_count.get() as usize] {
+        for bucket in &buckets[..self.table.control.bucket_count.get() as usize] {
             store_link(bucket, None);
         }
-        self.table.bucket_count.set(bucket_count as u64);
+        self.table.control.bucket_count.set(bucket_count as u64);
         for frame in (0..frame_count).map(FrameId) {
-            if self.table.get_header(frame).stamp.get() != UNLINKED {
+            if self.table.get_header(frame).state.get() != UNLINKED {
                 self.link(frame);
             }
         }
     }
 
-    pub(super) fn resize_undo(&mut self, capacity_bytes: u64) {
-        self.undo.resize(&self.table.undo, capacity_bytes);
+    pub(crate) fn resize_undo(&mut self, capacity_bytes: u64) {
+        self.undo.resize(self.table.get_undo_log(), capacity_bytes);
         self.undo_prefaulter = SequentialPrefaulter::new(capacity_bytes as usize);
     }
 
     /// Frees what an earlier process left in the frames from `start`, which this one has never used.
-    pub(super) fn release_unused_images(&mut self, start: u32) {
-        // SAFETY: no frame in the range has been linked or pinned, and `&mut self` excludes the
+    pub(crate) fn release_unused_images(&mut self, start: u32) {
+        // SAFETY: no frame in the range has been linked or borrowed, and `&mut self` excludes the
         // writer's borrows.
         unsafe {
             self.table.images.release(self.table.get_image_offset(FrameId(start))..usize::MAX)
@@ -235,16 +243,16 @@ impl FrameWriter {
     }
 
     /// Returns the memory of the unused frames in `frames`, all unlinked, to the kernel. They need
-    /// [`Self::restore_images`] before their next use.
-    pub(super) fn release_images(&mut self, frames: Range<u32>) {
+    /// [`Self::remap_images`] before their next use.
+    pub(crate) fn release_images(&mut self, frames: Range<u32>) {
         let mut start = frames.start;
         for index in frames.start..=frames.end {
             if index == frames.end
-                || self.is_pinned(FrameId(index))
+                || self.has_guard(FrameId(index))
                 || self.is_reserved(FrameId(index))
             {
-                let [from, to] =
-                    [start, index].map(|index| self.table.get_image_offset(FrameId(index)));
+                let from = self.table.get_image_offset(FrameId(start));
+                let to = self.table.get_image_offset(FrameId(index));
                 // SAFETY: `&mut self` excludes the writer's borrows, and no frame in the range is
                 // reserved, has a guard or can get one.
                 unsafe { self.table.images.release_under_readers(from..to) };
@@ -254,13 +262,13 @@ impl FrameWriter {
     }
 
     /// Maps the shared file over `frames` again, which must have space in it.
-    pub(super) fn restore_images(
+    pub(crate) fn remap_images(
         &mut self,
         frames: Range<u32>,
         uses_huge_pages: bool,
     ) -> std::io::Result<()> {
-        let [from, to] =
-            [frames.start, frames.end].map(|index| self.table.get_image_offset(FrameId(index)));
+        let from = self.table.get_image_offset(FrameId(frames.start));
+        let to = self.table.get_image_offset(FrameId(frames.end));
         // SAFETY: the private bytes are of frames that were released, and that have been unused since.
         unsafe { self.table.images.map_file_range(from..to) }?;
         if uses_huge_pages {
@@ -304,7 +312,8 @@ impl OpenImage<'_> {
     /// Stores any staged bytes, and returns the image.
     #[inline(always)]
     fn flush(&self) -> &[u8] {
-        let (offset, range) = (self.table.get_image_offset(self.frame), self.staged_range.take());
+        let offset = self.table.get_image_offset(self.frame);
+        let range = self.staged_range.take();
         // SAFETY: the frame has no guard. Bytes are staged only if nothing has been returned from here
         // since `&mut self` was last borrowed, and no store follows until it is borrowed again.
         unsafe {
@@ -335,8 +344,8 @@ impl OpenImage<'_> {
     }
 }
 
-/// An unpinned frame, open for writing. Readers retry until it is dropped.
-pub(super) struct FrameEditor<'a> {
+/// A frame with no guard, open for writing. Readers retry until it is dropped.
+pub(crate) struct FrameEditor<'a> {
     undo: &'a mut UndoWriter,
     image: OpenImage<'a>,
     version: Version,
@@ -379,31 +388,31 @@ impl Drop for FrameEditor<'_> {
 }
 
 impl FrameEditor<'_> {
-    pub(super) fn set_stamp(&mut self, stamp: u32) {
-        self.section.0.stamp.set(stamp);
+    pub(crate) fn set_state(&mut self, state: u32) {
+        self.section.0.state.set(state);
     }
 
     /// Runs `redo` on the image as the change at `lsn`, and saves what it overwrites. After an
     /// error the frame is stale.
     #[inline(always)]
-    pub(super) fn apply(
+    pub(crate) fn apply(
         &mut self,
         lsn: Lsn,
         redo: impl FnOnce(&mut dyn PageMut) -> Result<()>,
     ) -> Result<()> {
         self.lsn = lsn;
-        // A frame that an error or a panic leaves half written must never be read or pinned again.
-        let stamp = self.section.0.stamp.get();
-        self.set_stamp(POISONED);
+        // A frame that an error or a panic leaves half written must never be read or borrowed again.
+        let state = self.section.0.state.get();
+        self.set_state(POISONED);
         redo(self)?;
-        self.set_stamp(stamp);
+        self.set_state(state);
         if self.version.page_lsn != lsn {
             self.begin_change(0..0);
         }
         if self.section.0.undo_depth.get() >= CHECKPOINT_INTERVAL {
             self.section.0.undo_depth.set(0);
             self.undo.save_checkpoint(
-                &self.image.table.undo,
+                self.image.table.get_undo_log(),
                 &mut self.version,
                 self.image.flush(),
             );
@@ -440,7 +449,8 @@ impl FrameEditor<'_> {
     /// Saves what is in `range`. Panics, with nothing changed, if it is out of bounds.
     #[inline(always)]
     fn begin_change(&mut self, range: Range<usize>) {
-        let (image, log) = (self.image.flush(), &self.image.table.undo);
+        let image = self.image.flush();
+        let log = self.image.table.get_undo_log();
         self.undo.save_bytes(log, &mut self.version, self.lsn, range.start, &image[range.clone()]);
         let depth = &self.section.0.undo_depth;
         depth.set(depth.get().saturating_add(1));

@@ -22,7 +22,8 @@ use self::page_sets::PageSetList;
 use self::tail::{LogTail, TailEntry};
 use self::window::WindowIndex;
 use crate::LastWrittenKind;
-use crate::frames::{FramePool, prefetch_line};
+use crate::memory::prefetch_line;
+use crate::pool::FramePool;
 
 /// Bounds the tail entries that one lookup visits, however hot the page.
 const MAX_TAIL_STEPS: usize = 4096;

@@ -3,8 +3,8 @@
 use bytemuck::{Pod, Zeroable};
 use porthold_core::{Lsn, PageId};
 
-use crate::frames::PrefaultedArray;
 use crate::hash::{hash_for_sample, hash_to_index};
+use crate::memory::PrefaultedArray;
 
 /// Ring bytes for each hash bucket: about one typical entry.
 const BYTES_PER_BUCKET: usize = 128;

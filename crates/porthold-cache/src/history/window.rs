@@ -12,7 +12,7 @@ use bytemuck::{Pod, Zeroable};
 use porthold_core::{Lsn, PageId};
 use smallvec::SmallVec;
 
-use crate::frames::{PrefaultedArray, prefetch_line};
+use crate::memory::{PrefaultedArray, prefetch_line};
 
 const SLOT_COUNT: usize = 122;
 /// A rewrite leaves some slots free, so that the next insertions need none.

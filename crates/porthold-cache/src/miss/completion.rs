@@ -15,7 +15,8 @@ use super::table::{RequestList, Tag};
 use crate::Cache;
 use crate::cache::{Shared, State};
 use crate::eviction::Placement;
-use crate::frames::{ReservedFrame, prefetch_line};
+use crate::frames::ReservedFrame;
+use crate::memory::prefetch_line;
 use crate::metrics::Counter;
 
 /// Replies handled for each hold of the lock.

@@ -109,7 +109,7 @@ impl Load {
         let applied_lsn = shared.services.pages.get_applied_lsn(page);
         let roll_forward = shared.config.roll_forward;
         let (base_lsn, base) =
-            match roll_forward.then(|| state.pool.copy_surviving_image(page, lsn)).flatten() {
+            match roll_forward.then(|| state.pool.copy_stale_image(page, lsn)).flatten() {
                 Some(image) => (image.through_lsn, Part::Ready(image)),
                 None if roll_forward => (applied_lsn.unwrap_or_default(), Part::Missing),
                 None => (lsn, Part::Missing),

@@ -16,7 +16,7 @@ use super::sharing::{Join, JoinPolicy};
 use super::table::{RequestList, WaiterKey};
 use crate::cache::State;
 use crate::eviction::Placement;
-use crate::frames::prefetch_line;
+use crate::memory::prefetch_line;
 use crate::metrics::Counter;
 use crate::sync::Mutex;
 use crate::{Cache, ReadOptions, ReadSource, Slice, Snapshot};
@@ -246,8 +246,12 @@ impl PendingRead {
                 self.started_count += 1;
                 let is_resident = state.pool.prepare_read(page);
                 if is_resident
-                    && let Some(page_lsn) =
-                        shared.frames.read(page, lsn, offset, miss.select_output(output))
+                    && let Some(page_lsn) = shared.frames.get_reader().read(
+                        page,
+                        lsn,
+                        offset,
+                        miss.select_output(output),
+                    )
                 {
                     page_lsns[miss.slice_index] = snapshot.resolve_page_lsn(page_lsn);
                     return Ok(());

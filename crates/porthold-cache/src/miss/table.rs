@@ -16,8 +16,8 @@ use super::congestion::Congestion;
 use super::inbox::Waiter;
 use super::load::{Load, LoadPlan, Reply, Request, describe_timeout};
 use crate::cache::Shared;
-use crate::frames::prefetch_line;
 use crate::hash::hash_to_index;
+use crate::memory::prefetch_line;
 use crate::metrics::{Counter, get_stripe_index};
 
 const SLAB_COUNT: usize = 32;

@@ -17,16 +17,14 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::OFlags;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::pool::count_max_frames;
-use super::region::{HUGE_PAGE_BYTES, Region};
-use super::shared_table::SharedTable;
-use super::stamp::MAX_SAVED_GENERATION;
-use super::table::FrameHeader;
+use crate::config::{CacheConfig, INITIAL_MEMORY_BYTES, SharedMemoryConfig};
+use crate::frames::state::MAX_SAVED_GENERATION;
+use crate::frames::{FrameHeader, FrameTable};
+use crate::memory::{HUGE_PAGE_BYTES, Region, SharedTable, allocate_range};
 use crate::sync::AtomicU64;
-use crate::{CacheConfig, SharedMemoryConfig};
 
 /// A file of another version is emptied. Version 1 had no proof of its history, and versions 2
 /// and 3 other checksums.
@@ -34,6 +32,8 @@ const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 4 };
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
+
+pub(super) const MAX_FRAME_COUNT: u64 = 1 << 30;
 
 /// Above the end of every log, so no process accepts the frames of a marker at this LSN.
 pub(super) const DISCARDED_LSN: Lsn = Lsn(u64::MAX);
@@ -60,16 +60,15 @@ pub(super) struct SharedFile {
     pub(super) seed: u64,
 }
 
+/// Returns how many frames the machine's memory could hold.
+pub(super) fn count_max_frames(page_size: usize) -> usize {
+    (*INITIAL_MEMORY_BYTES / page_size as u64).min(MAX_FRAME_COUNT) as usize
+}
+
 /// Returns the space that `file` holds, and that its file system has left.
 fn count_available_bytes(file: &File) -> io::Result<u64> {
     let space = rustix::fs::fstatvfs(file)?;
     Ok(space.f_bavail * space.f_frsize + file.metadata()?.blocks() * 512)
-}
-
-/// Reserves space in the file system for `length` bytes of `file` from `offset`.
-pub(super) fn allocate_range(file: &File, offset: u64, length: usize) -> io::Result<()> {
-    let allocate = || rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length as u64);
-    Ok(rustix::io::retry_on_intr(allocate)?)
 }
 
 impl SharedFile {
@@ -116,7 +115,7 @@ impl SharedFile {
             && shared.file.read_exact_at(&mut header, 0).is_ok()
             && header == expected_header
             && allocate_range(&shared.file, MARKER_OFFSET, MARKER_BYTES).is_ok();
-        let marker = is_intact.then(|| shared.read_marker()).flatten();
+        let marker = if is_intact { shared.read_marker() } else { None };
         let marker = marker.filter(|marker| marker.generation <= MAX_SAVED_GENERATION);
         if marker.is_none() {
             shared.file.set_len(0)?;
@@ -137,12 +136,13 @@ impl SharedFile {
     }
 
     /// Maps the frame headers and the images.
-    pub(super) fn map_frames(&self) -> io::Result<(Region, Region)> {
+    pub(super) fn map_frames(&self) -> io::Result<FrameTable> {
         let count = self.max_frame_count;
-        Ok((
-            Region::map_file(&self.file, HEADERS_OFFSET, count * size_of::<FrameHeader>())?,
-            Region::map_file(&self.file, self.get_images_offset(), count * self.page_size)?,
-        ))
+        let headers =
+            Region::map_file(&self.file, HEADERS_OFFSET, count * size_of::<FrameHeader>())?;
+        let images =
+            Region::map_file(&self.file, self.get_images_offset(), count * self.page_size)?;
+        FrameTable::from_regions(self.page_size, count, headers, images)
     }
 
     /// Maps a table for each of `lengths`. Call it at most once. It fails, and frees an earlier

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread::Thread;
 
-use super::region::HUGE_PAGE_BYTES;
-use super::table::{FrameHeader, FrameTable};
+use crate::frames::{FrameHeader, FrameTable};
+use crate::memory::HUGE_PAGE_BYTES;
 
 /// This much is usable at once. A cache no larger uses base pages and no threads.
 const INITIAL_BYTES: usize = 32 << 20;
@@ -46,15 +46,17 @@ impl Prefaulter {
 
     /// Keeps memory committed ahead of the first `used_count` of `frame_limit` frames.
     pub(super) fn advance(&mut self, table: &Arc<FrameTable>, used_count: u32, frame_limit: u32) {
-        let [used_bytes, limit_bytes] =
-            [used_count, frame_limit].map(|count| count as usize * table.page_size);
-        let lead_bytes = match self.commits_all {
-            true => limit_bytes,
-            false => used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES),
+        let used_bytes = used_count as usize * table.page_size();
+        let limit_bytes = frame_limit as usize * table.page_size();
+        let lead_bytes = if self.commits_all {
+            limit_bytes
+        } else {
+            used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES)
         };
-        let target = match limit_bytes > INITIAL_BYTES {
-            true => (used_bytes + lead_bytes).min(limit_bytes) / HUGE_PAGE_BYTES,
-            false => 0,
+        let target = if limit_bytes > INITIAL_BYTES {
+            (used_bytes + lead_bytes).min(limit_bytes) / HUGE_PAGE_BYTES
+        } else {
+            0
         };
         if self.progress.target.swap(target, Relaxed) < target {
             if self.threads.is_empty() {
@@ -88,8 +90,8 @@ impl Prefaulter {
 
     /// Returns whether the threads have not reached the image at `offset` yet, but will.
     pub(super) fn is_pending(&self, offset: usize) -> bool {
-        let (finished, target) =
-            (self.progress.finished.load(Relaxed), self.progress.target.load(Relaxed));
+        let finished = self.progress.finished.load(Relaxed);
+        let target = self.progress.target.load(Relaxed);
         // The threads finish slightly out of order.
         let is_ahead = offset / HUGE_PAGE_BYTES + THREAD_COUNT > finished;
         offset >= INITIAL_BYTES && !self.threads.is_empty() && finished < target && is_ahead
@@ -101,7 +103,8 @@ impl Prefaulter {
             region.request_huge_pages();
         }
         for _ in 0..THREAD_COUNT {
-            let (table, progress) = (Arc::downgrade(table), Arc::downgrade(&self.progress));
+            let table = Arc::downgrade(table);
+            let progress = Arc::downgrade(&self.progress);
             let builder = std::thread::Builder::new().name("prefault".into());
             let handle = builder.spawn(move || commit_memory(&table, &progress));
             self.threads.extend(handle.map(|handle| handle.thread().clone()));
@@ -126,7 +129,7 @@ fn commit_memory(table: &Weak<FrameTable>, progress: &Weak<Progress>) {
             continue;
         };
         // One huge page of headers describes this many huge pages of images.
-        let header_ratio = table.page_size / size_of::<FrameHeader>();
+        let header_ratio = table.page_size() / size_of::<FrameHeader>();
         let is_new = index >= progress.inherited_count;
         if index % header_ratio == 0 {
             table.headers.populate(index / header_ratio * HUGE_PAGE_BYTES, is_new);

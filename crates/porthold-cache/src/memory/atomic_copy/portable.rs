@@ -42,7 +42,7 @@ unsafe fn visit_words(
 ///
 /// See the parent module.
 #[inline(always)]
-pub(in crate::frames) unsafe fn load_bytes(source: *const u8, output: &mut [u8]) {
+pub(crate) unsafe fn load_bytes(source: *const u8, output: &mut [u8]) {
     // SAFETY: the contract is the caller's.
     unsafe {
         visit_words(source, output.len(), |word, part, offset| {
@@ -57,7 +57,7 @@ pub(in crate::frames) unsafe fn load_bytes(source: *const u8, output: &mut [u8])
 ///
 /// See the parent module.
 #[inline(always)]
-pub(in crate::frames) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
+pub(crate) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
     // SAFETY: the contract is the caller's.
     unsafe {
         visit_words(target, source.len(), |word, part, offset| {
@@ -71,4 +71,4 @@ pub(in crate::frames) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
 }
 
 /// Does nothing, because these stores do not bypass the cache.
-pub(in crate::frames) fn fence_bypassing_stores() {}
+pub(crate) fn fence_bypassing_stores() {}

@@ -8,22 +8,19 @@ use porthold_core::{Error, LogPosition, PageId, Result};
 use smallvec::SmallVec;
 
 use super::prefault::Prefaulter;
-use super::region::prefetch_line;
-use super::reservation::ReservedFrame;
-use super::shared_file::{Marker, SharedFile};
-use super::shared_table::SharedTable;
-use super::stamp::{UNLINKED, get_next_generation};
-use super::survivors::Survivors;
-use super::table::{BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameTable};
-use super::undo::MAX_UNDO_BYTES;
-use super::writer::FrameWriter;
-use crate::CacheConfig;
-use crate::config::INITIAL_MEMORY_BYTES;
-use crate::eviction::{EvictionPolicy, FrameUsage, Usage};
+use super::shared_file::{MAX_FRAME_COUNT, Marker, SharedFile, count_max_frames};
+use super::stale_generation::StaleGeneration;
+use crate::config::CacheConfig;
+use crate::eviction::{EvictionPolicy, FrameUsage};
+use crate::frames::state::{UNLINKED, get_next_generation};
+use crate::frames::{
+    BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameTable, FrameWriter, MAX_UNDO_BYTES,
+    ReservedFrame, Usage,
+};
+use crate::memory::{SharedTable, prefetch_line};
 
 /// The undo log takes at most this fraction of the capacity.
 const UNDO_DIVISOR: u64 = 16;
-const MAX_FRAME_COUNT: u64 = 1 << 30;
 /// Frames for which space is reserved in the shared file at a time.
 const FILE_CHUNK_FRAMES: u32 = 256;
 /// A pass visits and sorts this many frames in the time that indexing one logged link takes.
@@ -37,10 +34,10 @@ const MAX_VICTIM_COUNT: u32 = 16;
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
 /// policy), `free`, `retired`, a [`ReservedFrame`], or, at or above `frame_limit`, none.
 pub(crate) struct FramePool {
-    pub(super) writer: FrameWriter,
+    pub(crate) writer: FrameWriter,
     pub(super) policy: EvictionPolicy,
     free: Vec<FrameId>,
-    /// Unlinked frames that a guard may still pin.
+    /// Unlinked frames that a guard may still borrow.
     pub(super) retired: VecDeque<FrameId>,
     allocated_count: u32,
     frame_limit: u32,
@@ -62,28 +59,46 @@ pub(crate) struct FramePool {
     pub(super) saved_marker: Option<Marker>,
     /// The position of the published LSN, if it is proved.
     pub(super) position: Option<LogPosition>,
-    pub(super) survivors: Option<Survivors>,
+    pub(super) stale_generation: Option<StaleGeneration>,
 }
 
-/// Returns how many frames the machine's memory could hold.
-pub(super) fn count_max_frames(page_size: usize) -> usize {
-    (*INITIAL_MEMORY_BYTES / page_size as u64).min(MAX_FRAME_COUNT) as usize
+impl FrameUsage for FrameTable {
+    fn get_page(&self, frame: FrameId) -> PageId {
+        PageId(self.get_header(frame).page.get())
+    }
+
+    fn get_usage(&self, frame: FrameId) -> Usage {
+        self.get_header(frame).load_usage()
+    }
 }
 
 impl FramePool {
     pub(crate) fn new(config: &CacheConfig) -> Result<Self> {
         let &CacheConfig { page_size, capacity_bytes, .. } = config;
         let max_frame_count = count_max_frames(page_size);
-        let (file, saved_marker) = config.shared_memory.as_ref().and_then(|shared| {
-            SharedFile::open(shared, page_size, max_frame_count, capacity_bytes)
-                .inspect_err(|error| tracing::warn!(path = ?shared.path, %error, "the cache will not survive a restart"))
-                .ok()
-        }).unzip();
-        let writer =
-            FrameWriter::new(page_size, max_frame_count, file.as_ref()).map_err(|error| {
-                Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
-            })?;
-        let inherited_count = saved_marker.flatten().map_or(0, |marker| marker.frame_count);
+        let mut file = None;
+        let mut saved_marker = None;
+        if let Some(shared_memory) = &config.shared_memory {
+            match SharedFile::open(shared_memory, page_size, max_frame_count, capacity_bytes) {
+                Ok((opened_file, marker)) => {
+                    file = Some(opened_file);
+                    saved_marker = marker;
+                }
+                Err(error) => {
+                    let path = &shared_memory.path;
+                    tracing::warn!(?path, %error, "the cache will not survive a restart");
+                }
+            }
+        }
+        let table = match &file {
+            Some(file) => file.map_frames(),
+            None => FrameTable::reserve(page_size, max_frame_count),
+        };
+        let table = table.map_err(|error| {
+            Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
+        })?;
+        let writer = FrameWriter::new(table, file.as_ref().map(|file| file.seed));
+        let inherited_count = saved_marker.map_or(0, |marker| marker.frame_count);
         let mut pool = Self {
             writer,
             policy: EvictionPolicy::default(),
@@ -101,13 +116,13 @@ impl FramePool {
             corrupt_count: 0,
             file,
             backed_count: 0,
-            saved_marker: saved_marker.flatten(),
+            saved_marker,
             position: None,
-            survivors: None,
+            stale_generation: None,
         };
         pool.set_capacity(capacity_bytes)?;
         if let Some(marker) = pool.saved_marker {
-            pool.table().stamp.set(get_next_generation(marker.generation));
+            pool.table().control.generation.set(get_next_generation(marker.generation));
             pool.writer.release_unused_images(pool.frame_limit);
         }
         Ok(pool)
@@ -119,7 +134,7 @@ impl FramePool {
 
     /// Returns shared memory for a table of each of `lengths`, or for none. Call it at most once.
     pub(crate) fn map_tables(&self, lengths: &[usize]) -> Vec<SharedTable> {
-        let frame_bytes = self.table().page_size + size_of::<FrameHeader>();
+        let frame_bytes = self.table().page_size() + size_of::<FrameHeader>();
         let total_bytes = u64::from(self.frame_limit) * frame_bytes as u64;
         self.file
             .as_ref()
@@ -173,10 +188,11 @@ impl FramePool {
     /// Records in the shared file that every current frame includes the changes up to `position`.
     /// Without one, no later process uses the frames.
     pub(crate) fn save_marker(&mut self, position: Option<LogPosition>) {
-        (self.position, self.saved_marker) = (position, None);
+        self.position = position;
+        self.saved_marker = None;
         if let Some(file) = &self.file {
             file.write_marker(position.map(|position| Marker {
-                generation: self.table().stamp.get(),
+                generation: self.table().get_generation(),
                 frame_count: self.allocated_count,
                 position,
             }));
@@ -196,35 +212,40 @@ impl FramePool {
     pub(crate) fn set_capacity(&mut self, capacity_bytes: u64) -> Result<()> {
         let undo_budget = (capacity_bytes / UNDO_DIVISOR).min(MAX_UNDO_BYTES);
         let undo_bytes = undo_budget.checked_ilog2().map_or(0, |exponent| 1 << exponent);
-        let frame_count = (capacity_bytes - undo_bytes) / self.table().page_size as u64;
+        let frame_count = (capacity_bytes - undo_bytes) / self.table().page_size() as u64;
         let frame_limit = frame_count.min(MAX_FRAME_COUNT) as u32;
-        let restored = self.frame_limit..frame_limit.min(self.allocated_count);
-        if let Some(file) = self.file.as_ref().filter(|_| !restored.is_empty()) {
+        let regained = self.frame_limit..frame_limit.min(self.allocated_count);
+        if let Some(file) = self.file.as_ref().filter(|_| !regained.is_empty()) {
             let uses_huge_pages = self.prefaulter.has_threads();
-            let allocation = file.allocate_frames(restored.clone());
+            let allocation = file.allocate_frames(regained.clone());
             allocation
-                .and_then(|()| self.writer.restore_images(restored.clone(), uses_huge_pages))
+                .and_then(|()| self.writer.remap_images(regained.clone(), uses_huge_pages))
                 .map_err(|error| {
-                    Error::Invalid(format!(
-                        "cache_size={capacity_bytes} does not fit in shared memory: {error}"
-                    ))
-                })?;
+                Error::Invalid(format!(
+                    "cache_size={capacity_bytes} does not fit in shared memory: {error}"
+                ))
+            })?;
         }
         self.backed_count = self.allocated_count;
         self.writer.resize_undo(undo_bytes);
         self.free.retain(|frame| frame.0 < frame_limit);
         self.retired.make_contiguous().sort_unstable();
-        let restored = restored.map(FrameId).filter(|&frame| !self.writer.is_reserved(frame));
-        self.free.extend(restored.filter(|frame| self.retired.binary_search(frame).is_err()));
+        let regained = regained.map(FrameId).filter(|&frame| !self.writer.is_reserved(frame));
+        self.free.extend(regained.filter(|frame| self.retired.binary_search(frame).is_err()));
         self.frame_limit = frame_limit;
-        self.table().frame_limit.set(frame_limit);
+        self.table().control.frame_limit.set(frame_limit);
         self.policy.set_capacity(frame_limit as usize);
         self.prefaulter.advance(self.writer.table(), self.allocated_count, frame_limit);
         let bucket_count = frame_limit as usize * BUCKETS_PER_FRAME;
-        if bucket_count as u64 > self.table().bucket_count.get() {
+        if bucket_count as u64 > self.table().control.bucket_count.get() {
             self.writer.rehash(bucket_count, self.allocated_count);
         }
         Ok(())
+    }
+
+    /// Returns whether a linked frame belongs to the stale generation that may still be used.
+    pub(super) fn is_reusable(&self, frame: FrameId) -> bool {
+        self.stale_generation.is_some_and(|stale| stale.contains(self.table().get_header(frame)))
     }
 
     /// Removes the pages in `frames`.
@@ -238,7 +259,7 @@ impl FramePool {
         predicate: impl Fn(&Self, FrameId) -> bool,
     ) {
         for frame in frames.map(FrameId) {
-            if self.table().get_header(frame).stamp.get() != UNLINKED && predicate(self, frame) {
+            if self.table().get_header(frame).state.get() != UNLINKED && predicate(self, frame) {
                 self.remove(frame);
             }
         }
@@ -254,7 +275,7 @@ impl FramePool {
     /// Stops committing memory above the limit, and returns the end of the frames that may have some.
     /// The caller passes those to [`Self::release_unused_frames`].
     pub(crate) fn retract_committed_frames(&mut self) -> u32 {
-        let page_size = self.table().page_size;
+        let page_size = self.table().page_size();
         let committed_bytes = self.prefaulter.retract(self.frame_limit as usize * page_size);
         let committed_count = (committed_bytes / page_size).min(MAX_FRAME_COUNT as usize) as u32;
         committed_count.max(self.allocated_count + FILE_CHUNK_FRAMES)
@@ -311,7 +332,7 @@ impl FramePool {
     }
 
     pub(super) fn recycle(&mut self, frame: FrameId) {
-        if self.writer.is_pinned(frame) {
+        if self.writer.has_guard(frame) {
             self.retired.push_back(frame);
         } else if frame.0 < self.frame_limit {
             self.free.push(frame);
@@ -342,17 +363,17 @@ impl FramePool {
         Some(FrameId(index))
     }
 
-    /// Links an adopted frame under the `stamp` that its checksum covers.
-    pub(super) fn link_restored(&mut self, frame: FrameId, stamp: u32) {
+    /// Links an adopted frame under the `state` that its checksum covers.
+    pub(super) fn link_inherited(&mut self, frame: FrameId, state: u32) {
         let header = self.writer.table().get_header(frame);
-        header.stamp.set(stamp);
+        header.state.set(state);
         let usage = Usage { tick: self.policy.get_tick(), ..header.load_usage() };
         header.store_usage(usage);
         self.link(frame);
         self.policy.track(frame, usage);
     }
 
-    /// Returns an unlinked frame, or `None` if guards pin them all, or without `may_evict` if none is free.
+    /// Returns an unlinked frame, or `None` if guards hold them all, or without `may_evict` if none is free.
     fn allocate(&mut self, may_evict: bool) -> Option<FrameId> {
         self.recycle_retired(2);
         loop {
@@ -379,7 +400,8 @@ impl FramePool {
 
     /// Returns whether any frame was evicted.
     fn evict_frames(&mut self) -> bool {
-        let (table, victim_count) = (&**self.writer.table(), self.count_victims() as usize);
+        let table = &**self.writer.table();
+        let victim_count = self.count_victims() as usize;
         // Some have been read again, and are only refiled.
         let candidates = self.policy.predict_victims().take(2 * victim_count);
         candidates.for_each(|frame| prefetch_line(table.get_header(frame)));
@@ -395,8 +417,8 @@ impl FramePool {
     pub(super) fn reserve_frame(&mut self, may_evict: bool) -> Option<ReservedFrame> {
         loop {
             let frame = self.allocate(may_evict)?;
-            self.policy.prefetch_ticket(frame);
-            // A reader that lost a race can hold a free frame's pin for a moment.
+            self.policy.prefetch_removal_count(frame);
+            // A reader that lost a race can hold a guard of a free frame for a moment.
             if let Some(reserved) = self.writer.reserve(frame) {
                 self.reserved_count += 1;
                 return Some(reserved);
@@ -412,37 +434,5 @@ impl FramePool {
         if frame.0 >= self.frame_limit {
             self.writer.release_images(frame.0..frame.0 + 1);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::MetadataExt;
-
-    use porthold_core::{DatabaseId, PAGE_SIZE};
-
-    use super::*;
-    use crate::SharedMemoryConfig;
-
-    /// On a full file system, that allocation would raise `SIGBUS`.
-    #[test]
-    fn a_late_reader_of_a_released_frame_allocates_no_shared_memory() {
-        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
-        let path = directory.path().join("cache");
-        let shared_memory =
-            Some(SharedMemoryConfig { path: path.clone(), database: DatabaseId(1) });
-        let config =
-            CacheConfig { capacity_bytes: 1 << 20, shared_memory, ..CacheConfig::default() };
-        let mut pool = FramePool::new(&config).unwrap();
-        let frames = Vec::from_iter((0..64).map(|_| pool.reserve_frame(true).unwrap()));
-        frames.into_iter().for_each(|frame| pool.cancel_reservation(frame));
-        let count_blocks = || path.metadata().unwrap().blocks();
-        let initial_count = count_blocks();
-        pool.set_capacity(0).unwrap();
-        pool.release_frames(0..64);
-        let released_count = count_blocks();
-        assert!(released_count < initial_count);
-        pool.table().images.copy_optimistically(32 * PAGE_SIZE, &mut [0; PAGE_SIZE]);
-        assert_eq!(count_blocks(), released_count);
     }
 }

@@ -26,7 +26,7 @@ const BYTES_PER_RANDOM_WRITE: usize = 32 << 10;
 
 /// Commits the first `length` bytes of a region ahead of a writer that fills them in order. Its
 /// thread exits when they are committed, or when it is dropped.
-pub(super) struct SequentialPrefaulter {
+pub(crate) struct SequentialPrefaulter {
     length: usize,
     /// The used length at which more is committed.
     threshold: usize,
@@ -34,14 +34,14 @@ pub(super) struct SequentialPrefaulter {
 }
 
 impl SequentialPrefaulter {
-    pub(super) fn new(length: usize) -> Self {
+    pub(crate) fn new(length: usize) -> Self {
         let threshold = if length > 4 * MIN_USED_BYTES { MIN_USED_BYTES } else { usize::MAX };
         Self { length, threshold, targets: None }
     }
 
     /// Notes that `used_bytes` have been written to the region of `owner`.
     #[inline(always)]
-    pub(super) fn advance<T: Send + Sync + 'static>(
+    pub(crate) fn advance<T: Send + Sync + 'static>(
         &mut self,
         used_bytes: usize,
         owner: &Arc<T>,
@@ -77,11 +77,12 @@ impl SequentialPrefaulter {
         });
         let target = (used_bytes + used_bytes.min(MAX_LEAD_BYTES)).min(self.length);
         _ = targets.send(target);
-        (self.threshold, self.targets) = if target < self.length {
-            (used_bytes + MIN_USED_BYTES, Some(targets))
+        if target < self.length {
+            self.threshold = used_bytes + MIN_USED_BYTES;
+            self.targets = Some(targets);
         } else {
-            (usize::MAX, None)
-        };
+            self.threshold = usize::MAX;
+        }
     }
 }
 
@@ -119,7 +120,8 @@ impl<T: Pod> PrefaultedArray<T> {
     /// that [`Self::commit_ahead`] has covered, until [`Self::count_random_write`] is called.
     pub(crate) fn move_to_table(&mut self, table: SharedTable) {
         assert_eq!(table.region.as_raw_slice().len(), self.count_bytes());
-        (self.region, self.usable_count) = (table.region.clone(), 0);
+        self.region = table.region.clone();
+        self.usable_count = 0;
         self.shared_table = Some(table);
     }
 

@@ -2,12 +2,10 @@
 
 use porthold_core::{Lsn, PageId, PageImage, Redo, Result};
 
-use super::pool::FramePool;
-use super::reservation::ReservedFrame;
-use super::stamp::{CHANGED, UNLINKED, UNREAD, UNVERIFIED, get_generation};
-use super::table::{FrameId, FrameTable, PageGuard};
-use super::undo::Version;
-use crate::eviction::{Placement, Usage};
+use super::allocation::FramePool;
+use crate::eviction::Placement;
+use crate::frames::state::{CHANGED, UNLINKED, UNREAD, UNVERIFIED, get_generation};
+use crate::frames::{FrameId, FrameTable, PageGuard, ReservedFrame, Usage, Version};
 
 impl FramePool {
     /// Makes the contents of `reserved`, brought up to date by `records`, the newest version of a page
@@ -20,7 +18,8 @@ impl FramePool {
         records: impl IntoIterator<Item = (Lsn, &'a [u8])>,
         redo: &dyn Redo,
     ) -> Result<Option<FrameId>> {
-        let (frame, stamp) = (reserved.frame, self.table().stamp.get());
+        let frame = reserved.frame;
+        let generation = self.table().get_generation();
         if frame.0 >= self.frame_limit() {
             self.cancel_reservation(reserved);
             return Ok(None);
@@ -30,9 +29,12 @@ impl FramePool {
         let result = records
             .into_iter()
             .try_for_each(|(lsn, record)| editor.apply(lsn, |page| redo.apply(record, page)));
-        editor.set_stamp(if result.is_ok() { stamp } else { UNLINKED });
+        editor.set_state(if result.is_ok() { generation } else { UNLINKED });
         drop(editor);
-        result.inspect_err(|_| self.recycle(frame))?;
+        if let Err(error) = result {
+            self.recycle(frame);
+            return Err(error);
+        }
         self.link(frame);
         Ok(Some(frame))
     }
@@ -40,14 +42,14 @@ impl FramePool {
     /// Returns whether a linked frame is intact, and removes it if not.
     #[inline(always)]
     pub(super) fn verify_frame(&mut self, frame: FrameId) -> bool {
-        self.table().get_header(frame).stamp.get() & UNVERIFIED == 0 || self.verify_checksum(frame)
+        self.table().get_header(frame).state.get() & UNVERIFIED == 0 || self.verify_checksum(frame)
     }
 
     #[cold]
     fn verify_checksum(&mut self, frame: FrameId) -> bool {
         let is_intact = self.writer.is_checksum_valid(frame);
         if is_intact {
-            self.writer.update_stamp(frame, |stamp| stamp & !UNVERIFIED);
+            self.writer.update_state(frame, |state| state & !UNVERIFIED);
         } else {
             self.corrupt_count += 1;
             self.remove(frame);
@@ -57,22 +59,23 @@ impl FramePool {
 
     /// Returns whether a linked frame is current and intact. It may be removed if not.
     fn check_current(&mut self, frame: FrameId) -> bool {
-        get_generation(self.table().get_header(frame).stamp.get()) == self.table().stamp.get()
+        get_generation(self.table().get_header(frame).state.get()) == self.table().get_generation()
             && self.verify_frame(frame)
     }
 
     pub(crate) fn find_current_frame(&mut self, page: PageId) -> Option<FrameId> {
-        self.writer.find_frame(page).filter(|&frame| self.check_current(frame))
+        let frame = self.writer.find_frame(page)?;
+        self.check_current(frame).then_some(frame)
     }
 
     /// Makes the current frame of `page` visible to the hit path. Returns whether there is one.
     pub(crate) fn prepare_read(&mut self, page: PageId) -> bool {
         let Some(frame) = self.find_current_frame(page) else { return false };
         let header = self.writer.table().get_header(frame);
-        if header.stamp.get() & UNREAD != 0 {
+        if header.state.get() & UNREAD != 0 {
             // Moving to the present tick keeps this first read from raising the frequency.
             header.store_usage(Usage { tick: self.policy.get_tick(), ..header.load_usage() });
-            self.writer.update_stamp(frame, |stamp| stamp & !UNREAD);
+            self.writer.update_state(frame, |state| state & !UNREAD);
         }
         true
     }
@@ -90,7 +93,7 @@ impl FramePool {
         true
     }
 
-    /// Reserves a frame for [`Self::install`], unless `page` is resident or guards pin every frame.
+    /// Reserves a frame for [`Self::install`], unless `page` is resident or guards hold every frame.
     pub(crate) fn reserve_frame_for(
         &mut self,
         page: PageId,
@@ -101,8 +104,10 @@ impl FramePool {
             *placement = Placement::Hot;
         }
         let is_missing = self.prepare_install(page, placement);
-        (is_missing && (may_evict || self.has_free_frame()))
-            .then(|| self.reserve_frame(may_evict))?
+        if !is_missing || !(may_evict || self.has_free_frame()) {
+            return None;
+        }
+        self.reserve_frame(may_evict)
     }
 
     /// Caches a page, unless it is resident. `reserved` holds the bytes of `image`, and `records` are
@@ -124,11 +129,11 @@ impl FramePool {
             let usage = self.policy.insert(frame, page, placement);
             self.table().get_header(frame).store_usage(usage);
             // Storing an unchanged tick would still invalidate a cache line that every hit reads.
-            if self.table().tick.get() != usage.tick {
-                self.table().tick.set(usage.tick);
+            if self.table().control.tick.get() != usage.tick {
+                self.table().control.tick.set(usage.tick);
             }
             if placement == Placement::Scan {
-                self.writer.update_stamp(frame, |stamp| stamp | UNREAD);
+                self.writer.update_state(frame, |state| state | UNREAD);
             }
         }
         Ok(())
@@ -143,8 +148,8 @@ impl FramePool {
         redo: &dyn Redo,
     ) -> Result<()> {
         let Some(frame) = self.writer.find_frame(page) else { return Ok(()) };
-        if self.is_survivor(frame) {
-            self.writer.update_stamp(frame, |stamp| stamp | CHANGED);
+        if self.is_reusable(frame) {
+            self.writer.update_state(frame, |state| state | CHANGED);
         }
         if !self.check_current(frame) {
             return Ok(());
@@ -154,12 +159,16 @@ impl FramePool {
             .edit(frame)
             .map(|mut editor| editor.apply(lsn, |page| redo.apply(record, page)));
         if let Some(result) = edit {
-            return result.inspect_err(|_| self.remove(frame));
+            if result.is_err() {
+                self.remove(frame);
+            }
+            return result;
         }
-        // A guard pins the frame: continue in a copy.
+        // A guard holds the frame: continue in a copy.
         let header = self.table().get_header(frame);
-        let (version, usage, depth) =
-            (header.load_version(), header.load_usage(), header.undo_depth.get());
+        let version = header.load_version();
+        let usage = header.load_usage();
+        let depth = header.undo_depth.get();
         let image = self.writer.get_image(frame).to_vec();
         self.remove(frame);
         let Some(mut reserved) = self.reserve_frame(true) else { return Ok(()) };
@@ -174,7 +183,7 @@ impl FramePool {
     }
 
     /// Copies `image` into a frame that only the returned guard can reach.
-    pub(crate) fn pin_copy<'a>(
+    pub(crate) fn copy_into_guard<'a>(
         &mut self,
         table: &'a FrameTable,
         page_lsn: Lsn,
@@ -185,6 +194,6 @@ impl FramePool {
         self.reserved_count -= 1;
         let frame = self.writer.cancel_reservation(reserved);
         self.retired.push_back(frame);
-        Some(self.writer.pin_unlinked(table, frame, page_lsn))
+        Some(self.writer.acquire_unlinked_guard(table, frame, page_lsn))
     }
 }

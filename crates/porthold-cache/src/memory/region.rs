@@ -12,7 +12,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use super::atomic_copy;
 use crate::sync::{AtomicU32, AtomicU64};
 
-pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A multiple of the base page size of every supported kernel.
 const RELEASE_ALIGNMENT: usize = 64 << 10;
 /// From Linux 6.1. The `libc` crate defines it only for glibc.
@@ -23,7 +23,7 @@ const MADV_COLLAPSE: i32 = 25;
 /// # Safety
 ///
 /// Every bit pattern must be valid, and every byte must allow mutation through `&self`.
-pub(super) unsafe trait Atomics: Sync {}
+pub(crate) unsafe trait Atomics: Sync {}
 
 // SAFETY: it is a transparent wrapper of an atomic integer.
 unsafe impl Atomics for AtomicU32 {}
@@ -31,7 +31,7 @@ unsafe impl Atomics for AtomicU32 {}
 unsafe impl Atomics for AtomicU64 {}
 
 /// Reserved address space. Memory is committed on first touch and reads as zeros until written.
-pub(super) struct Region {
+pub(crate) struct Region {
     map: MmapRaw,
     /// The offset in `map` of the region's first byte, which is aligned to a huge page.
     start: usize,
@@ -41,7 +41,7 @@ pub(super) struct Region {
 }
 
 impl Region {
-    pub(super) fn reserve(length: usize) -> io::Result<Self> {
+    pub(crate) fn reserve(length: usize) -> io::Result<Self> {
         let map = MmapRaw::from(
             MmapOptions::new().len(length + 2 * HUGE_PAGE_BYTES).no_reserve_swap().map_anon()?,
         );
@@ -50,7 +50,7 @@ impl Region {
     }
 
     /// Maps `file`, which this process has locked, from `offset`, a multiple of the huge page size.
-    pub(super) fn map_file(file: &File, offset: u64, length: usize) -> io::Result<Self> {
+    pub(crate) fn map_file(file: &File, offset: u64, length: usize) -> io::Result<Self> {
         let region = Self { file: Some((file.try_clone()?, offset)), ..Self::reserve(length)? };
         // SAFETY: nothing borrows the reservation yet.
         unsafe { region.map_file_range(0..length) }?;
@@ -62,12 +62,13 @@ impl Region {
     /// # Safety
     ///
     /// No reference may overlap those of the pages that are private.
-    pub(super) unsafe fn map_file_range(&self, range: Range<usize>) -> io::Result<()> {
+    pub(crate) unsafe fn map_file_range(&self, range: Range<usize>) -> io::Result<()> {
         let Some((file, offset)) = &self.file else { return Ok(()) };
         let start = range.start - range.start % rustix::param::page_size();
-        let (length, protection) = (range.end - start, ProtFlags::READ | ProtFlags::WRITE);
-        let (address, flags) =
-            (self.get_pointer(start, length).cast(), MapFlags::SHARED | MapFlags::FIXED);
+        let length = range.end - start;
+        let address = self.get_pointer(start, length).cast();
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::SHARED | MapFlags::FIXED;
         // SAFETY: it replaces part of the reservation, which unmaps it on drop, and changes only private
         // bytes. The lock keeps other caches from changing the file.
         unsafe {
@@ -77,18 +78,18 @@ impl Region {
     }
 
     /// Asks for huge pages. A kernel without them leaves the region on base pages.
-    pub(super) fn request_huge_pages(&self) {
+    pub(crate) fn request_huge_pages(&self) {
         let _ = self.map.advise(Advice::HugePage);
     }
 
     /// Stops the kernel from moving each page to its active list, under one lock, when it is unmapped.
-    pub(super) fn disable_recency_tracking(&self) {
+    pub(crate) fn disable_recency_tracking(&self) {
         let _ = self.map.advise(Advice::Random);
     }
 
     /// Commits the huge page that starts at `offset`, so that its first use does not fault. Failure
     /// only loses that gain. Unless `is_new`, it is not collapsed again, which interrupts every core.
-    pub(super) fn populate(&self, offset: usize, is_new: bool) {
+    pub(crate) fn populate(&self, offset: usize, is_new: bool) {
         if offset + HUGE_PAGE_BYTES > self.length {
             return;
         }
@@ -106,7 +107,7 @@ impl Region {
     }
 
     /// Commits the part of `range` that is in the region. Failure only loses that gain.
-    pub(super) fn populate_range(&self, range: Range<usize>) {
+    pub(crate) fn populate_range(&self, range: Range<usize>) {
         if let Some(length) = range.end.min(self.length).checked_sub(range.start) {
             // A read fault on shared memory maps the neighboring pages too, and for writing.
             let advice =
@@ -121,7 +122,7 @@ impl Region {
     /// # Safety
     ///
     /// No reference may overlap those bytes.
-    pub(super) unsafe fn make_suffix_private(&self, offset: usize) -> io::Result<()> {
+    pub(crate) unsafe fn make_suffix_private(&self, offset: usize) -> io::Result<()> {
         // SAFETY: the caller excludes references to the range.
         unsafe {
             self.release(offset..self.length);
@@ -149,7 +150,7 @@ impl Region {
     /// # Safety
     ///
     /// As [`Self::release`].
-    pub(super) unsafe fn release_under_readers(&self, range: Range<usize>) {
+    pub(crate) unsafe fn release_under_readers(&self, range: Range<usize>) {
         let range = self.align_inwards(range);
         // SAFETY: the caller excludes references to the range.
         let Some((file, offset)) = &self.file else { return unsafe { self.release(range) } };
@@ -170,7 +171,7 @@ impl Region {
     /// # Safety
     ///
     /// No reference from [`Self::get_bytes`] may overlap `range`.
-    pub(super) unsafe fn release(&self, range: Range<usize>) {
+    pub(crate) unsafe fn release(&self, range: Range<usize>) {
         let Range { start, end } = self.align_inwards(range);
         if start < end {
             let advice = if self.file.is_some() {
@@ -192,13 +193,13 @@ impl Region {
 
     /// Returns the whole region, for an owner that shares it with no reader.
     #[inline(always)]
-    pub(super) fn as_raw_slice(&self) -> *mut [u8] {
+    pub(crate) fn as_raw_slice(&self) -> *mut [u8] {
         std::ptr::slice_from_raw_parts_mut(self.get_pointer(0, self.length), self.length)
     }
 
     /// Views the region as an array of `T`. A region is used either this way or as bytes.
     #[inline(always)]
-    pub(super) fn as_atomics<T: Atomics>(&self) -> &[T] {
+    pub(crate) fn as_atomics<T: Atomics>(&self) -> &[T] {
         let pointer = self.map.as_ptr().wrapping_add(self.start).cast();
         // SAFETY: the region is mapped while `self` lives, is aligned to a huge page, and holds a
         // valid `T` whatever its contents.
@@ -208,7 +209,7 @@ impl Region {
     /// Copies bytes that the writer may be changing. The caller must then check, after an acquire
     /// fence, that no write overlapped the copy, and must otherwise ignore `output`.
     #[inline(always)]
-    pub(super) fn copy_optimistically(&self, offset: usize, output: &mut [u8]) {
+    pub(crate) fn copy_optimistically(&self, offset: usize, output: &mut [u8]) {
         // SAFETY: the range is in bounds, and the bytes of a region are written only by the stores
         // below, which are atomic too.
         unsafe { atomic_copy::load_bytes(self.get_pointer(offset, output.len()), output) }
@@ -220,7 +221,7 @@ impl Region {
     ///
     /// Nothing may write to the range while the reference lives.
     #[inline(always)]
-    pub(super) unsafe fn get_bytes(&self, offset: usize, length: usize) -> &[u8] {
+    pub(crate) unsafe fn get_bytes(&self, offset: usize, length: usize) -> &[u8] {
         // SAFETY: the range is in bounds, and the caller excludes writers.
         let bytes = unsafe { std::slice::from_raw_parts(self.get_pointer(offset, length), length) };
         #[cfg(test)]
@@ -235,7 +236,7 @@ impl Region {
     /// No other thread may write to the aligned 8-byte words that cover the range, and no reference
     /// from [`Self::get_bytes`] may overlap them.
     #[inline(always)]
-    pub(super) unsafe fn store(&self, offset: usize, bytes: &[u8]) {
+    pub(crate) unsafe fn store(&self, offset: usize, bytes: &[u8]) {
         // SAFETY: the range is in bounds, and the caller excludes other writers and references.
         unsafe { atomic_copy::store_bytes(self.get_pointer(offset, bytes.len()), bytes) }
     }
@@ -246,14 +247,14 @@ impl Region {
     ///
     /// As [`Self::store`]. Only a sequentially consistent store is ordered before these, and the caller
     /// ends them with [`atomic_copy::fence_bypassing_stores`].
-    pub(super) unsafe fn store_bypassing_cache(&self, offset: usize, bytes: &[u8]) {
+    pub(crate) unsafe fn store_bypassing_cache(&self, offset: usize, bytes: &[u8]) {
         // SAFETY: as in `store`.
         unsafe { atomic_copy::store_bypassing_cache(self.get_pointer(offset, bytes.len()), bytes) }
     }
 
     /// Starts loading the cache line at `offset`.
     #[inline(always)]
-    pub(super) fn prefetch(&self, offset: usize) {
+    pub(crate) fn prefetch(&self, offset: usize) {
         prefetch_line(self.map.as_ptr().wrapping_add(self.start).wrapping_add(offset));
     }
 }

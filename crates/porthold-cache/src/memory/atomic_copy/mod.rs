@@ -18,11 +18,11 @@ mod x86_64;
 
 // Unit tests use the portable form, whose accesses the model checkers see.
 #[cfg(any(test, not(target_arch = "x86_64")))]
-pub(super) use portable::{
+pub(crate) use portable::{
     fence_bypassing_stores, load_bytes, store_bytes, store_bytes as store_bypassing_cache,
 };
 #[cfg(all(not(test), target_arch = "x86_64"))]
-pub(super) use x86_64::{fence_bypassing_stores, load_bytes, store_bypassing_cache, store_bytes};
+pub(crate) use x86_64::{fence_bypassing_stores, load_bytes, store_bypassing_cache, store_bytes};
 
 #[cfg(test)]
 mod tests {

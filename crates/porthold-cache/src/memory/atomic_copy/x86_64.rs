@@ -32,7 +32,7 @@ unsafe fn copy_opaquely(target: *mut u8, source: *const u8, length: usize) {
 ///
 /// See the parent module.
 #[inline(always)]
-pub(in crate::frames) unsafe fn load_bytes(source: *const u8, output: &mut [u8]) {
+pub(crate) unsafe fn load_bytes(source: *const u8, output: &mut [u8]) {
     let (target, length) = (output.as_mut_ptr(), output.len());
     /// Copies the values of `$type` at each `$offset` from the start of the range, and from
     /// `$span` bytes before its end. The two groups may overlap.
@@ -74,7 +74,7 @@ pub(in crate::frames) unsafe fn load_bytes(source: *const u8, output: &mut [u8])
 ///
 /// See the parent module.
 #[inline(always)]
-pub(in crate::frames) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
+pub(crate) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
     // SAFETY: the caller guarantees that no reference, such as `source`, covers the target.
     unsafe { copy_opaquely(target, source.as_ptr(), source.len()) }
 }
@@ -86,7 +86,7 @@ pub(in crate::frames) unsafe fn store_bytes(target: *mut u8, source: &[u8]) {
 ///
 /// See the parent module. These stores are not ordered after earlier ones, except by a sequentially
 /// consistent store. [`fence_bypassing_stores`] must precede any other access to the target.
-pub(in crate::frames) unsafe fn store_bypassing_cache(target: *mut u8, source: &[u8]) {
+pub(crate) unsafe fn store_bypassing_cache(target: *mut u8, source: &[u8]) {
     let (vectors, remainder) = source.as_chunks::<VECTOR_BYTES>();
     // SAFETY: the stores are aligned and inside the range.
     unsafe {
@@ -105,7 +105,7 @@ pub(in crate::frames) unsafe fn store_bypassing_cache(target: *mut u8, source: &
 }
 
 /// Orders every earlier [`store_bypassing_cache`] before later stores.
-pub(in crate::frames) fn fence_bypassing_stores() {
+pub(crate) fn fence_bypassing_stores() {
     // SAFETY: x86-64 includes SSE.
     unsafe { _mm_sfence() }
 }

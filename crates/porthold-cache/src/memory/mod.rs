@@ -1,0 +1,22 @@
+//! Mapped memory, with no knowledge of pages.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `region` | Raw mapped memory |
+//! | `atomic_copy` | Copies that may race |
+//! | `shared_table` | Memory in a file, which the next process reuses |
+//! | `prefaulted_array` | Commits memory ahead of use |
+
+mod atomic_copy;
+mod prefaulted_array;
+mod region;
+mod shared_table;
+#[cfg(test)]
+mod shared_table_tests;
+
+pub(crate) use atomic_copy::fence_bypassing_stores;
+pub use prefaulted_array::PrefaultedArray;
+pub(crate) use prefaulted_array::SequentialPrefaulter;
+pub use region::prefetch_line;
+pub(crate) use region::{Atomics, HUGE_PAGE_BYTES, Region};
+pub(crate) use shared_table::{SharedTable, allocate_range};

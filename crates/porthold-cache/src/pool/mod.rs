@@ -1,0 +1,20 @@
+//! Decides which frame holds which page. Runs under the cache's lock.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `allocation` | Allocates and evicts frames |
+//! | `versions` | Installs images and applies records |
+//! | `stale_generation`, `revalidation` | Frames from before a skip or a restart |
+//! | `shared_file` | The shared memory that outlives the process |
+//! | `prefault` | Commits frames ahead of use |
+
+mod allocation;
+#[cfg(test)]
+mod allocation_tests;
+mod prefault;
+mod revalidation;
+mod shared_file;
+mod stale_generation;
+mod versions;
+
+pub(crate) use allocation::FramePool;
