@@ -8,10 +8,11 @@ use porthold_core::{CompactChangedPages, Deadline, Error, Lsn, PageId, PageSet};
 use rangemap::RangeInclusiveSet;
 use tokio::time::sleep;
 
-use crate::cache::{Shared, State};
-use crate::discard::to_inclusive;
+use crate::history::to_inclusive;
+use crate::inner::CacheInner;
 use crate::metrics::Counter;
 use crate::pool::FramePool;
+use crate::state::CacheState;
 
 /// Pages or frames handled for each hold of the lock, which takes under 1 ms. Each hold is followed
 /// by a yield, which on a busy runtime takes about as long.
@@ -30,30 +31,33 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The work for one skip. Each step returns `None` once the cache is dropped or has skipped again.
 pub(crate) struct CatchUp {
-    shared: Weak<Shared>,
+    cache: Weak<CacheInner>,
     skip_count: u64,
 }
 
 impl CatchUp {
-    pub(crate) fn spawn(shared: &Arc<Shared>, skip_count: u64) {
-        let catch_up = Self { shared: Arc::downgrade(shared), skip_count };
-        shared.runtime.spawn(async move {
+    pub(crate) fn spawn(cache: &Arc<CacheInner>, skip_count: u64) {
+        let catch_up = Self { cache: Arc::downgrade(cache), skip_count };
+        cache.context.runtime.spawn(async move {
             futures::join!(catch_up.load_lag_window(), catch_up.revalidate_frames())
         });
     }
 
-    async fn run_step<T>(&self, step: impl FnOnce(&mut State) -> T) -> Option<T> {
+    async fn run_step<T>(&self, step: impl FnOnce(&mut CacheState) -> T) -> Option<T> {
         tokio::task::yield_now().await;
-        let shared = self.shared.upgrade()?;
-        let mut state = shared.state.lock();
-        (state.skip_count == self.skip_count).then(|| step(&mut state))
+        let cache = self.cache.upgrade()?;
+        let mut state = cache.state.lock();
+        if state.skip_count != self.skip_count {
+            return None;
+        }
+        Some(step(&mut state))
     }
 
     /// Runs `step` on each chunk of `pages`, which is decoded outside the lock.
     async fn visit_pages(
         &self,
         pages: &PageSet,
-        step: impl Fn(&mut State, &[PageId]),
+        step: impl Fn(&mut CacheState, &[PageId]),
     ) -> Option<()> {
         let mut pages = pages.iter().peekable();
         while pages.peek().is_some() {
@@ -65,17 +69,18 @@ impl CatchUp {
 
     /// Makes one attempt to read the newest page set of `(after_lsn, through_lsn]`.
     async fn read_page_set(&self, after_lsn: Lsn, through_lsn: Lsn) -> Option<PageSetReply> {
-        let Some(log) = self.shared.upgrade()?.services.log.clone() else {
+        let Some(log) = self.cache.upgrade()?.context.services.log.clone() else {
             return Some(PageSetReply::Unavailable);
         };
-        let log_bytes = self.shared.upgrade()?.gaps.lock().count_log_bytes(after_lsn, through_lsn);
+        let log_bytes =
+            self.cache.upgrade()?.context.gaps.lock().count_log_bytes(after_lsn, through_lsn);
         let factor = 1.0 + (log_bytes / BYTES_PER_TIMEOUT) as f64;
         let deadline = Deadline::now() + REQUEST_TIMEOUT.mul_f64(factor).min(MAX_REQUEST_TIMEOUT);
         let result = log.read_compact_changed_pages(after_lsn, through_lsn, deadline).await;
-        let result = self.shared.upgrade()?.divergence.check_result(result);
+        let result = self.cache.upgrade()?.context.divergence.check_result(result);
         Some(match result {
             Ok(set) if set.through_lsn == through_lsn && set.after_lsn < through_lsn => {
-                self.shared.upgrade()?.metrics.add(Counter::PageSets, 1);
+                self.cache.upgrade()?.context.metrics.add(Counter::PageSets, 1);
                 PageSetReply::Loaded(set)
             }
             Err(Error::TooOld { .. } | Error::Unsupported(_)) => PageSetReply::Unavailable,
@@ -90,7 +95,7 @@ impl CatchUp {
     async fn revalidate_frames(&self) -> Option<()> {
         while self.run_step(|state| state.pool.link_inherited_frames(2 * CHUNK_LENGTH)).await? {}
         // Every stale frame is now linked, so replay flags those that change above this LSN.
-        let step = |state: &mut State| (state.pool.get_stale_lsn(), state.replayed_lsn);
+        let step = |state: &mut CacheState| (state.pool.get_stale_lsn(), state.replayed_lsn);
         let (Some(stale_lsn), mut through_lsn) = self.run_step(step).await? else {
             return Some(());
         };
@@ -141,15 +146,16 @@ impl CatchUp {
     /// An unknown position is not zero, which would load the whole log. While any shard's is unknown,
     /// the index is extended to the positions that misses find on the other shards.
     async fn load_lag_window(&self) -> Option<()> {
-        let (start, mut page_count) = (Deadline::now(), 0);
+        let start = Deadline::now();
+        let mut page_count = 0;
         // What misses found before this skip may be long out of date.
-        let take_lowest_lsn = |state: &mut State| state.loads.lowest_applied_lsn.take();
-        take_lowest_lsn(&mut self.shared.upgrade()?.state.lock());
+        let take_lowest_lsn = |state: &mut CacheState| state.loads.lowest_applied_lsn.take();
+        take_lowest_lsn(&mut self.cache.upgrade()?.state.lock());
         let mut applied_lsn = None;
         loop {
             let through_lsn = self.run_step(|state| state.history.get_extendable_lsn()).await??;
-            let durable_lsn = self.shared.upgrade()?.services.pages.get_durable_lsn();
-            let lowest_lsn = take_lowest_lsn(&mut self.shared.upgrade()?.state.lock());
+            let durable_lsn = self.cache.upgrade()?.context.services.pages.get_durable_lsn();
+            let lowest_lsn = take_lowest_lsn(&mut self.cache.upgrade()?.state.lock());
             applied_lsn = applied_lsn.into_iter().chain(lowest_lsn).min();
             let after_lsn = match durable_lsn.or(applied_lsn) {
                 Some(lsn) if lsn < through_lsn => lsn,

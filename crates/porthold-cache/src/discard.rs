@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use parking_lot::MutexGuard;
 use porthold_core::{PageId, PageRange};
 
-use crate::cache::Shared;
+use crate::history::to_inclusive;
+use crate::inner::CacheInner;
 use crate::pool::FramePool;
 
 /// Pages looked up for each hold of the lock.
@@ -46,14 +47,14 @@ impl Discarder {
 
     /// Removes the pages of `range`. The history must already hold the discard, so that no older
     /// image of them is installed between two holds of the lock (invariant 5).
-    pub(crate) fn remove_range(&mut self, shared: &Shared, range: PageRange) {
+    pub(crate) fn remove_range(&mut self, cache: &CacheInner, range: PageRange) {
         if let Some(remaining_budget) = self.probe_budget.checked_sub(range.count) {
             self.probe_budget = remaining_budget;
             let pages = (0..range.count).map_while(|index| range.first.0.checked_add(index));
-            return remove_pages(shared, pages.map(PageId));
+            return remove_pages(cache, pages.map(PageId));
         }
         let (linked_pages, frame_count) = {
-            let pool = &mut shared.state.lock().pool;
+            let pool = &mut cache.state.lock().pool;
             (pool.drain_link_log(), pool.allocated_count())
         };
         let pages = match (&mut self.index, linked_pages) {
@@ -61,22 +62,22 @@ impl Discarder {
             _ => {
                 // A frame that changes during the pass is in the link log, which has just begun.
                 let mut unsorted: Vec<_> =
-                    shared.frames.list_pages(frame_count).map(|(_, page)| page).collect();
+                    cache.context.frames.list_pages(frame_count).map(|(_, page)| page).collect();
                 let pages = unsorted.extract_if(.., |&mut page| range.contains(page)).collect();
                 self.index = Some(PageIndex { unsorted, sorted: BTreeSet::new() });
-                shared.state.lock().pool.discard_visit_count += u64::from(frame_count);
+                cache.state.lock().pool.discard_visit_count += u64::from(frame_count);
                 pages
             }
         };
-        remove_pages(shared, pages.into_iter());
+        remove_pages(cache, pages.into_iter());
     }
 }
 
-fn remove_pages(shared: &Shared, pages: impl Iterator<Item = PageId> + Clone) {
+fn remove_pages(cache: &CacheInner, pages: impl Iterator<Item = PageId> + Clone) {
     let mut pages = pages.peekable();
     while pages.peek().is_some() {
-        shared.frames.prefetch_headers(pages.clone().take(CHUNK_PAGES));
-        let mut state = shared.state.lock();
+        cache.context.frames.prefetch_headers(pages.clone().take(CHUNK_PAGES));
+        let mut state = cache.state.lock();
         pages.by_ref().take(CHUNK_PAGES).for_each(|page| state.pool.discard_page(page));
         if pages.peek().is_some() {
             MutexGuard::unlock_fair(state);
@@ -100,9 +101,4 @@ impl PageIndex {
         let Some(pages) = to_inclusive(range) else { return Vec::new() };
         self.sorted.extract_if(PageId(*pages.start())..=PageId(*pages.end()), |_| true).collect()
     }
-}
-
-/// Returns the page numbers of `range`, unless it is empty.
-pub(crate) fn to_inclusive(range: PageRange) -> Option<std::ops::RangeInclusive<u64>> {
-    Some(range.first.0..=range.first.0.saturating_add(range.count.checked_sub(1)?))
 }

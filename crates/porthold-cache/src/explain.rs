@@ -2,41 +2,9 @@
 
 use porthold_core::{Deadline, Lsn, PageId, Result};
 
-use crate::miss::Load;
-use crate::{ReadOptions, Snapshot};
-
-/// Where a read gets its page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReadSource {
-    /// The newest version of a resident page.
-    Hit,
-    /// A resident page and the undo log.
-    OlderVersion,
-    /// One fetch, with no wait.
-    Fetch,
-    /// A fetch of an older image, and records from the local log tail.
-    TailRecords,
-    /// A fetch of an older image, and records from the log service.
-    LogRecords,
-    /// A copy from before a restart or a skip, and the page's later records.
-    SurvivingImage,
-    /// A fetch that waits for the page service to reach the bound.
-    Wait,
-}
-
-impl std::fmt::Display for ReadSource {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(match self {
-            Self::Hit => "hit: the page is resident and has not changed since the read's LSN",
-            Self::OlderVersion => "older version: rebuilt from the resident page and the undo log",
-            Self::Fetch => "fetch: the page service has applied the bound",
-            Self::TailRecords => "roll-forward: a fetch, then records from the local log tail",
-            Self::LogRecords => "roll-forward: the page service is below the bound, so the log service supplies records",
-            Self::SurvivingImage => "roll-forward: a copy that survived a restart or skip, then later records",
-            Self::Wait => "wait: the page service is below the bound and no records are available",
-        })
-    }
-}
+use crate::read_options::ReadOptions;
+use crate::read_source::ReadSource;
+use crate::snapshot::Snapshot;
 
 /// How a read of one page would be served now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,17 +27,17 @@ impl Snapshot<'_> {
     ///
     /// [`Error::TooOld`](porthold_core::Error::TooOld) below the horizon.
     pub fn explain(self, page: PageId) -> Result<Explanation> {
-        self.check_horizon()?;
-        let (shared, lsn) = (&self.cache.0, self.lsn);
-        let state = &mut *shared.state.lock();
-        let load = Load::new(shared, state, page, lsn, ReadOptions::new(Deadline::now()));
-        let resident_lsn = state
-            .pool
-            .prepare_read(page)
-            .then(|| shared.frames.get_reader().read(page, lsn, 0, &mut []))
-            .flatten();
+        let Self { cache, lsn } = self;
+        let context = &cache.context;
+        context.check_horizon(lsn)?;
+        let state = &mut *cache.state.lock();
+        let load = state.plan_load(context, page, lsn, ReadOptions::new(Deadline::now()));
+        let mut resident_lsn = None;
+        if state.pool.prepare_read(page) {
+            resident_lsn = context.frames.get_reader().read(page, lsn, 0, &mut []);
+        }
         let source = match resident_lsn {
-            Some(_) if shared.frames.acquire_guard(page, lsn).is_some() => ReadSource::Hit,
+            Some(_) if context.frames.acquire_guard(page, lsn).is_some() => ReadSource::Hit,
             Some(_) => ReadSource::OlderVersion,
             None => load.predict_source(),
         };

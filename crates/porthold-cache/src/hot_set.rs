@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use porthold_core::PageId;
 
-use crate::Cache;
-use crate::cache::State;
+use crate::cache::Cache;
 use crate::eviction::Placement;
 use crate::frames::FREQUENCY_COUNT;
+use crate::state::CacheState;
 
 /// The resident pages of a cache.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,7 +41,7 @@ impl Cache {
         let frame_count = self.0.state.lock().pool.allocated_count();
         // Each group keeps frame order: in a cache that filled from cold, hotter pages come first.
         let mut groups: [Vec<PageId>; FREQUENCY_COUNT] = Default::default();
-        for (frequency, page) in self.0.frames.list_pages(frame_count) {
+        for (frequency, page) in self.0.context.frames.list_pages(frame_count) {
             groups[usize::from(frequency).min(FREQUENCY_COUNT - 1)].push(page);
         }
         let reused_count = groups[Placement::Hot as usize..].iter().map(Vec::len).sum();
@@ -51,7 +51,7 @@ impl Cache {
 
     /// Returns the current status.
     pub fn get_status(&self) -> CacheStatus {
-        let State { pool, loads, .. } = &*self.0.state.lock();
+        let CacheState { pool, loads, .. } = &*self.0.state.lock();
         CacheStatus {
             capacity_pages: pool.count_usable_frames() as usize,
             resident_pages: pool.resident_count() as usize,

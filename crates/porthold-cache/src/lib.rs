@@ -8,15 +8,16 @@
 //!
 //! 1. Hits take no lock and write no shared cache line. They validate against a per-frame sequence
 //!    number, and rebuild older versions from an undo log.
-//! 2. One mutex, around `State`, orders every mutation: replay, planning a fetch, installing an
+//! 2. One mutex, around `CacheState`, orders every mutation: replay, planning a fetch, installing an
 //!    image and eviction. It is never held across I/O or the copy of a fetched page, and replay holds
 //!    it for a bounded chunk.
 //! 3. Nothing waits for a reader. A frame that a [`PageGuard`] borrows is copied on write.
 
+mod builder;
 mod cache;
 mod catch_up;
 mod config;
-mod dense_extents;
+mod context;
 mod discard;
 mod eviction;
 mod explain;
@@ -25,25 +26,35 @@ mod guarded_redo;
 mod hash;
 mod history;
 mod hot_set;
+mod inner;
 mod memory;
 mod metrics;
 mod miss;
 #[cfg(test)]
 mod model_checking;
 mod pool;
+mod read;
+mod read_options;
+mod read_source;
+mod readahead;
 mod replay;
 mod sampling;
 mod snapshot;
 mod source;
+mod state;
 mod sync;
+mod tuning;
 
-pub use cache::{Cache, CacheServices};
+pub use cache::Cache;
 pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
-pub use explain::{Explanation, ReadSource};
+pub use explain::Explanation;
 pub use frames::PageGuard;
 pub use hot_set::{CacheStatus, HotSet};
 #[doc(hidden)]
 pub use memory::{PrefaultedArray, prefetch_line};
-pub use miss::PendingRead;
+pub use read::PendingRead;
+pub use read_options::{ReadOptions, Slice};
+pub use read_source::ReadSource;
 pub use replay::CacheWriter;
-pub use snapshot::{ReadOptions, Slice, Snapshot};
+pub use snapshot::Snapshot;
+pub use source::CacheServices;

@@ -40,7 +40,7 @@ porthold_core::define_counters! {
     /// Loads served by a fetch and a per-page log read.
     LogLoads => "cache_log_loads_total",
     /// Loads served by a copy from before a restart or a skip.
-    SurvivingLoads => "cache_surviving_loads_total",
+    StaleFrameLoads => "cache_surviving_loads_total",
     /// Loads served by waiting for the page service.
     WaitLoads => "cache_wait_loads_total",
     /// Loads of a page that had not changed since the page service's LSN.

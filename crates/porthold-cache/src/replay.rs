@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Release;
 use porthold_core::{Change, Error, Lineage, LogPosition, Lsn, Result};
 use smallvec::SmallVec;
 
-use crate::Cache;
-use crate::cache::{Shared, State};
+use crate::cache::Cache;
 use crate::catch_up::CatchUp;
 use crate::discard::Discarder;
+use crate::inner::CacheInner;
 use crate::metrics::Counter;
+use crate::state::CacheState;
 
 /// Changes applied for each hold of the lock. Their memory accesses overlap.
 const CHUNK_CHANGES: usize = 32;
@@ -65,9 +66,9 @@ impl CacheWriter {
         let lsn = self.cache.visible_lsn();
         self.has_diverged |= self.locate(lsn).is_some_and(|position| !lineage.contains(position));
         // Invariant 15. Publishing an LSN past a gap releases these stores.
-        *self.cache.0.gaps.lock() = lineage.gaps().clone();
-        self.cache.0.frames.control.gaps_end_lsn.set(lineage.gaps().get_end_lsn().0);
-        self.cache.0.frames.control.min_page_lsn.set(lineage.gaps().get_min_page_lsn().0);
+        *self.cache.0.context.gaps.lock() = lineage.gaps().clone();
+        self.cache.0.context.frames.control.gaps_end_lsn.set(lineage.gaps().get_end_lsn().0);
+        self.cache.0.context.frames.control.min_page_lsn.set(lineage.gaps().get_min_page_lsn().0);
         self.lineage = Some(lineage);
         // At LSN 0 the log's end is not known yet, so the first skip decides on the saved frames.
         if lsn > Lsn(0) {
@@ -86,7 +87,7 @@ impl CacheWriter {
 
     /// Marks the shared file as being at `lsn`. Returns whether an earlier process's frames in it
     /// were kept. Such frames are left as they are until there is a lineage.
-    fn claim_shared_file(&self, state: &mut State, lsn: Lsn) -> bool {
+    fn claim_shared_file(&self, state: &mut CacheState, lsn: Lsn) -> bool {
         let is_accepted = match &self.lineage {
             Some(lineage) => state.pool.accept_saved_frames(lineage, lsn),
             None if state.pool.has_saved_frames() => return false,
@@ -97,7 +98,7 @@ impl CacheWriter {
     }
 
     /// Starts the background work that follows a skip, and ends any earlier such work.
-    fn start_catch_up(&self, state: &mut State) {
+    fn start_catch_up(&self, state: &mut CacheState) {
         state.skip_count += 1;
         CatchUp::spawn(&self.cache.0, state.skip_count);
     }
@@ -112,10 +113,10 @@ impl CacheWriter {
     /// If [`Redo`](porthold_core::Redo) fails or panics, its page is dropped from the cache, the
     /// other changes are still applied, and the first such error is returned.
     pub fn apply(&mut self, changes: &[Change<'_>]) -> Result<()> {
-        let shared = &*self.cache.0;
+        let cache = &*self.cache.0;
         let Some(first) = changes.first() else { return Ok(()) };
         let (replayed_lsn, stale_index) = {
-            let state = shared.state.lock();
+            let state = cache.state.lock();
             (state.replayed_lsn, self.discarder.count_changes(&state.pool, changes.len()))
         };
         drop(stale_index);
@@ -131,16 +132,16 @@ impl CacheWriter {
             )));
         }
         let mut result = Ok(());
-        let durable_lsn = shared.services.pages.get_durable_lsn();
+        let durable_lsn = cache.context.services.pages.get_durable_lsn();
         for run in changes.chunk_by(|left, right| left.page().and(right.page()).is_some()) {
             for chunk in run.chunks(CHUNK_CHANGES) {
-                result = result.and(apply_chunk(shared, chunk, durable_lsn));
+                result = result.and(apply_chunk(cache, chunk, durable_lsn));
             }
             if let [Change::Discard { range, .. }] = *run {
-                self.discarder.remove_range(shared, range);
+                self.discarder.remove_range(cache, range);
             }
         }
-        shared.metrics.add(Counter::ReplayedChanges, changes.len());
+        cache.context.metrics.add(Counter::ReplayedChanges, changes.len());
         result
     }
 
@@ -148,7 +149,7 @@ impl CacheWriter {
     /// the visible one is ignored.
     pub fn publish(&mut self, lsn: Lsn) {
         if lsn > self.cache.visible_lsn() {
-            if self.cache.0.config.shared_memory.is_some() {
+            if self.cache.0.context.config.shared_memory.is_some() {
                 self.cache.0.state.lock().pool.save_marker(self.locate(lsn));
             }
             self.set_visible_lsn(lsn);
@@ -156,7 +157,7 @@ impl CacheWriter {
     }
 
     fn set_visible_lsn(&self, lsn: Lsn) {
-        self.cache.0.frames.control.visible_lsn.store(lsn.0, Release);
+        self.cache.0.context.frames.control.visible_lsn.store(lsn.0, Release);
         self.cache.0.publication.notify_waiters();
     }
 
@@ -179,7 +180,13 @@ impl CacheWriter {
         if self.has_diverged {
             // Open snapshots have read the lost history, and `visible_lsn` may be inside a
             // transaction of the new one.
-            self.cache.0.frames.control.horizon.set(self.cache.horizon().0.max(visible_lsn.0 + 1));
+            self.cache
+                .0
+                .context
+                .frames
+                .control
+                .horizon
+                .set(self.cache.horizon().0.max(visible_lsn.0 + 1));
         }
         let lsn = lsn.max(visible_lsn);
         let mut state = self.cache.0.state.lock();
@@ -194,7 +201,8 @@ impl CacheWriter {
         self.claim_shared_file(&mut state, lsn);
         state.replayed_lsn = lsn;
         self.start_catch_up(&mut state);
-        drop((state, old_history));
+        drop(state);
+        drop(old_history);
         self.set_visible_lsn(lsn);
         for waiters in abandoned_waiters {
             let message = "the log's history was replaced during the read";
@@ -206,17 +214,20 @@ impl CacheWriter {
     ///
     /// After the first call, a miss that only the page service finds too old waits for this horizon.
     pub fn set_horizon(&mut self, lsn: Lsn) {
-        self.cache.0.has_horizon.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.cache.0.context.has_horizon.store(true, std::sync::atomic::Ordering::Relaxed);
         if lsn > self.cache.horizon() {
-            self.cache.0.frames.control.horizon.set(lsn.0);
+            self.cache.0.context.frames.control.horizon.set(lsn.0);
         }
     }
 }
 
 /// Records `chunk` in the history, and applies its page records to the resident pages.
-fn apply_chunk(shared: &Shared, chunk: &[Change<'_>], durable_lsn: Option<Lsn>) -> Result<()> {
-    let redo = &*shared.services.redo;
-    chunk.iter().filter_map(Change::page).for_each(|page| shared.frames.prefetch_bucket(page));
+fn apply_chunk(cache: &CacheInner, chunk: &[Change<'_>], durable_lsn: Option<Lsn>) -> Result<()> {
+    let redo = &*cache.context.services.redo;
+    chunk
+        .iter()
+        .filter_map(Change::page)
+        .for_each(|page| cache.context.frames.prefetch_bucket(page));
     // Without calls between them, more of the prefetches overlap.
     let mut targets = SmallVec::<[_; CHUNK_CHANGES]>::new();
     for change in chunk {
@@ -225,11 +236,11 @@ fn apply_chunk(shared: &Shared, chunk: &[Change<'_>], durable_lsn: Option<Lsn>) 
         }
     }
     for (page, range) in &targets {
-        shared.frames.prefetch_frame(*page, range.start, range.len());
+        cache.context.frames.prefetch_frame(*page, range.start, range.len());
     }
     // The history and the frame change under one hold of the lock. So an install either finds a
     // change in the history, or precedes it and has it applied here.
-    let state = &mut *shared.state.lock();
+    let state = &mut *cache.state.lock();
     state.history.record_changes(chunk, durable_lsn);
     let mut result = Ok(());
     for &change in chunk {

@@ -1,54 +1,31 @@
 //! Reads at one LSN.
 
 use std::future::poll_fn;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 
-use porthold_core::{Deadline, Error, Lsn, PageId, Priority, Result};
+use porthold_core::{Error, Lsn, PageId, Priority, Result};
 
 use crate::eviction::Placement;
+use crate::frames::PageGuard;
+use crate::inner::CacheInner;
 use crate::metrics::Counter;
-use crate::miss::Miss;
-use crate::{Cache, PageGuard, PendingRead};
+use crate::read::{Miss, PendingRead};
+use crate::read_options::{ReadOptions, Slice};
+use crate::readahead::Detectors;
+use std::time::Duration;
 
 /// Lookups whose memory accesses overlap in a batched read.
 const PIPELINE_WIDTH: usize = 16;
 
-/// A range of bytes in a page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Slice {
-    /// The page.
-    pub page: PageId,
-    /// The offset of the first byte.
-    pub offset: usize,
-    /// The number of bytes.
-    pub length: usize,
-}
-
-/// How a read treats misses.
-#[derive(Clone, Copy, Debug)]
-pub struct ReadOptions {
-    /// When the read fails.
-    pub deadline: Deadline,
-    /// The priority of its fetches.
-    pub priority: Priority,
-}
-
-impl ReadOptions {
-    /// Returns the options of an ordinary read.
-    pub fn new(deadline: Deadline) -> Self {
-        Self { deadline, priority: Priority::Demand }
-    }
-}
-
 /// The database as of one published LSN.
 ///
 /// A snapshot holds no resource and never delays replay. It is readable until the retention
-/// horizon passes it, or the cache has [diverged](Cache::get_divergence_latch). Every read returns
+/// horizon passes it, or the cache has [diverged](crate::Cache::get_divergence_latch). Every read returns
 /// `page_lsn`: the LSN of the page's last change at or below the snapshot, or 0. Every future is
 /// cancel safe.
 #[derive(Clone, Copy, Debug)]
 pub struct Snapshot<'a> {
-    pub(crate) cache: &'a Cache,
+    pub(crate) cache: &'a Arc<CacheInner>,
     pub(crate) lsn: Lsn,
 }
 
@@ -59,43 +36,27 @@ impl<'a> Snapshot<'a> {
         self.lsn
     }
 
-    /// Fails below the horizon, and at every LSN once the log has left this cache's history.
-    #[inline]
-    pub(crate) fn check_horizon(self) -> Result<()> {
-        if let Some(error) = self.cache.0.divergence.get_error() {
-            return Err(error.clone());
-        }
-        let horizon = self.cache.horizon();
-        if self.lsn < horizon { Err(Error::TooOld { lsn: self.lsn, horizon }) } else { Ok(()) }
-    }
-
-    /// Returns the `page_lsn` that a read reports for a page whose last record is at `record_lsn`.
-    /// An import can count as the last change of a page with no record.
     #[inline(always)]
-    pub(crate) fn resolve_page_lsn(self, record_lsn: Lsn) -> Lsn {
-        if record_lsn > Lsn(0) {
-            return record_lsn;
-        }
-        let min_page_lsn = Lsn(self.cache.0.frames.control.min_page_lsn.load(Relaxed));
-        if min_page_lsn <= self.lsn { min_page_lsn } else { record_lsn }
+    fn resolve_page_lsn(self, record_lsn: Lsn) -> Lsn {
+        self.cache.context.resolve_page_lsn(record_lsn, self.lsn)
     }
 
     #[inline(always)]
     fn is_inside_page(self, offset: usize, length: usize) -> bool {
-        offset.checked_add(length).is_some_and(|end| end <= self.cache.page_size())
+        offset.checked_add(length).is_some_and(|end| end <= self.cache.context.frames.page_size())
     }
 
     #[inline(always)]
     fn read_resident(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
-        if self.lsn < self.cache.horizon()
-            || self.cache.0.divergence.get_error().is_some()
+        if self.lsn < self.cache.context.get_horizon()
+            || self.cache.context.divergence.get_error().is_some()
             || !self.is_inside_page(offset, output.len())
         {
             return None;
         }
-        self.cache.0.sample.record_read(page);
+        self.cache.sample.record_read(page);
         Some(self.resolve_page_lsn(
-            self.cache.0.frames.get_reader().read(page, self.lsn, offset, output)?,
+            self.cache.context.frames.get_reader().read(page, self.lsn, offset, output)?,
         ))
     }
 
@@ -109,7 +70,7 @@ impl<'a> Snapshot<'a> {
     #[inline(always)]
     pub fn try_read(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
         let page_lsn = self.read_resident(page, offset, output)?;
-        self.cache.0.metrics.count_hit();
+        self.cache.context.metrics.count_hit();
         Some(page_lsn)
     }
 
@@ -137,13 +98,13 @@ impl<'a> Snapshot<'a> {
                 }
             }
         }
-        self.cache.0.metrics.add(Counter::Reads, slices.len());
+        self.cache.context.metrics.add(Counter::Reads, slices.len());
         true
     }
 
     #[inline(always)]
     fn prefetch_frames(self, slices: &[Slice]) {
-        let frames = &self.cache.0.frames;
+        let frames = &self.cache.context.frames;
         slices.iter().for_each(|slice| frames.prefetch_bucket(slice.page));
         slices
             .iter()
@@ -208,64 +169,77 @@ impl<'a> Snapshot<'a> {
         options: ReadOptions,
     ) -> Result<Option<PendingRead>> {
         self.check_batch(slices, output.len(), page_lsns.len())?;
-        self.check_horizon()?;
-        let shared = &self.cache.0;
-        let (mut misses, mut index, mut output_offset) = (Vec::new(), 0, 0);
+        self.cache.context.check_horizon(self.lsn)?;
+        let context = &self.cache.context;
+        let mut misses = Vec::new();
+        let mut index = 0;
+        let mut output_offset = 0;
         for chunk in slices.chunks(PIPELINE_WIDTH) {
             if chunk.len() > 1 {
                 self.prefetch_frames(chunk);
             }
             for slice in chunk {
                 let bytes = &mut output[output_offset..][..slice.length];
-                shared.sample.record_read(slice.page);
+                self.cache.sample.record_read(slice.page);
                 if let Some(lsn) =
-                    shared.frames.get_reader().read(slice.page, self.lsn, slice.offset, bytes)
+                    context.frames.get_reader().read(slice.page, self.lsn, slice.offset, bytes)
                 {
                     page_lsns[index] = self.resolve_page_lsn(lsn);
                 } else {
                     misses.reserve(PIPELINE_WIDTH.min(slices.len() - index));
                     misses.push(Miss::new(*slice, index, output_offset));
                 }
-                (index, output_offset) = (index + 1, output_offset + slice.length);
+                index += 1;
+                output_offset += slice.length;
             }
         }
-        shared.metrics.add(Counter::Reads, slices.len());
+        context.metrics.add(Counter::Reads, slices.len());
         if misses.is_empty() {
             return Ok(None);
         }
         let pages = misses.iter().map(|miss| miss.slice.page.0);
         let is_scan = options.priority == Priority::Demand && self.track_misses(pages);
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
-        PendingRead::start(self, misses, placement, options, (output, page_lsns)).map(Some)
+        PendingRead::start(self.cache, self.lsn, misses, placement, options, output, page_lsns)
+            .map(Some)
     }
 
     /// Reports the `pages` of one read that left the hit path. It reads ahead in a scan or a dense
     /// extent, and returns whether they continue a scan.
-    fn track_misses(self, pages: impl Iterator<Item = u64> + Clone) -> bool {
-        let shared = &self.cache.0;
-        let (first, last) = pages
-            .clone()
-            .fold((u64::MAX, 0), |(first, last), page| (first.min(page), last.max(page)));
-        if last - first >= 2 * pages.count() as u64 {
+    fn track_misses(self, pages: impl Iterator<Item = u64>) -> bool {
+        let CacheInner { context, state, detectors, .. } = &**self.cache;
+        let mut first = u64::MAX;
+        let mut last = 0;
+        let mut page_count = 0;
+        for page in pages {
+            first = first.min(page);
+            last = last.max(page);
+            page_count += 1;
+        }
+        if last - first >= 2 * page_count {
             return false;
         }
-        let capacity = u64::from(shared.frames.get_frame_limit());
-        let is_hit = |page| shared.frames.is_hit(page);
-        let refresh_page =
-            |page| shared.frames.get_reader().read(page, self.lsn, 0, &mut []).is_some();
-        let is_overloaded = || self.cache.get_status().is_overloaded;
-        let (scan_pages, extent_pages) = {
-            let ((scans, extents), pages) = (&mut *shared.detectors.lock(), first..=last);
+        let frames = &context.frames;
+        let capacity = u64::from(frames.get_frame_limit());
+        let is_hit = |page| frames.is_hit(page);
+        let refresh_page = |page| frames.get_reader().read(page, self.lsn, 0, &mut []).is_some();
+        let is_overloaded = || state.lock().loads.congestion.are_fetches_late(Duration::ZERO);
+        let scan_pages;
+        let mut extent_pages = Vec::new();
+        {
+            let Detectors { scans, extents } = &mut *detectors.lock();
             // Pages read ahead must stay resident until the scan reaches them.
-            match scans.observe_read(pages.clone(), capacity / 32, is_hit) {
-                None => (None, extents.observe_miss(pages, capacity, is_overloaded, refresh_page)),
-                scan_pages => (scan_pages, Vec::new()),
+            scan_pages = scans.observe_read(first..=last, capacity / 32, is_hit);
+            if scan_pages.is_none() {
+                extent_pages =
+                    extents.observe_miss(first..=last, capacity, is_overloaded, refresh_page);
             }
-        };
+        }
         let is_scan = scan_pages.is_some();
-        if shared.config.readahead {
-            shared.prefetcher.enqueue(scan_pages.unwrap_or_default().map(PageId), Placement::Scan);
-            shared.prefetcher.enqueue(extent_pages, Placement::Ordinary);
+        if context.config.readahead {
+            self.cache
+                .enqueue_prefetches(scan_pages.unwrap_or_default().map(PageId), Placement::Scan);
+            self.cache.enqueue_prefetches(extent_pages, Placement::Ordinary);
         }
         is_scan
     }
@@ -278,7 +252,7 @@ impl<'a> Snapshot<'a> {
                 "offset={} length={} is past the page size of {}",
                 slice.offset,
                 slice.length,
-                self.cache.page_size()
+                self.cache.context.frames.page_size()
             )));
         }
         let total_length: usize = slices.iter().map(|slice| slice.length).sum();
@@ -294,11 +268,11 @@ impl<'a> Snapshot<'a> {
     /// Returns a zero-copy view of `page` if the snapshot's version is the newest and is resident.
     #[inline]
     pub fn try_read_page(self, page: PageId) -> Option<PageGuard<'a>> {
-        self.check_horizon().ok()?;
-        self.cache.0.sample.record_read(page);
-        let mut guard = self.cache.0.frames.acquire_guard(page, self.lsn)?;
+        self.cache.context.check_horizon(self.lsn).ok()?;
+        self.cache.sample.record_read(page);
+        let mut guard = self.cache.context.frames.acquire_guard(page, self.lsn)?;
         guard.page_lsn = self.resolve_page_lsn(guard.page_lsn);
-        self.cache.0.metrics.add(Counter::Reads, 1);
+        self.cache.context.metrics.add(Counter::Reads, 1);
         Some(guard)
     }
 
@@ -311,12 +285,14 @@ impl<'a> Snapshot<'a> {
         if let Some(guard) = self.try_read_page(page) {
             return Ok(guard);
         }
-        let mut image = vec![0; self.cache.page_size()];
+        let mut image = vec![0; self.cache.context.frames.page_size()];
         let page_lsn = self.read(page, 0, &mut image, options).await?;
-        let shared = &self.cache.0;
-        let mut guard = (shared.frames.acquire_guard(page, self.lsn))
-            .or_else(|| shared.state.lock().pool.copy_into_guard(&shared.frames, page_lsn, &image))
-            .ok_or(Error::Overloaded { retry_after_ms: 1 })?;
+        let frames = &self.cache.context.frames;
+        let mut guard = frames.acquire_guard(page, self.lsn);
+        if guard.is_none() {
+            guard = self.cache.state.lock().pool.copy_into_guard(frames, page_lsn, &image);
+        }
+        let mut guard = guard.ok_or(Error::Overloaded { retry_after_ms: 1 })?;
         guard.page_lsn = page_lsn;
         Ok(guard)
     }

@@ -20,7 +20,7 @@ mod memory {
     pub fn prefetch_line<T>(_: *const T) {}
 }
 mod cache;
-#[path = "../../../crates/porthold-cache/src/dense_extents.rs"]
+#[path = "../../../crates/porthold-cache/src/readahead/dense_extents.rs"]
 mod extents;
 #[path = "../../../crates/porthold-cache/src/hash.rs"]
 mod hash;

@@ -3,7 +3,10 @@
 use porthold_core::{Lsn, PageId, PageRange};
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
-use crate::discard::to_inclusive;
+/// Returns the page numbers of `range`, unless it is empty.
+pub(crate) fn to_inclusive(range: PageRange) -> Option<std::ops::RangeInclusive<u64>> {
+    Some(range.first.0..=range.first.0.saturating_add(range.count.checked_sub(1)?))
+}
 
 /// The approximate memory of one range in a B-tree.
 const BYTES_PER_RANGE: usize = 64;
@@ -43,7 +46,8 @@ impl DiscardMap {
         let Some(pages) = to_inclusive(range) else { return };
         if self.newer.ranges.len() >= self.range_limit {
             self.floor = self.floor.max(self.older.highest_lsn);
-            (self.older, self.covered) = (std::mem::take(&mut self.newer), None);
+            self.older = std::mem::take(&mut self.newer);
+            self.covered = None;
         }
         self.newer.ranges.insert(pages, lsn);
         self.newer.highest_lsn = lsn;

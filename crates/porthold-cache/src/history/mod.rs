@@ -17,11 +17,12 @@ use porthold_core::{Change, Lsn, PageId, PageRange, PageSet};
 use smallvec::SmallVec;
 
 use self::discards::DiscardMap;
+pub(crate) use self::discards::to_inclusive;
 use self::global_floor::GlobalFloorMap;
 use self::page_sets::PageSetList;
 use self::tail::{LogTail, TailEntry};
 use self::window::WindowIndex;
-use crate::LastWrittenKind;
+use crate::config::LastWrittenKind;
 use crate::memory::prefetch_line;
 use crate::pool::FramePool;
 
@@ -59,7 +60,8 @@ fn create_page_sets_and_discards(memory_bytes: usize) -> (PageSetList, DiscardMa
 impl History {
     /// Creates the history of a replay that begins at LSN 0.
     pub(crate) fn new(kind: LastWrittenKind, memory_bytes: usize) -> Self {
-        let (tail_bytes, index_bytes) = (memory_bytes / 2, memory_bytes / 4);
+        let tail_bytes = memory_bytes / 2;
+        let index_bytes = memory_bytes / 4;
         let index = match kind {
             LastWrittenKind::Window => LastWrittenIndex::Window(WindowIndex::new(index_bytes)),
             LastWrittenKind::GlobalFloor { entry_count } => {
@@ -67,14 +69,16 @@ impl History {
             }
         };
         let (page_sets, discards) = create_page_sets_and_discards(memory_bytes);
-        let (tail, start_lsn) = (LogTail::new(tail_bytes), Lsn(0));
+        let tail = LogTail::new(tail_bytes);
+        let start_lsn = Lsn(0);
         Self { tail, evicted_lsn: start_lsn, index, page_sets, discards, start_lsn, memory_bytes }
     }
 
     /// Moves the tail and the index of an unused history to the shared memory of `pool`, if it has any.
     pub(crate) fn use_shared_memory(&mut self, pool: &FramePool) {
         let LastWrittenIndex::Window(window) = &mut self.index else { return };
-        let (buffer, buckets) = (&mut self.tail.buffer, window.get_array());
+        let buffer = &mut self.tail.buffer;
+        let buckets = window.get_array();
         let tables = pool.map_tables(&[buffer.count_bytes(), buckets.count_bytes()]);
         if let Ok([buffer_table, bucket_table]) = <[_; 2]>::try_from(tables) {
             buffer.move_to_table(buffer_table);
@@ -91,7 +95,8 @@ impl History {
     /// index keeps its entries, which can only raise a bound. Returns what to free outside the lock.
     pub(crate) fn skip_to(&mut self, start_lsn: Lsn) -> impl Sized + use<> {
         self.tail.clear();
-        (self.evicted_lsn, self.start_lsn) = (start_lsn, start_lsn);
+        self.evicted_lsn = start_lsn;
+        self.start_lsn = start_lsn;
         let (page_sets, discards) = create_page_sets_and_discards(self.memory_bytes);
         (replace(&mut self.page_sets, page_sets), replace(&mut self.discards, discards))
     }
@@ -218,7 +223,10 @@ impl History {
 
     /// Returns the last record of `page` at exactly `lsn`, if the tail has it.
     pub(crate) fn find_record(&self, page: PageId, lsn: Lsn) -> Option<&[u8]> {
-        let entries = (lsn > self.evicted_lsn).then(|| self.tail.walk_bucket(page))?;
+        if lsn <= self.evicted_lsn {
+            return None;
+        }
+        let entries = self.tail.walk_bucket(page);
         let mut entries = entries.take(MAX_TAIL_STEPS).take_while(|entry| entry.lsn >= lsn);
         Some(entries.find(|entry| (entry.page, entry.lsn) == (page, lsn))?.record)
     }
@@ -229,9 +237,10 @@ impl History {
         page: PageId,
         after_lsn: Lsn,
     ) -> Option<TailRecords<'_>> {
-        let is_complete = self.is_tail_complete(page, after_lsn);
-        let (bound, records) =
-            is_complete.then(|| self.walk_tail(page, after_lsn, after_lsn, Lsn(u64::MAX)))?;
+        if !self.is_tail_complete(page, after_lsn) {
+            return None;
+        }
+        let (bound, records) = self.walk_tail(page, after_lsn, after_lsn, Lsn(u64::MAX));
         (bound == after_lsn).then_some(records)
     }
 

@@ -85,7 +85,8 @@ impl Bucket {
         let last_unit = self.first_unit + u64::from(self.span);
         let step;
         if length == 0 {
-            (self.first_unit, step) = (unit, 0);
+            self.first_unit = unit;
+            step = 0;
             self.entries[0] = encode_entry(tag, 0);
         } else if unit == last_unit && self.entries[length - 1] >> STEP_BITS == tag {
             return true;
@@ -138,7 +139,8 @@ impl Bucket {
         let newest = (lsn.max(self.get_bound(tag)), tag);
         let mut seen_tags = [0u64; (PADDING_TAG as usize + 1) / 64];
         let mut is_first = |tag: u16| {
-            let (word, mask) = (&mut seen_tags[usize::from(tag / 64)], 1 << (tag % 64));
+            let word = &mut seen_tags[usize::from(tag / 64)];
+            let mask = 1 << (tag % 64);
             std::mem::replace(word, *word | mask) & mask == 0
         };
         is_first(tag);

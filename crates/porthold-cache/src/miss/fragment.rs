@@ -22,7 +22,7 @@ pub(crate) struct FragmentPolicy {
     tokens: f64,
     refilled_at: Instant,
     /// One page that is being fetched whole, and since when.
-    pub(super) probe: Option<(PageId, Instant)>,
+    pub(crate) probe: Option<(PageId, Instant)>,
 }
 
 impl FragmentPolicy {
@@ -39,7 +39,7 @@ impl FragmentPolicy {
 
     /// Records a miss on `page`, and returns whether a fragment should serve it. While fetches are
     /// congested, the budget is kept empty.
-    pub(super) fn choose_fragment(
+    pub(crate) fn choose_fragment(
         &mut self,
         page: PageId,
         is_congested: bool,
@@ -70,10 +70,8 @@ impl FragmentPolicy {
             self.slots = vec![0; 1 << SLOT_BITS];
         }
         let hash = (page.0 ^ page.0 >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let (slot, tag) = (
-            &mut self.slots[(hash >> (64 - SLOT_BITS)) as usize],
-            (hash >> 29) as u16 >> COUNT_BITS,
-        );
+        let slot = &mut self.slots[(hash >> (64 - SLOT_BITS)) as usize];
+        let tag = (hash >> 29) as u16 >> COUNT_BITS;
         let miss_count =
             1 + if *slot >> COUNT_BITS == tag { *slot % CONGESTED_HOT_MISS_COUNT } else { 0 };
         // The count wraps, so that a whole fetch that fails is not repeated by each later miss.

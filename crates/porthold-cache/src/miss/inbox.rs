@@ -5,21 +5,22 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use porthold_core::{Error, Lsn, PageImage, Result};
+use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::sync::Mutex;
 
 /// A miss that waits for a load.
-pub(super) struct Waiter {
-    pub(super) inbox: Arc<Mutex<Inbox>>,
+pub(crate) struct Waiter {
+    pub(crate) inbox: Arc<Mutex<Inbox>>,
     /// Identifies the miss to the owner of `inbox`.
-    pub(super) miss_index: usize,
-    pub(super) lsn: Lsn,
+    pub(crate) miss_index: usize,
+    pub(crate) lsn: Lsn,
     /// The bytes of the load's image that the miss reads.
-    pub(super) range: Range<usize>,
+    pub(crate) range: Range<usize>,
 }
 
-pub(super) enum Outcome {
+pub(crate) enum Outcome {
     /// The page's LSN, and the offset of the miss's copy in [`Inbox::bytes`].
     Read(Lsn, usize),
     /// The load's image is not exact at the miss's LSN.
@@ -30,18 +31,18 @@ pub(super) enum Outcome {
 }
 
 #[derive(Default)]
-pub(super) struct Inbox {
+pub(crate) struct Inbox {
     /// Each with the index of its miss.
-    pub(super) outcomes: SmallVec<[(usize, Outcome); 5]>,
+    pub(crate) outcomes: SmallVec<[(usize, Outcome); 5]>,
     /// Copies, because an image would keep its whole reply frame in memory while the read waits.
-    pub(super) bytes: SmallVec<[u8; 640]>,
+    pub(crate) bytes: SmallVec<[u8; 640]>,
     /// The owner is woken by this many outcomes, or by one that is not `Read`.
-    pub(super) awaited_count: usize,
-    pub(super) waker: Option<Waker>,
+    pub(crate) awaited_count: usize,
+    pub(crate) waker: Option<Waker>,
 }
 
 impl Waiter {
-    pub(super) fn deliver_result(&self, result: &Result<PageImage>, is_plan_outdated: bool) {
+    fn deliver_result(&self, result: &Result<PageImage>, is_plan_outdated: bool) {
         let mut inbox = self.inbox.lock();
         let outcome = match result {
             // Invariant 2.
@@ -58,6 +59,31 @@ impl Waiter {
         inbox.outcomes.push((self.miss_index, outcome));
         let waker = inbox.waker.take_if(|_| is_due);
         drop(inbox);
-        waker.into_iter().for_each(Waker::wake);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+    }
+}
+
+/// The misses that wait for one load.
+#[derive(Default)]
+pub(crate) struct Waiters {
+    pub(super) first: Option<Waiter>,
+    pub(super) joined: Slab<Waiter>,
+    /// Whether they plan again instead of taking the load's error.
+    pub(super) is_plan_outdated: bool,
+}
+
+impl Waiters {
+    pub(super) fn is_empty(&self) -> bool {
+        self.first.is_none() && self.joined.is_empty()
+    }
+
+    /// The caller must not hold the cache's lock.
+    pub(crate) fn deliver_result(&self, result: &Result<PageImage>) {
+        let joined = self.joined.iter().map(|(_, waiter)| waiter);
+        for waiter in self.first.iter().chain(joined) {
+            waiter.deliver_result(result, self.is_plan_outdated);
+        }
     }
 }

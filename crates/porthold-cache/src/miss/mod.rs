@@ -1,38 +1,35 @@
-//! The miss path. See `journal/design/load-state-machine.md`.
+//! The loads that serve misses. They do no I/O and take no lock: [`read`](crate::read) drives them. See
+//! `journal/design/load-state-machine.md`.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `read` | Starts or joins a load for each miss of one read, and waits for them |
-//! | `admission` | Refuses a read whole, before it sends anything |
+//! | `plan` | What the cache knew of a page's changes when its miss began |
+//! | `base` | The image that a load starts from, and its origin |
 //! | `load` | The state machine of one load: which request it sends next |
-//! | `table` | The loads in progress, their waiters, and what they hold |
-//! | `completion` | Takes the sources' replies in batches, and installs and delivers the images |
-//! | `roll_forward` | Proves that a copy and later records make the exact image, and builds it |
-//! | `inbox` | Carries results to their read |
+//! | `build`, `roll_forward` | Prove that a base and later records make the exact image, and build it |
+//! | `table` | The loads in progress |
+//! | `inbox` | Their waiters, and how results reach those |
+//! | `limits` | Bounds what they hold |
 //! | `sharing` | Keeps a miss's priority and deadline while it shares a load |
 //! | `congestion` | Tracks the latency of fetches, for optional work |
 //! | `fragment` | Chooses between the whole page and the bytes that a commit reads |
-//! | `prefetch` | Loads pages that no read waits for |
-//! | `readahead` | Detects sequential scans |
 
-mod admission;
-mod completion;
+mod base;
+mod build;
 mod congestion;
 mod fragment;
 mod inbox;
+mod limits;
 mod load;
-mod prefetch;
-mod read;
-mod readahead;
+mod plan;
 mod roll_forward;
 mod sharing;
 mod table;
 
-pub(crate) use completion::ReplySink;
+pub(crate) use build::LoadParts;
 pub(crate) use fragment::FragmentPolicy;
-pub(crate) use load::Load;
-pub(crate) use prefetch::Prefetcher;
-pub(crate) use read::Miss;
-pub use read::PendingRead;
-pub(crate) use readahead::ScanDetector;
-pub(crate) use table::LoadTable;
+pub(crate) use inbox::{Inbox, Outcome, Waiter, Waiters};
+pub(crate) use limits::refuse_if;
+pub(crate) use load::{Load, Reply, Request};
+pub(crate) use sharing::{Join, JoinPolicy};
+pub(crate) use table::{LoadTable, RequestList, Tag, WaiterKey};

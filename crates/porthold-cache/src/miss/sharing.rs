@@ -8,11 +8,11 @@
 use porthold_core::{Error, Lsn, PageId, Result};
 use tokio::time::Instant;
 
-use super::load::{LoadPlan, describe_timeout};
+use super::plan::LoadPlan;
 use super::table::{LoadTable, Tag};
-use crate::ReadOptions;
-use crate::cache::Shared;
+use crate::context::CacheContext;
 use crate::metrics::Counter;
+use crate::read_options::ReadOptions;
 
 /// A load is on time until it has taken this many times the average latency of a fetch.
 const ON_TIME_LATENCY_FACTOR: u32 = 2;
@@ -21,17 +21,17 @@ const TIMEOUT_DIVISOR: u32 = 8;
 
 /// The loads that the next attempt of a miss may join.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum JoinPolicy {
+pub(crate) enum JoinPolicy {
     Any,
     NotWeaker,
     Never,
 }
 
 /// A miss's wait for the load of another.
-pub(super) struct Join {
-    pub(super) tag: Tag,
+pub(crate) struct Join {
+    pub(crate) tag: Tag,
     /// When the miss leaves the load.
-    pub(super) leave_at: Instant,
+    pub(crate) leave_at: Instant,
     page: PageId,
     required_lsn: Lsn,
     load_deadline: Instant,
@@ -41,16 +41,18 @@ pub(super) struct Join {
 impl Join {
     /// Finds the load of `page`, unless `policy` forbids it or it may wait for a change that a read at
     /// `lsn` excludes.
-    pub(super) fn find(
+    pub(crate) fn find(
         loads: &LoadTable,
-        (page, lsn): (PageId, Lsn),
+        page: PageId,
+        lsn: Lsn,
         policy: JoinPolicy,
         options: ReadOptions,
         now: Instant,
     ) -> Option<Self> {
         let entry = loads.find_load(page).filter(|_| policy != JoinPolicy::Never)?;
         let LoadPlan { required_lsn, options: load_options, .. } = entry.load.plan;
-        let (timeout, load_deadline) = (options.deadline - now, load_options.deadline);
+        let timeout = options.deadline - now;
+        let load_deadline = load_options.deadline;
         let is_weaker = load_options.priority > options.priority
             || load_deadline - entry.started_at < timeout - timeout / TIMEOUT_DIVISOR;
         let leave_at = if is_weaker {
@@ -71,18 +73,18 @@ impl Join {
 
     /// Returns the policy of the next attempt, after the miss left the load or that failed with
     /// `error`. An error is final for the miss, whose read has `deadline`.
-    pub(super) fn choose_retry(
+    pub(crate) fn choose_retry(
         &self,
-        shared: &Shared,
+        context: &CacheContext,
         error: Option<Error>,
         deadline: Instant,
     ) -> Result<JoinPolicy> {
         let now = Instant::now();
         if now >= deadline {
-            return Err(describe_timeout(shared, self.page, self.required_lsn));
+            return Err(context.describe_fetch_timeout(self.page, self.required_lsn));
         }
         if self.is_weaker || now >= self.load_deadline {
-            shared.metrics.add(Counter::AbandonedSharedMisses, usize::from(self.is_weaker));
+            context.metrics.add(Counter::AbandonedSharedMisses, usize::from(self.is_weaker));
             return Ok(JoinPolicy::NotWeaker);
         }
         match error {

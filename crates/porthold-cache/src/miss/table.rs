@@ -6,16 +6,18 @@
 use std::collections::BTreeMap;
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Lsn, PageId, PageImage, Result};
+use porthold_core::{Lsn, PageId, Result};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::admission::Usage;
+use super::build::LoadParts;
 use super::congestion::Congestion;
-use super::inbox::Waiter;
-use super::load::{Load, LoadPlan, Reply, Request, describe_timeout};
-use crate::cache::Shared;
+use super::inbox::{Waiter, Waiters};
+use super::limits::{LoadCost, LoadLimits};
+use super::load::{Load, Reply, Request};
+use super::plan::LoadPlan;
+use crate::context::CacheContext;
 use crate::hash::hash_to_index;
 use crate::memory::prefetch_line;
 use crate::metrics::{Counter, get_stripe_index};
@@ -25,47 +27,29 @@ const BUCKET_COUNT: usize = 4096;
 
 /// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
 /// half locates the entry.
-pub(super) type Tag = u64;
+pub(crate) type Tag = u64;
 
 /// Requests to send once the lock is released.
-pub(super) type RequestList = SmallVec<[(Tag, Request); 8]>;
+pub(crate) type RequestList = SmallVec<[(Tag, Request); 8]>;
 
 /// Identifies a waiter until it is removed or its load ends.
 #[derive(Clone, Copy)]
-pub(super) struct WaiterKey {
+pub(crate) struct WaiterKey {
     tag: Tag,
     /// `None` for the miss that started the load.
     joined_index: Option<usize>,
 }
 
-#[derive(Default)]
-pub(crate) struct Waiters {
-    pub(super) first: Option<Waiter>,
-    pub(super) joined: Slab<Waiter>,
-    /// Whether they plan again instead of taking the load's error.
-    pub(super) is_plan_outdated: bool,
-}
-
-impl Waiters {
-    /// The caller must not hold the cache's lock.
-    pub(crate) fn deliver_result(&self, result: &Result<PageImage>) {
-        let joined = self.joined.iter().map(|(_, waiter)| waiter);
-        for waiter in self.first.iter().chain(joined) {
-            waiter.deliver_result(result, self.is_plan_outdated);
-        }
-    }
-}
-
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub(super) tag: Tag,
     pub(super) load: Load,
     pub(super) started_at: Instant,
-    pub(super) waiters: Waiters,
-    pub(super) shard_index: usize,
+    waiters: Waiters,
+    shard_index: usize,
     /// What its copy of the tail takes beyond a page.
-    pub(super) record_bytes: usize,
+    record_bytes: usize,
     /// Whether it has had to wait for the page service to catch up.
-    pub(super) is_waiting: bool,
+    is_waiting: bool,
     /// Whether the time from `started_at` to the next image is the latency of one fetch.
     is_latency_sample: bool,
 }
@@ -76,7 +60,7 @@ pub(crate) struct LoadTable {
     /// The newest load of each whole page, which later misses join. A `HashMap` cannot be prefetched.
     buckets: Vec<SmallVec<[(PageId, Tag); 1]>>,
     sequence_number: u32,
-    pub(super) usage: Usage,
+    pub(crate) limits: LoadLimits,
     pub(crate) congestion: Congestion,
     /// The lowest position of the page service that a load has found too low.
     pub(crate) lowest_applied_lsn: Option<Lsn>,
@@ -93,25 +77,37 @@ fn select_bucket(page: PageId) -> usize {
 }
 
 impl Entry {
+    fn get_cost(&self) -> LoadCost {
+        let joined_count = self.waiters.joined.len();
+        LoadCost {
+            shard_index: self.shard_index,
+            miss_count: 1 + joined_count,
+            waiter_count: usize::from(self.waiters.first.is_some()) + joined_count,
+            record_bytes: self.record_bytes,
+            is_waiting: self.is_waiting,
+            is_fetching: self.load.is_fetching(),
+        }
+    }
+
     /// Adds the requests that the load needs now.
     fn collect_requests(
         &mut self,
-        shared: &Shared,
-        usage: &mut Usage,
+        context: &CacheContext,
+        limits: &mut LoadLimits,
         now: Instant,
         requests: &mut RequestList,
     ) -> Result<()> {
-        while let Some(request) = self.load.poll_request(shared, now) {
-            let (plan, Waiters { first, joined, .. }) = (&self.load.plan, &self.waiters);
-            if now >= plan.options.deadline || (first.is_none() && joined.is_empty()) {
-                return Err(describe_timeout(shared, plan.page, plan.required_lsn));
+        while let Some(request) = self.load.poll_request(context, now) {
+            let plan = &self.load.plan;
+            if now >= plan.options.deadline || self.waiters.is_empty() {
+                return Err(context.describe_fetch_timeout(plan.page, plan.required_lsn));
             }
-            if let Request::Image(fetch, _) | Request::DelayedImage(fetch, ..) = &request
+            if let Request::Image { fetch, .. } | Request::DelayedImage { fetch, .. } = &request
                 && plan.applied_lsn.is_some_and(|lsn| lsn < fetch.request.not_modified_since)
                 && !self.is_waiting
             {
-                shared.metrics.add(Counter::Waits, 1);
-                usage.admit_wait(shared, self.shard_index, now)?;
+                context.metrics.add(Counter::Waits, 1);
+                limits.admit_wait(context, self.shard_index, now)?;
                 self.is_waiting = true;
             }
             requests.push((self.tag, request));
@@ -126,14 +122,14 @@ impl LoadTable {
             slabs: Default::default(),
             buckets: vec![SmallVec::new(); BUCKET_COUNT],
             sequence_number: 0,
-            usage: Usage::new(shard_count),
+            limits: LoadLimits::new(shard_count),
             congestion: Congestion::new(),
             lowest_applied_lsn: None,
         }
     }
 
     /// Starts loading what [`Self::handle_reply`] reads.
-    pub(super) fn prefetch_load(&self, tag: Tag) {
+    pub(crate) fn prefetch_load(&self, tag: Tag) {
         let (slab_index, key) = locate_entry(tag);
         if let Some(entry) = self.slabs[slab_index].get(key) {
             for offset in (0..size_of::<Entry>()).step_by(64) {
@@ -143,47 +139,49 @@ impl LoadTable {
     }
 
     /// Returns the address that starting or ending a load of `page` reads, to prefetch.
-    pub(super) fn locate_bucket(&self, page: PageId) -> *const u8 {
+    pub(crate) fn locate_bucket(&self, page: PageId) -> *const u8 {
         std::ptr::from_ref(&self.buckets[select_bucket(page)]).cast()
     }
 
-    pub(super) fn find_load(&self, page: PageId) -> Option<&Entry> {
+    pub(crate) fn find_load(&self, page: PageId) -> Option<&Entry> {
         let &(_, tag) = self.buckets[select_bucket(page)].iter().find(|it| it.0 == page)?;
         let (slab_index, key) = locate_entry(tag);
         Some(&self.slabs[slab_index][key])
     }
 
-    /// Runs `change` on a load that is still in progress. Meanwhile `usage` leaves that load out.
+    /// Runs `change` on a load that is still in progress. Meanwhile `limits` leaves that load out.
     fn update_entry<T>(
         &mut self,
         tag: Tag,
-        change: impl FnOnce(&mut Entry, &mut Usage, &mut Congestion) -> T,
+        change: impl FnOnce(&mut Entry, &mut LoadLimits, &mut Congestion) -> T,
     ) -> Option<T> {
         let (slab_index, key) = locate_entry(tag);
         let entry = self.slabs[slab_index].get_mut(key).filter(|entry| entry.tag == tag)?;
-        self.usage.add_entry(entry, -1);
-        let output = change(entry, &mut self.usage, &mut self.congestion);
-        self.usage.add_entry(entry, 1);
+        self.limits.add_cost(entry.get_cost(), -1);
+        let output = change(entry, &mut self.limits, &mut self.congestion);
+        self.limits.add_cost(entry.get_cost(), 1);
         Some(output)
     }
 
     /// Registers `load`, under the hold of the lock that planned it, and adds its first requests.
-    pub(super) fn start_load(
+    pub(crate) fn start_load(
         &mut self,
-        shared: &Shared,
+        context: &CacheContext,
         load: Load,
         waiter: Waiter,
         now: Instant,
         requests: &mut RequestList,
     ) -> Result<WaiterKey> {
-        let record_bytes = load.count_record_bytes().saturating_sub(shared.frames.page_size());
-        let shard_index = self.usage.locate_shard(shared, load.plan.page);
-        self.usage.admit_records(shared, shard_index, record_bytes)?;
+        let record_bytes =
+            load.plan.count_record_bytes().saturating_sub(context.frames.page_size());
+        let shard_index = self.limits.locate_shard(context, load.plan.page);
+        self.limits.admit_records(context, shard_index, record_bytes)?;
         let LoadPlan { page, applied_lsn, options, .. } = load.plan;
         if !load.plan.is_service_ready() {
             self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
         }
-        let is_queued = !shared.sources.find_images(page).estimate_wait(options.priority).is_zero();
+        let is_queued =
+            !context.sources.find_images(page).estimate_wait(options.priority).is_zero();
         self.sequence_number = self.sequence_number.wrapping_add(1);
         let slab_index = get_stripe_index() % SLAB_COUNT;
         let slot = self.slabs[slab_index].vacant_entry();
@@ -199,47 +197,49 @@ impl LoadTable {
             record_bytes,
             is_waiting: false,
         };
-        entry.collect_requests(shared, &mut self.usage, now, requests)?;
+        entry.collect_requests(context, &mut self.limits, now, requests)?;
         if entry.load.is_complete() {
             requests.push((tag, Request::Completion));
         }
-        if !entry.load.plan.is_fragment(shared) {
+        if !entry.load.plan.is_fragment(context) {
             let bucket = &mut self.buckets[select_bucket(page)];
             bucket.retain(|it| it.0 != page);
             bucket.push((page, tag));
         }
-        self.usage.add_entry(slot.insert(entry), 1);
+        self.limits.add_cost(entry.get_cost(), 1);
+        slot.insert(entry);
         Ok(WaiterKey { tag, joined_index: None })
     }
 
     /// Passes `reply` to its load, if that is still in progress. Returns the load's parts if it is now
     /// complete. After that, or after an error, the caller calls [`Self::remove_load`].
-    pub(super) fn handle_reply(
+    pub(crate) fn handle_reply(
         &mut self,
-        shared: &Shared,
-        (tag, reply): (Tag, Reply),
+        context: &CacheContext,
+        tag: Tag,
+        reply: Reply,
         now: Instant,
         requests: &mut RequestList,
-    ) -> Result<Option<Load>> {
-        let result = self.update_entry(tag, |entry, usage, congestion| {
+    ) -> Result<Option<LoadParts>> {
+        let result = self.update_entry(tag, |entry, limits, congestion| {
             if let Reply::Image(result) = &reply {
                 let is_sample = std::mem::take(&mut entry.is_latency_sample);
                 if result.is_ok() && entry.is_waiting {
-                    usage.record_finished_wait(entry, now);
+                    limits.record_finished_wait(entry.shard_index, entry.started_at, now);
                 } else if result.is_ok() && is_sample {
                     congestion.record_latency(entry.started_at, now);
                 }
             }
             entry.waiters.is_plan_outdated = entry.load.is_plan_outdated(&reply, now);
-            if entry.load.handle_reply(shared, reply, now)? {
-                entry.collect_requests(shared, usage, now, requests)?;
+            if entry.load.handle_reply(context, reply, now)? {
+                entry.collect_requests(context, limits, now, requests)?;
             }
-            Ok(entry.load.is_complete().then(|| entry.load.take_parts()))
+            Ok(entry.load.take_parts())
         });
         result.unwrap_or(Ok(None))
     }
 
-    pub(super) fn contains_load(&self, tag: Tag) -> bool {
+    pub(crate) fn contains_load(&self, tag: Tag) -> bool {
         let (slab_index, key) = locate_entry(tag);
         self.slabs[slab_index].get(key).is_some_and(|entry| entry.tag == tag)
     }
@@ -252,13 +252,13 @@ impl LoadTable {
     }
 
     /// Ends a load if it is in progress, and returns its waiters.
-    pub(super) fn remove_load(&mut self, tag: Tag) -> Waiters {
+    pub(crate) fn remove_load(&mut self, tag: Tag) -> Waiters {
         if !self.contains_load(tag) {
             return Waiters::default();
         }
         let (slab_index, key) = locate_entry(tag);
         let entry = self.slabs[slab_index].remove(key);
-        self.usage.add_entry(&entry, -1);
+        self.limits.add_cost(entry.get_cost(), -1);
         let bucket = &mut self.buckets[select_bucket(entry.load.plan.page)];
         bucket.retain(|it| it.1 != tag);
         // Otherwise every bucket would end up on the heap, which the prefetch does not reach.
@@ -267,9 +267,9 @@ impl LoadTable {
     }
 
     /// Adds `waiter` to a load that [`Self::find_load`] has just returned.
-    pub(super) fn join_load(
+    pub(crate) fn join_load(
         &mut self,
-        shared: &Shared,
+        context: &CacheContext,
         tag: Tag,
         waiter: Waiter,
         now: Instant,
@@ -277,7 +277,7 @@ impl LoadTable {
         if let Some((true, shard_index)) =
             self.update_entry(tag, |entry, _, _| (entry.is_waiting, entry.shard_index))
         {
-            self.usage.admit_wait(shared, shard_index, now)?;
+            self.limits.admit_wait(context, shard_index, now)?;
         }
         let joined_index =
             self.update_entry(tag, |entry, _, _| entry.waiters.joined.insert(waiter));
@@ -285,7 +285,7 @@ impl LoadTable {
     }
 
     /// Removes a waiter. Returns false if its load has ended, so that it gets an outcome.
-    pub(super) fn remove_waiter(&mut self, key: WaiterKey) -> bool {
+    pub(crate) fn remove_waiter(&mut self, key: WaiterKey) -> bool {
         let waiter = self.update_entry(key.tag, |entry, _, _| match key.joined_index {
             Some(index) => entry.waiters.joined.try_remove(index),
             None => entry.waiters.first.take(),
@@ -296,9 +296,9 @@ impl LoadTable {
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
         let gauges = [
             ("cache_loads_in_progress", self.slabs.iter().map(|slab| slab.len()).sum()),
-            ("cache_fetches_in_flight", self.usage.fetch_count),
-            ("cache_fetches_waiting", self.usage.wait_count),
-            ("cache_waiting_misses", self.usage.waiter_count),
+            ("cache_fetches_in_flight", self.limits.fetch_count),
+            ("cache_fetches_waiting", self.limits.wait_count),
+            ("cache_waiting_misses", self.limits.waiter_count),
         ];
         output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));
     }

@@ -33,7 +33,8 @@ unsafe fn copy_opaquely(target: *mut u8, source: *const u8, length: usize) {
 /// See the parent module.
 #[inline(always)]
 pub(crate) unsafe fn load_bytes(source: *const u8, output: &mut [u8]) {
-    let (target, length) = (output.as_mut_ptr(), output.len());
+    let target = output.as_mut_ptr();
+    let length = output.len();
     /// Copies the values of `$type` at each `$offset` from the start of the range, and from
     /// `$span` bytes before its end. The two groups may overlap.
     macro_rules! copy_ends {

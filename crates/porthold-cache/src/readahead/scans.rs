@@ -70,13 +70,14 @@ impl ScanDetector {
             self.credit -= SUSPICION_COST;
             is_active = true;
         }
-        let requested = is_active.then(|| {
+        let mut requested = None;
+        if is_active {
             let window =
                 scan.page_count.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES).min(window_limit);
             let start = scan.requested_end.max(scan.next_page);
             scan.requested_end = start.max(scan.next_page.saturating_add(window));
-            start..scan.requested_end
-        });
+            requested = Some(start..scan.requested_end);
+        }
         // A second read of a scan's last page looks like a new scan, and must not replace it.
         let slot = &mut self.scans[hash_to_index(PageId(scan.next_page), SLOT_COUNT)];
         if scan.read_count > 1 || slot.next_page != scan.next_page {

@@ -1,8 +1,7 @@
-//! Refuses a read whole, before it sends anything (invariants 11 and 14).
+//! Bounds what the loads in progress hold, and for how long they queue (invariants 11 and 14).
 //!
-//! The cache has no window, queue or retry budget: those belong to its sources. It refuses a read
-//! that would spend over half of its remaining time in their queues, and bounds what waiting misses
-//! hold. See `journal/design/load-state-machine.md` and `journal/design/waiting-memory.md`.
+//! The cache has no window, queue or retry budget: those belong to its sources. See
+//! `journal/design/load-state-machine.md` and `journal/design/waiting-memory.md`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,15 +9,10 @@ use std::time::Duration;
 use porthold_core::{Error, Lsn, PageId, Priority, Result};
 use tokio::time::Instant;
 
-use super::load::Load;
-use super::read::Miss;
-use super::table::Entry;
-use crate::cache::{Shared, State};
+use crate::context::CacheContext;
 use crate::metrics::Counter;
-use crate::{ReadOptions, ReadSource, Snapshot};
+use crate::read_options::ReadOptions;
 
-/// The misses of one read that are in progress at once. Its others start as these finish.
-pub(super) const MAX_CONCURRENT_MISSES: usize = 1024;
 /// A read with more misses than this is wide.
 const MAX_SMALL_READ_MISSES: usize = 30;
 /// With this many misses in progress, a wide read is refused if one of its shards holds an equal share
@@ -45,57 +39,32 @@ const REFUSAL_MEMORY: Duration = Duration::from_millis(500);
 /// A prime, because records of equal length make LSNs multiples of it.
 const ADMITTED_LSN_COUNT: usize = 4093;
 
-fn refuse_if(shared: &Shared, is_refused: bool) -> Result<()> {
+pub(crate) fn refuse_if(context: &CacheContext, is_refused: bool) -> Result<()> {
     if !is_refused {
         return Ok(());
     }
-    shared.metrics.add(Counter::Refusals, 1);
+    context.metrics.add(Counter::Refusals, 1);
     Err(Error::Overloaded { retry_after_ms: 20 })
 }
 
-/// Admits a read at `snapshot` that has `misses`.
-pub(super) fn admit_read(
-    Snapshot { cache, lsn }: Snapshot<'_>,
-    state: &mut State,
-    misses: &[Miss],
-    options: ReadOptions,
-    now: Instant,
-) -> Result<()> {
-    let (shared, ReadOptions { deadline, priority }) = (&*cache.0, options);
-    let miss_limit = MAX_WAITING_MISSES
-        + if misses.len() <= MAX_SMALL_READ_MISSES { SMALL_READ_HEADROOM } else { 0 }
-        + if priority == Priority::Commit { COMMIT_HEADROOM } else { 0 };
-    let divisor = state.loads.usage.get_wait_divisor(lsn, priority, now);
-    let is_late = |wait: Duration| !wait.is_zero() && wait > (deadline - now) / divisor;
-    let is_refused =
-        misses.iter().take(MAX_CONCURRENT_MISSES).map(|it| it.slice.page).any(|page| {
-            if state.loads.usage.is_shard_full(shared, page, miss_limit) {
-                return true;
-            }
-            let is_image_late = is_late(shared.sources.find_images(page).estimate_wait(priority));
-            let are_records_late = is_late(shared.sources.get_records().estimate_wait(priority));
-            if !(is_image_late || are_records_late)
-                || state.loads.find_load(page).is_some()
-                || state.pool.find_current_frame(page).is_some()
-            {
-                return false;
-            }
-            let load = Load::new(shared, state, page, lsn, options);
-            match load.predict_source() {
-                ReadSource::SurvivingImage => are_records_late && !load.is_complete(),
-                ReadSource::LogRecords => true,
-                _ => is_image_late,
-            }
-        });
-    state.loads.usage.record_admission(lsn, priority, is_refused, now);
-    refuse_if(shared, is_refused)
+/// What one load holds. It counts as one miss, and so does each miss that joined it.
+#[derive(Clone, Copy)]
+pub(super) struct LoadCost {
+    pub(super) shard_index: usize,
+    pub(super) miss_count: usize,
+    pub(super) waiter_count: usize,
+    /// What its copy of the tail takes beyond a page.
+    pub(super) record_bytes: usize,
+    /// Whether it has had to wait for the page service to catch up.
+    pub(super) is_waiting: bool,
+    pub(super) is_fetching: bool,
 }
 
-/// What the loads in progress hold. A load counts as one miss, and so does each miss that joined it.
+/// What the loads in progress hold.
 #[derive(Default)]
-pub(super) struct Usage {
+pub(crate) struct LoadLimits {
     miss_count: usize,
-    shards: Box<[ShardUsage]>,
+    shards: Box<[ShardCounts]>,
     /// The misses that wait for the page service to catch up.
     pub(super) wait_count: usize,
     /// By priority, when the current run of refusals counts as a standing overload.
@@ -107,40 +76,53 @@ pub(super) struct Usage {
     pub(super) fetch_count: usize,
 }
 
-/// The part of [`Usage`] that is of one shard.
+/// The part of [`LoadLimits`] that is of one shard.
 #[derive(Clone, Default)]
-struct ShardUsage {
+struct ShardCounts {
     miss_count: usize,
     wait_count: usize,
     record_bytes: usize,
     last_wait_progress: Option<Instant>,
 }
 
-impl Usage {
+impl LoadLimits {
     pub(super) fn new(shard_count: u32) -> Self {
         Self {
-            shards: vec![ShardUsage::default(); shard_count.max(1) as usize].into(),
+            shards: vec![ShardCounts::default(); shard_count.max(1) as usize].into(),
             admitted_lsns: vec![Lsn(0); ADMITTED_LSN_COUNT].into(),
             ..Self::default()
         }
     }
 
-    pub(super) fn locate_shard(&self, shared: &Shared, page: PageId) -> usize {
-        (shared.services.pages.locate_shard(page) as usize).min(self.shards.len() - 1)
+    pub(super) fn locate_shard(&self, context: &CacheContext, page: PageId) -> usize {
+        (context.services.pages.locate_shard(page) as usize).min(self.shards.len() - 1)
     }
 
-    /// Returns how many times its expected wait the remaining time of a read at `lsn` must be.
+    /// Returns for how long a read at `lsn` may queue.
     ///
     /// A query's later reads have less time left than its first, so with one divisor a standing
     /// queue would serve first reads and refuse the rest. The reads of a query share an LSN.
-    fn get_wait_divisor(&self, lsn: Lsn, priority: Priority, now: Instant) -> u32 {
+    pub(crate) fn get_max_queue_time(
+        &self,
+        lsn: Lsn,
+        options: ReadOptions,
+        now: Instant,
+    ) -> Duration {
+        let ReadOptions { deadline, priority } = options;
         let is_started = priority == Priority::Demand
             && self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] == lsn;
         let is_standing = self.overloads[priority as usize].iter().any(|it| it.contains(&now));
-        if is_standing && !is_started { NEW_WORK_WAIT_DIVISOR } else { WAIT_DIVISOR }
+        let divisor = if is_standing && !is_started { NEW_WORK_WAIT_DIVISOR } else { WAIT_DIVISOR };
+        (deadline - now) / divisor
     }
 
-    fn record_admission(&mut self, lsn: Lsn, priority: Priority, is_refused: bool, now: Instant) {
+    pub(crate) fn record_admission(
+        &mut self,
+        lsn: Lsn,
+        priority: Priority,
+        is_refused: bool,
+        now: Instant,
+    ) {
         let overload = &mut self.overloads[priority as usize];
         if is_refused {
             overload.take_if(|it| it.end < now);
@@ -150,9 +132,23 @@ impl Usage {
         }
     }
 
-    fn is_shard_full(&self, shared: &Shared, page: PageId, limit: usize) -> bool {
+    /// Returns whether the shard of `page` has no room for a read with `miss_count` misses.
+    pub(crate) fn is_shard_full(
+        &self,
+        context: &CacheContext,
+        page: PageId,
+        miss_count: usize,
+        priority: Priority,
+    ) -> bool {
+        let mut limit = MAX_WAITING_MISSES;
+        if miss_count <= MAX_SMALL_READ_MISSES {
+            limit += SMALL_READ_HEADROOM;
+        }
+        if priority == Priority::Commit {
+            limit += COMMIT_HEADROOM;
+        }
         self.miss_count >= limit
-            && self.has_equal_share(self.shards[self.locate_shard(shared, page)].miss_count, limit)
+            && self.has_equal_share(self.shards[self.locate_shard(context, page)].miss_count, limit)
     }
 
     /// A shard below an equal share of a `limit` is not refused for what other shards hold.
@@ -164,55 +160,61 @@ impl Usage {
     /// each load of one page at another LSN copies that page's records again.
     pub(super) fn admit_records(
         &self,
-        shared: &Shared,
+        context: &CacheContext,
         shard_index: usize,
         record_bytes: usize,
     ) -> Result<()> {
-        let limit_bytes = (shared.config.log_memory_bytes as usize / 2).max(MIN_RECORD_LIMIT_BYTES);
+        let limit_bytes =
+            (context.config.log_memory_bytes as usize / 2).max(MIN_RECORD_LIMIT_BYTES);
         let is_full = self.record_bytes >= limit_bytes
             && self.has_equal_share(self.shards[shard_index].record_bytes, MIN_RECORD_LIMIT_BYTES);
-        refuse_if(shared, record_bytes > 0 && is_full)
+        refuse_if(context, record_bytes > 0 && is_full)
     }
 
-    /// Adds what `entry` holds, or with a `sign` of -1 subtracts it.
+    /// Adds `cost`, or with a `sign` of -1 subtracts it.
     #[inline]
-    pub(super) fn add_entry(&mut self, entry: &Entry, sign: isize) {
+    pub(super) fn add_cost(&mut self, cost: LoadCost, sign: isize) {
         let add_count = |total: &mut usize, count: usize| {
             *total = total.wrapping_add_signed(sign * count.cast_signed());
         };
-        let miss_count = 1 + entry.waiters.joined.len();
+        let miss_count = cost.miss_count;
         add_count(&mut self.miss_count, miss_count);
-        let shard = &mut self.shards[entry.shard_index];
-        let wait_count = miss_count * usize::from(entry.is_waiting);
+        let shard = &mut self.shards[cost.shard_index];
+        let wait_count = miss_count * usize::from(cost.is_waiting);
         add_count(&mut shard.miss_count, miss_count);
         add_count(&mut shard.wait_count, wait_count);
-        add_count(&mut shard.record_bytes, entry.record_bytes);
+        add_count(&mut shard.record_bytes, cost.record_bytes);
         add_count(&mut self.wait_count, wait_count);
-        add_count(&mut self.record_bytes, entry.record_bytes);
-        add_count(&mut self.waiter_count, miss_count - usize::from(entry.waiters.first.is_none()));
-        add_count(&mut self.fetch_count, entry.load.is_fetching().into());
+        add_count(&mut self.record_bytes, cost.record_bytes);
+        add_count(&mut self.waiter_count, cost.waiter_count);
+        add_count(&mut self.fetch_count, cost.is_fetching.into());
     }
 
     /// Admits one more miss that waits for the page service to catch up. Otherwise the readers of a
     /// few changed pages could hold every client connection until their deadlines.
     pub(super) fn admit_wait(
         &mut self,
-        shared: &Shared,
+        context: &CacheContext,
         shard_index: usize,
         now: Instant,
     ) -> Result<()> {
-        let ShardUsage { wait_count, ref mut last_wait_progress, .. } = self.shards[shard_index];
+        let ShardCounts { wait_count, ref mut last_wait_progress, .. } = self.shards[shard_index];
         if wait_count == 0 {
             *last_wait_progress = Some(now);
         }
         let is_stalled = last_wait_progress.is_some_and(|time| now > time + STALL_THRESHOLD);
         let limit = if is_stalled { MAX_STALLED_WAITS } else { MAX_WAITS };
-        refuse_if(shared, self.wait_count >= limit && self.has_equal_share(wait_count, limit))
+        refuse_if(context, self.wait_count >= limit && self.has_equal_share(wait_count, limit))
     }
 
-    pub(super) fn record_finished_wait(&mut self, entry: &Entry, now: Instant) {
-        if now < entry.started_at + STALL_THRESHOLD {
-            self.shards[entry.shard_index].last_wait_progress = Some(now);
+    pub(super) fn record_finished_wait(
+        &mut self,
+        shard_index: usize,
+        started_at: Instant,
+        now: Instant,
+    ) {
+        if now < started_at + STALL_THRESHOLD {
+            self.shards[shard_index].last_wait_progress = Some(now);
         }
     }
 }

@@ -66,7 +66,8 @@ impl ExtentDetector {
         if self.requested_pages + EXTENT_PAGES > MAX_REQUESTED_PAGES.min(capacity_pages / 4 * 3) {
             return Vec::new();
         }
-        let (missed_page, index) = (*pages.start(), pages.start() / EXTENT_PAGES);
+        let missed_page = *pages.start();
+        let index = missed_page / EXTENT_PAGES;
         self.loaded_pages += pages.end() - missed_page + 1;
         let extent = &mut self.extents[hash_to_index(PageId(index), SLOT_COUNT)];
         let is_replaceable = !extent.was_loaded && extent.missed_groups.count_ones() == 1;
@@ -78,8 +79,8 @@ impl ExtentDetector {
             return Vec::new();
         }
         extent.missed_groups |= 1 << (missed_page % EXTENT_PAGES / GROUP_PAGES);
-        extent.is_unordered |=
-            missed_page < std::mem::replace(&mut extent.missed_page, missed_page);
+        extent.is_unordered |= missed_page < extent.missed_page;
+        extent.missed_page = missed_page;
         let min_group_count =
             if extent.was_loaded { RELOAD_GROUP_COUNT } else { DENSE_GROUP_COUNT };
         let is_dense = extent.is_unordered && extent.missed_groups.count_ones() >= min_group_count;

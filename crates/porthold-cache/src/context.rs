@@ -1,0 +1,118 @@
+//! The parts of a cache that need no lock.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::time::Duration;
+
+use porthold_core::{Deadline, DivergenceLatch, Error, Lsn, LsnGaps, PageId, Result};
+use tokio::runtime::Handle;
+
+use crate::config::CacheConfig;
+use crate::frames::FrameTable;
+use crate::guarded_redo::GuardedRedo;
+use crate::metrics::Metrics;
+use crate::source::{CacheServices, ServiceSources};
+use crate::sync::Mutex;
+
+const HORIZON_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(crate) struct CacheContext {
+    pub(crate) frames: Arc<FrameTable>,
+    pub(crate) divergence: Arc<DivergenceLatch>,
+    pub(crate) metrics: Metrics,
+    pub(crate) config: CacheConfig,
+    pub(crate) services: CacheServices,
+    pub(crate) sources: ServiceSources,
+    pub(crate) runtime: Handle,
+    pub(crate) gaps: Mutex<LsnGaps>,
+    /// Whether replay sets the horizon, which then alone decides whether an LSN is too old.
+    pub(crate) has_horizon: AtomicBool,
+    /// Cleared when the log turns out to have no per-page reads.
+    pub(crate) has_page_reads: AtomicBool,
+}
+
+impl CacheContext {
+    /// Must be called inside the cache's runtime.
+    pub(crate) fn new(
+        config: CacheConfig,
+        frames: Arc<FrameTable>,
+        services: CacheServices,
+    ) -> Self {
+        Self {
+            frames,
+            divergence: Arc::default(),
+            metrics: Metrics::new(),
+            sources: ServiceSources::new(&config, &services),
+            runtime: Handle::current(),
+            gaps: Mutex::default(),
+            has_horizon: AtomicBool::new(false),
+            has_page_reads: AtomicBool::new(services.log.is_some()),
+            services: CacheServices { redo: Arc::new(GuardedRedo(services.redo)), ..services },
+            config,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_visible_lsn(&self) -> Lsn {
+        Lsn(self.frames.control.visible_lsn.load(Acquire))
+    }
+
+    #[inline]
+    pub(crate) fn get_horizon(&self) -> Lsn {
+        Lsn(self.frames.control.horizon.get())
+    }
+
+    /// Returns whether a miss may ask the log for a page's records.
+    pub(crate) fn can_read_log(&self) -> bool {
+        self.config.roll_forward && self.has_page_reads.load(Relaxed)
+    }
+
+    /// Fails below the horizon, and at every LSN once the log has left this cache's history.
+    #[inline]
+    pub(crate) fn check_horizon(&self, lsn: Lsn) -> Result<()> {
+        if let Some(error) = self.divergence.get_error() {
+            return Err(error.clone());
+        }
+        let horizon = self.get_horizon();
+        if lsn < horizon { Err(Error::TooOld { lsn, horizon }) } else { Ok(()) }
+    }
+
+    /// Returns the `page_lsn` that a read at `read_lsn` reports for a page whose last record is at
+    /// `record_lsn`. An import can count as the last change of a page with no record.
+    #[inline(always)]
+    pub(crate) fn resolve_page_lsn(&self, record_lsn: Lsn, read_lsn: Lsn) -> Lsn {
+        if record_lsn > Lsn(0) {
+            return record_lsn;
+        }
+        let min_page_lsn = Lsn(self.frames.control.min_page_lsn.get());
+        if min_page_lsn <= read_lsn { min_page_lsn } else { record_lsn }
+    }
+
+    /// Returns the error of a miss at `lsn`, below the page service's `service_horizon`. It is `TooOld`
+    /// only once replay has that horizon, so that a hit would fail too (invariant 10).
+    pub(crate) async fn wait_for_horizon(
+        &self,
+        lsn: Lsn,
+        service_horizon: Lsn,
+        deadline: Deadline,
+    ) -> Error {
+        while lsn >= self.get_horizon() {
+            if Deadline::now() >= deadline {
+                let need_lsn = service_horizon.max(Lsn(self.get_visible_lsn().0 + 1));
+                return self.describe_replay_timeout(need_lsn);
+            }
+            tokio::time::sleep_until(deadline.min(Deadline::now() + HORIZON_POLL_INTERVAL)).await;
+        }
+        Error::TooOld { lsn, horizon: self.get_horizon() }
+    }
+
+    pub(crate) fn describe_replay_timeout(&self, need_lsn: Lsn) -> Error {
+        Error::Timeout { waiting_on: "replay".into(), need_lsn, have_lsn: self.get_visible_lsn() }
+    }
+
+    pub(crate) fn describe_fetch_timeout(&self, page: PageId, need_lsn: Lsn) -> Error {
+        let have_lsn = self.services.pages.get_applied_lsn(page).unwrap_or(need_lsn);
+        Error::Timeout { waiting_on: "page-service".into(), need_lsn, have_lsn }
+    }
+}

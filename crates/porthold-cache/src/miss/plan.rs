@@ -1,0 +1,128 @@
+//! What the cache knew of a page's changes when its miss began.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use porthold_core::{Lsn, PageChangesRequest, PageId, PageRecord, PageRequest, Redo};
+use tokio::time::Instant;
+
+use crate::context::CacheContext;
+use crate::eviction::Placement;
+use crate::history::History;
+use crate::read_options::ReadOptions;
+
+pub(crate) struct LoadPlan {
+    pub(crate) page: PageId,
+    pub(crate) lsn: Lsn,
+    /// The page's only changes in `(required_lsn, lsn]` are `tail_records`.
+    pub(crate) required_lsn: Lsn,
+    pub(super) tail_records: Vec<PageRecord>,
+    /// The page service's position, if known.
+    pub(crate) applied_lsn: Option<Lsn>,
+    pub(crate) options: ReadOptions,
+    /// The bytes to load. Less than the whole page is a fragment, which is neither shared nor cached.
+    pub(super) range: Range<usize>,
+    pub(crate) placement: Placement,
+}
+
+fn copy_record(lsn: Lsn, record: &[u8]) -> PageRecord {
+    PageRecord { lsn, record: Some(Bytes::copy_from_slice(record)) }
+}
+
+impl LoadPlan {
+    /// Plans for a base that is exact through `stale_lsn`, or else for the page service's.
+    pub(super) fn new(
+        context: &CacheContext,
+        history: &History,
+        page: PageId,
+        lsn: Lsn,
+        options: ReadOptions,
+        stale_lsn: Option<Lsn>,
+    ) -> Self {
+        let applied_lsn = context.services.pages.get_applied_lsn(page);
+        let base_lsn = if context.config.roll_forward {
+            stale_lsn.or(applied_lsn).unwrap_or_default()
+        } else {
+            lsn
+        };
+        let (required_lsn, records) = history.split_changes(page, base_lsn, lsn);
+        Self {
+            page,
+            lsn,
+            required_lsn,
+            tail_records: records.iter().map(|&(lsn, record)| copy_record(lsn, record)).collect(),
+            applied_lsn,
+            options,
+            range: 0..context.frames.page_size(),
+            placement: Placement::Ordinary,
+        }
+    }
+
+    pub(super) fn is_service_ready(&self) -> bool {
+        self.applied_lsn.is_some_and(|applied_lsn| applied_lsn >= self.required_lsn)
+    }
+
+    pub(crate) fn is_fragment(&self, context: &CacheContext) -> bool {
+        self.range.len() < context.frames.page_size()
+    }
+
+    /// Returns the memory of the records that were copied from the tail.
+    pub(super) fn count_record_bytes(&self) -> usize {
+        let count_bytes = |record: &PageRecord| {
+            size_of_val(record) + record.record.as_ref().map_or(0, Bytes::len)
+        };
+        self.tail_records.iter().map(count_bytes).sum()
+    }
+
+    /// Makes the first of `tail_records` one that overwrites the whole range, if the tail has one. Any
+    /// base then gives the same result. Returns whether it did.
+    pub(super) fn skip_to_overwrite(&mut self, history: &History, redo: &dyn Redo) -> bool {
+        let overwrites_range = |record: &[u8]| redo.overwrites_range(record, self.range.clone());
+        let is_first_needed = |record: &PageRecord| {
+            record.lsn > self.required_lsn && record.record.as_deref().is_some_and(overwrites_range)
+        };
+        if let Some(index) = self.tail_records.iter().rposition(is_first_needed) {
+            self.tail_records.drain(..index);
+            return true;
+        }
+        if let Some(record) = history.find_record(self.page, self.required_lsn)
+            && overwrites_range(record)
+        {
+            // The plan left it out because the page service has applied it.
+            self.tail_records.insert(0, copy_record(self.required_lsn, record));
+            self.required_lsn = Lsn(self.required_lsn.0 - 1);
+            return true;
+        }
+        false
+    }
+
+    /// Returns a copy of the plan, and moves the records to it.
+    pub(super) fn take_records(&mut self) -> Self {
+        let tail_records = std::mem::take(&mut self.tail_records);
+        Self { tail_records, range: self.range.clone(), ..*self }
+    }
+
+    pub(super) fn create_page_request(&self, not_modified_since: Lsn) -> PageRequest {
+        let ReadOptions { deadline, priority } = self.options;
+        PageRequest {
+            page: self.page,
+            request_lsn: self.lsn,
+            not_modified_since,
+            priority,
+            deadline,
+        }
+    }
+
+    pub(super) fn create_log_request(&self, after_lsn: Lsn, now: Instant) -> PageChangesRequest {
+        let ReadOptions { deadline, priority } = self.options;
+        // The last quarter of the time is left for waiting on the page service instead.
+        let deadline = deadline - (deadline - now) / 4;
+        PageChangesRequest {
+            page: self.page,
+            after_lsn,
+            through_lsn: self.required_lsn,
+            priority,
+            deadline,
+        }
+    }
+}

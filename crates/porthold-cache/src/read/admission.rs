@@ -1,0 +1,64 @@
+//! Refuses a read whole, before it sends anything (invariants 11 and 14), if it would spend too much of
+//! its remaining time in the services' queues, or too many misses are in progress.
+
+use std::time::Duration;
+
+use porthold_core::{Lsn, Result};
+use tokio::time::Instant;
+
+use super::attempt::Miss;
+use crate::context::CacheContext;
+use crate::miss::refuse_if;
+use crate::read_options::ReadOptions;
+use crate::read_source::ReadSource;
+use crate::state::CacheState;
+
+/// The misses of one read that are in progress at once. Its others start as these finish.
+pub(super) const MAX_CONCURRENT_MISSES: usize = 1024;
+
+/// Admits a read at `lsn` that has `misses`.
+pub(super) fn admit_read(
+    context: &CacheContext,
+    state: &mut CacheState,
+    misses: &[Miss],
+    lsn: Lsn,
+    options: ReadOptions,
+    now: Instant,
+) -> Result<()> {
+    let priority = options.priority;
+    let is_refused = misses.iter().take(MAX_CONCURRENT_MISSES).any(|miss| {
+        state.loads.limits.is_shard_full(context, miss.slice.page, misses.len(), priority)
+            || is_miss_late(context, state, miss, lsn, options, now)
+    });
+    state.loads.limits.record_admission(lsn, priority, is_refused, now);
+    refuse_if(context, is_refused)
+}
+
+/// Returns whether `miss` needs a service whose queue is too long.
+fn is_miss_late(
+    context: &CacheContext,
+    state: &mut CacheState,
+    miss: &Miss,
+    lsn: Lsn,
+    options: ReadOptions,
+    now: Instant,
+) -> bool {
+    let page = miss.slice.page;
+    let limits = &state.loads.limits;
+    let is_late =
+        |wait: Duration| !wait.is_zero() && wait > limits.get_max_queue_time(lsn, options, now);
+    let is_image_late = is_late(context.sources.find_images(page).estimate_wait(options.priority));
+    let are_records_late = is_late(context.sources.get_records().estimate_wait(options.priority));
+    if !(is_image_late || are_records_late)
+        || state.loads.find_load(page).is_some()
+        || state.pool.find_current_frame(page).is_some()
+    {
+        return false;
+    }
+    let load = state.plan_load(context, page, lsn, options);
+    match load.predict_source() {
+        ReadSource::SurvivingImage => are_records_late && !load.is_complete(),
+        ReadSource::LogRecords => true,
+        _ => is_image_late,
+    }
+}

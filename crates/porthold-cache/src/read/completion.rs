@@ -1,0 +1,225 @@
+//! Sends the loads' requests, and takes their replies.
+//!
+//! A batch of replies takes the lock twice. The first hold advances the loads, and reserves a frame
+//! for each that is complete. Rolling forward, checksums and copies need no lock. The second hold
+//! proves each image current and links its frame (invariant 5). Misses join a load until then.
+
+use std::sync::{Arc, Weak};
+
+use porthold_core::{Lsn, PageChanges, PageImage, Result, Sink};
+use smallvec::{SmallVec, smallvec};
+use tokio::time::{Instant, sleep_until};
+
+use crate::context::CacheContext;
+use crate::eviction::Placement;
+use crate::frames::ReservedFrame;
+use crate::inner::{CacheInner, ReplySinks};
+use crate::memory::prefetch_line;
+use crate::metrics::Counter;
+use crate::miss::{LoadParts, Reply, Request, RequestList, Tag, Waiters};
+use crate::state::CacheState;
+
+/// Replies handled for each hold of the lock.
+const BATCH_LENGTH: usize = 16;
+
+type Batch<T> = SmallVec<[T; BATCH_LENGTH]>;
+
+pub(crate) fn create_sinks(cache: &Weak<CacheInner>) -> ReplySinks {
+    ReplySinks {
+        applied_fetches: Arc::new(ImageSink { cache: cache.clone(), accepts_early_timeout: true }),
+        other_fetches: Arc::new(ImageSink { cache: cache.clone(), accepts_early_timeout: false }),
+        records: Arc::new(RecordSink { cache: cache.clone() }),
+    }
+}
+
+struct ImageSink {
+    cache: Weak<CacheInner>,
+    accepts_early_timeout: bool,
+}
+
+impl Sink<PageImage> for ImageSink {
+    fn accepts_early_timeout(&self) -> bool {
+        self.accepts_early_timeout
+    }
+
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
+        let Some(cache) = self.cache.upgrade() else { return results.for_each(drop) };
+        handle_replies(&cache, results.map(|(tag, result)| (tag, Reply::Image(result))));
+    }
+}
+
+struct RecordSink {
+    cache: Weak<CacheInner>,
+}
+
+impl Sink<PageChanges> for RecordSink {
+    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>) {
+        let Some(cache) = self.cache.upgrade() else { return results.for_each(drop) };
+        let create_reply = |result| Reply::Records(cache.context.divergence.check_result(result));
+        handle_replies(&cache, results.map(|(tag, result)| (tag, create_reply(result))));
+    }
+}
+
+/// The caller must not hold the lock, because a source may reply at once.
+pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList) {
+    let CacheInner { context, sinks, .. } = &**cache;
+    for (tag, request) in requests.drain(..) {
+        match request {
+            Request::Image { fetch, is_applied } => {
+                context.metrics.add(Counter::Fetches, 1);
+                let sink = if is_applied { &sinks.applied_fetches } else { &sinks.other_fetches };
+                context.sources.request_image(fetch, sink.clone(), tag);
+            }
+            Request::Records(request) => {
+                context.metrics.add(Counter::LogReads, 1);
+                context.sources.get_records().start_request(request, sinks.records.clone(), tag);
+            }
+            Request::DelayedImage { fetch, is_applied, send_at } => {
+                let cache = cache.clone();
+                context.runtime.spawn(async move {
+                    sleep_until(send_at).await;
+                    let request = Request::Image { fetch, is_applied };
+                    send_requests(&cache, &mut smallvec![(tag, request)]);
+                });
+            }
+            Request::Completion => handle_batch(cache, &mut smallvec![(tag, Reply::Completion)]),
+        }
+    }
+}
+
+fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Item = (Tag, Reply)>) {
+    let mut replies = replies.peekable();
+    let mut batch = Batch::new();
+    while replies.peek().is_some() {
+        batch.extend(replies.by_ref().take(BATCH_LENGTH));
+        handle_batch(cache, &mut batch);
+    }
+}
+
+/// A load that has every part.
+struct CompleteLoad {
+    tag: Tag,
+    parts: LoadParts,
+    frame: Option<ReservedFrame>,
+}
+
+/// A load whose image has been built, and copied to its frame.
+struct BuiltLoad {
+    tag: Tag,
+    result: Result<PageImage>,
+    frame: Option<ReservedFrame>,
+    placement: Placement,
+}
+
+/// A load that has left the table.
+struct EndedLoad {
+    waiters: Waiters,
+    result: Result<PageImage>,
+}
+
+fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
+    let context = &cache.context;
+    let mut complete_loads = Batch::new();
+    let mut ended_loads = Batch::new();
+    let mut requests = RequestList::new();
+    advance_loads(cache, replies, &mut complete_loads, &mut ended_loads, &mut requests);
+
+    let mut built_loads = Batch::new();
+    for CompleteLoad { tag, parts, mut frame } in complete_loads.drain(..) {
+        let placement = parts.plan.placement;
+        let result = parts.build_image(context);
+        if let (Ok(image), Some(frame)) = (&result, &mut frame) {
+            frame.fill(&context.frames, &image.bytes);
+        }
+        built_loads.push(BuiltLoad { tag, result, frame, placement });
+    }
+
+    if !built_loads.is_empty() {
+        let state = &mut *cache.state.lock();
+        for BuiltLoad { tag, mut result, mut frame, placement } in built_loads.drain(..) {
+            if let Ok(image) = &mut result
+                && image.bytes.len() == context.frames.page_size()
+                && state.loads.contains_load(tag)
+            {
+                install_image(context, state, image, &mut frame, placement);
+            }
+            if let Some(frame) = frame {
+                state.pool.cancel_reservation(frame);
+            }
+            ended_loads.push(EndedLoad { waiters: state.loads.remove_load(tag), result });
+        }
+    }
+    for load in &ended_loads {
+        load.waiters.deliver_result(&load.result);
+    }
+    send_requests(cache, &mut requests);
+}
+
+/// Passes `replies` to their loads with one hold of the lock, and sorts the loads by what follows.
+fn advance_loads(
+    cache: &CacheInner,
+    replies: &mut Batch<(Tag, Reply)>,
+    complete_loads: &mut Batch<CompleteLoad>,
+    ended_loads: &mut Batch<EndedLoad>,
+    requests: &mut RequestList,
+) {
+    let context = &cache.context;
+    let now = Instant::now();
+    let mut addresses = Batch::new();
+    context.frames.prefetch_headers(replies.iter().filter_map(|(_, reply)| match reply {
+        Reply::Image(Ok(image)) => Some(image.page),
+        _ => None,
+    }));
+    let mut state = cache.state.lock();
+    replies.iter().for_each(|&(tag, _)| state.loads.prefetch_load(tag));
+    for (tag, reply) in replies.drain(..) {
+        match state.loads.handle_reply(context, tag, reply, now, requests) {
+            Ok(None) => {}
+            Ok(Some(mut parts)) => {
+                let plan = &mut parts.plan;
+                let mut frame = None;
+                if !plan.is_fragment(context) && state.history.is_tail_complete(plan.page, plan.lsn)
+                {
+                    addresses.push([
+                        state.history.locate_records(plan.page),
+                        state.pool.locate_ghost(plan.page),
+                        state.loads.locate_bucket(plan.page),
+                    ]);
+                    frame = state.pool.reserve_frame_for(plan.page, &mut plan.placement);
+                }
+                complete_loads.push(CompleteLoad { tag, parts, frame });
+            }
+            Err(error) => {
+                let waiters = state.loads.remove_load(tag);
+                ended_loads.push(EndedLoad { waiters, result: Err(error) });
+            }
+        }
+    }
+    drop(state);
+    // A prefetch waits for its TLB miss, so these do not run under the lock.
+    addresses.iter().flatten().copied().for_each(prefetch_line);
+}
+
+/// Takes `frame`, which holds `image`, and caches it if it can be brought up to replay's position.
+fn install_image(
+    context: &CacheContext,
+    state: &mut CacheState,
+    image: &mut PageImage,
+    frame: &mut Option<ReservedFrame>,
+    placement: Placement,
+) {
+    let Some(records) = state.history.list_records_after(image.page, image.through_lsn) else {
+        context.metrics.add(Counter::UninstalledImages, 1);
+        return;
+    };
+    // Waiters at later LSNs can use the image even if it has no frame.
+    let unchanged_lsn = records.first().map_or(Lsn(u64::MAX), |(lsn, _)| Lsn(lsn.0 - 1));
+    image.through_lsn = unchanged_lsn.min(context.get_visible_lsn());
+    let Some(frame) = frame.take() else { return };
+    // A later record that cannot be applied does not invalidate the image itself.
+    if let Err(error) =
+        state.pool.install(frame, image, records, &*context.services.redo, placement)
+    {
+        tracing::warn!(page = %image.page, %error, "redo failed; the page is not cached");
+    }
+}
