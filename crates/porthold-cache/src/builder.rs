@@ -10,11 +10,11 @@ use crate::config::CacheConfig;
 use crate::context::CacheContext;
 use crate::inner::CacheInner;
 use crate::pool::FramePool;
-use crate::read::{create_sinks, spawn_prefetcher};
+use crate::read::{create_sinks, spawn_copy_timer, spawn_prefetcher};
 use crate::readahead::Detectors;
 use crate::replay::CacheWriter;
 use crate::sampling::ReadSample;
-use crate::source::CacheServices;
+use crate::source::{CacheObserver, CacheServices, CopySource, CopySourceList};
 use crate::state::CacheState;
 use crate::sync::Mutex;
 use crate::tuning::run_tuner;
@@ -37,21 +37,64 @@ impl Cache {
         start_lsn: Lsn,
         services: CacheServices,
     ) -> Result<(Self, CacheWriter)> {
+        CacheBuilder::new(config, services).build(start_lsn)
+    }
+}
+
+/// Creates a [`Cache`] that has other tiers.
+#[must_use]
+pub struct CacheBuilder {
+    config: CacheConfig,
+    services: CacheServices,
+    copy_sources: Vec<Arc<dyn CopySource>>,
+    observers: Vec<Arc<dyn CacheObserver>>,
+}
+
+impl CacheBuilder {
+    /// Starts with no copy source and no observer.
+    pub fn new(config: CacheConfig, services: CacheServices) -> Self {
+        Self { config, services, copy_sources: Vec::new(), observers: Vec::new() }
+    }
+
+    /// Adds a source, which a miss asks after those added before, and before the page service. The cache
+    /// keeps it, so a source that keeps a [`Cache`] makes a reference cycle.
+    pub fn add_copy_source(mut self, source: Arc<dyn CopySource>) -> Self {
+        self.copy_sources.push(source);
+        self
+    }
+
+    /// Adds an observer.
+    pub fn add_observer(mut self, observer: Arc<dyn CacheObserver>) -> Self {
+        self.observers.push(observer);
+        self
+    }
+
+    /// Creates the cache and its writer, as [`Cache::new`] does.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`](porthold_core::Error::Invalid) if a setting is out of range, there are over 8 copy
+    /// sources, or the name of one is invalid or repeated.
+    pub fn build(self, start_lsn: Lsn) -> Result<(Cache, CacheWriter)> {
+        let Self { config, services, copy_sources, observers } = self;
         config.validate()?;
+        let copy_sources = CopySourceList::new(copy_sources)?;
         let pool = FramePool::new(&config)?;
-        let context = CacheContext::new(config, pool.table().clone(), services);
+        let context =
+            CacheContext::new(config, pool.table().clone(), services, copy_sources, observers);
         let state = CacheState::new(&context, pool);
         let inner = Arc::new_cyclic(|weak_inner| CacheInner {
             sample: ReadSample::new(),
             publication: CachePadded::default(),
             state: CachePadded::new(Mutex::new(state)),
-            sinks: create_sinks(weak_inner),
+            sinks: create_sinks(weak_inner, &context),
             prefetch_queue: spawn_prefetcher(weak_inner.clone()),
             detectors: CachePadded::new(Mutex::new(Detectors::new())),
             resize_lock: Mutex::default(),
             context,
         });
         tokio::spawn(run_tuner(Arc::downgrade(&inner)));
+        spawn_copy_timer(&inner);
         let cache = Cache(inner);
         let mut writer = CacheWriter::new(cache.clone());
         writer.skip_to(start_lsn);

@@ -169,6 +169,7 @@ impl Cache {
     /// Adds the cache's counters and gauges to `output`, by Prometheus name.
     pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
         self.0.context.metrics.collect(output);
+        self.0.context.copy_sources.collect_metrics(output);
         self.0.state.lock().loads.collect_metrics(output);
         let gauges = {
             let pool = &self.0.state.lock().pool;

@@ -12,7 +12,7 @@ use crate::config::CacheConfig;
 use crate::frames::FrameTable;
 use crate::guarded_redo::GuardedRedo;
 use crate::metrics::Metrics;
-use crate::source::{CacheServices, ServiceSources};
+use crate::source::{CacheEvent, CacheObserver, CacheServices, CopySourceList, ServiceSources};
 use crate::sync::Mutex;
 
 const HORIZON_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -24,6 +24,8 @@ pub(crate) struct CacheContext {
     pub(crate) config: CacheConfig,
     pub(crate) services: CacheServices,
     pub(crate) sources: ServiceSources,
+    pub(crate) copy_sources: CopySourceList,
+    observers: Vec<Arc<dyn CacheObserver>>,
     pub(crate) runtime: Handle,
     pub(crate) gaps: Mutex<LsnGaps>,
     /// Whether replay sets the horizon, which then alone decides whether an LSN is too old.
@@ -38,12 +40,16 @@ impl CacheContext {
         config: CacheConfig,
         frames: Arc<FrameTable>,
         services: CacheServices,
+        copy_sources: CopySourceList,
+        observers: Vec<Arc<dyn CacheObserver>>,
     ) -> Self {
         Self {
             frames,
             divergence: Arc::default(),
             metrics: Metrics::new(),
             sources: ServiceSources::new(&config, &services),
+            copy_sources,
+            observers,
             runtime: Handle::current(),
             gaps: Mutex::default(),
             has_horizon: AtomicBool::new(false),
@@ -61,6 +67,17 @@ impl CacheContext {
     #[inline]
     pub(crate) fn get_horizon(&self) -> Lsn {
         Lsn(self.frames.control.horizon.get())
+    }
+
+    pub(crate) fn has_observers(&self) -> bool {
+        !self.observers.is_empty()
+    }
+
+    /// The caller holds the cache's lock, which orders the events.
+    pub(crate) fn notify_observers(&self, event: CacheEvent<'_>) {
+        for observer in &self.observers {
+            observer.handle_event(event);
+        }
     }
 
     /// Returns whether a miss may ask the log for a page's records.

@@ -30,6 +30,7 @@ impl Snapshot<'_> {
         let Self { cache, lsn } = self;
         let context = &cache.context;
         context.check_horizon(lsn)?;
+        let first_candidate = context.copy_sources.find_candidates(page, None).pop_first();
         let state = &mut *cache.state.lock();
         let load = state.plan_load(context, page, lsn, ReadOptions::new(Deadline::now()));
         let mut resident_lsn = None;
@@ -39,7 +40,12 @@ impl Snapshot<'_> {
         let source = match resident_lsn {
             Some(_) if context.frames.acquire_guard(page, lsn).is_some() => ReadSource::Hit,
             Some(_) => ReadSource::OlderVersion,
-            None => load.predict_source(),
+            None => match first_candidate {
+                Some(index) if !load.has_base() => {
+                    ReadSource::CopySource(context.copy_sources.get(index).name)
+                }
+                _ => load.predict_source(),
+            },
         };
         let bound_lsn = resident_lsn.unwrap_or(load.plan.required_lsn);
         Ok(Explanation { lsn, bound_lsn, service_lsn: load.plan.applied_lsn, source })

@@ -10,6 +10,7 @@ use crate::context::CacheContext;
 use crate::eviction::Placement;
 use crate::readahead::Detectors;
 use crate::sampling::ReadSample;
+use crate::source::PageCopy;
 use crate::state::CacheState;
 use crate::sync::Mutex;
 
@@ -33,6 +34,8 @@ pub(crate) struct ReplySinks {
     pub(crate) applied_fetches: Arc<dyn Sink<PageImage>>,
     pub(crate) other_fetches: Arc<dyn Sink<PageImage>>,
     pub(crate) records: Arc<dyn Sink<PageChanges>>,
+    /// One for each copy source.
+    pub(crate) copies: Vec<Arc<dyn Sink<Option<PageCopy>>>>,
 }
 
 impl CacheInner {

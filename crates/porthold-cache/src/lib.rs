@@ -2,15 +2,15 @@
 //!
 //! The owner of the one [`CacheWriter`] applies durable changes and publishes LSNs. Any thread reads
 //! through a [`Snapshot`] of the [`Cache`], and gets each page with exactly the changes up to the
-//! snapshot's LSN.
+//! snapshot's LSN. A [`CacheBuilder`] adds other tiers, as [`CopySource`]s and [`CacheObserver`]s.
 //!
 //! # Concurrency
 //!
-//! 1. Hits take no lock and write no shared cache line. They validate against a per-frame sequence
-//!    number, and rebuild older versions from an undo log.
+//! 1. Hits take no lock. They validate against a per-frame sequence number, and rebuild older versions
+//!    from an undo log. They write only usage hints, which they seldom change, and their thread's counters.
 //! 2. One mutex, around `CacheState`, orders every mutation: replay, planning a fetch, installing an
-//!    image and eviction. It is never held across I/O or the copy of a fetched page, and replay holds
-//!    it for a bounded chunk.
+//!    image and eviction. It is never held across a request or the copy of a fetched page, and replay
+//!    holds it for a bounded chunk.
 //! 3. Nothing waits for a reader. A frame that a [`PageGuard`] borrows is copied on write.
 
 mod builder;
@@ -32,6 +32,7 @@ mod metrics;
 mod miss;
 #[cfg(test)]
 mod model_checking;
+mod peek;
 mod pool;
 mod read;
 mod read_options;
@@ -45,6 +46,7 @@ mod state;
 mod sync;
 mod tuning;
 
+pub use builder::CacheBuilder;
 pub use cache::Cache;
 pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
 pub use explain::Explanation;
@@ -57,4 +59,6 @@ pub use read_options::{ReadOptions, Slice};
 pub use read_source::ReadSource;
 pub use replay::CacheWriter;
 pub use snapshot::Snapshot;
-pub use source::CacheServices;
+pub use source::{
+    CacheEvent, CacheObserver, CacheServices, CopySource, ImageOrigin, LoadedPage, PageCopy,
+};

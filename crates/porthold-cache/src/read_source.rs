@@ -2,6 +2,7 @@
 
 /// Where a read gets its page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum ReadSource {
     /// The newest version of a resident page.
     Hit,
@@ -17,11 +18,16 @@ pub enum ReadSource {
     SurvivingImage,
     /// A fetch that waits for the page service to reach the bound.
     Wait,
+    /// The [`CopySource`](crate::CopySource) of this name, which may have the page and is asked first.
+    CopySource(&'static str),
 }
 
 impl std::fmt::Display for ReadSource {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
+            Self::CopySource(name) => {
+                return write!(formatter, "copy: the source {name} may have the page, and is asked before the page service");
+            }
             Self::Hit => "hit: the page is resident and has not changed since the read's LSN",
             Self::OlderVersion => "older version: rebuilt from the resident page and the undo log",
             Self::Fetch => "fetch: the page service has applied the bound",

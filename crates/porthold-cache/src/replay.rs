@@ -10,6 +10,7 @@ use crate::catch_up::CatchUp;
 use crate::discard::Discarder;
 use crate::inner::CacheInner;
 use crate::metrics::Counter;
+use crate::source::CacheEvent;
 use crate::state::CacheState;
 
 /// Changes applied for each hold of the lock. Their memory accesses overlap.
@@ -69,6 +70,10 @@ impl CacheWriter {
         *self.cache.0.context.gaps.lock() = lineage.gaps().clone();
         self.cache.0.context.frames.control.gaps_end_lsn.set(lineage.gaps().get_end_lsn().0);
         self.cache.0.context.frames.control.min_page_lsn.set(lineage.gaps().get_min_page_lsn().0);
+        if self.cache.0.context.has_observers() {
+            let _state = self.cache.0.state.lock();
+            self.cache.0.context.notify_observers(CacheEvent::LineageChanged(&lineage));
+        }
         self.lineage = Some(lineage);
         // At LSN 0 the log's end is not known yet, so the first skip decides on the saved frames.
         if lsn > Lsn(0) {
@@ -148,12 +153,19 @@ impl CacheWriter {
     /// Makes `lsn` visible. Every change at or below it must have been applied. A lower LSN than
     /// the visible one is ignored.
     pub fn publish(&mut self, lsn: Lsn) {
-        if lsn > self.cache.visible_lsn() {
-            if self.cache.0.context.config.shared_memory.is_some() {
-                self.cache.0.state.lock().pool.save_marker(self.locate(lsn));
-            }
-            self.set_visible_lsn(lsn);
+        if lsn <= self.cache.visible_lsn() {
+            return;
         }
+        let context = &self.cache.0.context;
+        let has_shared_memory = context.config.shared_memory.is_some();
+        if has_shared_memory || context.has_observers() {
+            let mut state = self.cache.0.state.lock();
+            if has_shared_memory {
+                state.pool.save_marker(self.locate(lsn));
+            }
+            context.notify_observers(CacheEvent::Published(lsn));
+        }
+        self.set_visible_lsn(lsn);
     }
 
     fn set_visible_lsn(&self, lsn: Lsn) {
@@ -194,13 +206,15 @@ impl CacheWriter {
         state.pool.begin_generation(self.cache.visible_lsn());
         let old_history = state.history.skip_to(lsn);
         let mut abandoned_waiters = Vec::new();
-        if std::mem::take(&mut self.has_diverged) {
+        let is_history_replaced = std::mem::take(&mut self.has_diverged);
+        if is_history_replaced {
             state.pool.abandon_stale_frames();
             abandoned_waiters = state.loads.remove_all_loads();
         }
         self.claim_shared_file(&mut state, lsn);
         state.replayed_lsn = lsn;
         self.start_catch_up(&mut state);
+        self.cache.0.context.notify_observers(CacheEvent::Skipped { lsn, is_history_replaced });
         drop(state);
         drop(old_history);
         self.set_visible_lsn(lsn);
@@ -249,6 +263,7 @@ fn apply_chunk(cache: &CacheInner, chunk: &[Change<'_>], durable_lsn: Option<Lsn
             result = result.and(state.pool.apply(page, lsn, record, redo));
         }
     }
+    cache.context.notify_observers(CacheEvent::Applied(chunk));
     result
 }
 

@@ -168,6 +168,35 @@ impl<'a> Snapshot<'a> {
         page_lsns: &mut [Lsn],
         options: ReadOptions,
     ) -> Result<Option<PendingRead>> {
+        self.start_slices(slices, output, page_lsns, options, None)
+    }
+
+    /// As [`Self::start_read`], but its misses do not ask the [`CopySource`](crate::CopySource) called
+    /// `source_name`. A cache that serves that source's requests then never forwards one.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::read_batch`].
+    pub fn start_read_without(
+        self,
+        source_name: &str,
+        slices: &[Slice],
+        output: &mut [u8],
+        page_lsns: &mut [Lsn],
+        options: ReadOptions,
+    ) -> Result<Option<PendingRead>> {
+        self.start_slices(slices, output, page_lsns, options, Some(source_name))
+    }
+
+    #[inline(always)]
+    fn start_slices(
+        self,
+        slices: &[Slice],
+        output: &mut [u8],
+        page_lsns: &mut [Lsn],
+        options: ReadOptions,
+        excluded_source: Option<&str>,
+    ) -> Result<Option<PendingRead>> {
         self.check_batch(slices, output.len(), page_lsns.len())?;
         self.cache.context.check_horizon(self.lsn)?;
         let context = &self.cache.context;
@@ -196,6 +225,10 @@ impl<'a> Snapshot<'a> {
         context.metrics.add(Counter::Reads, slices.len());
         if misses.is_empty() {
             return Ok(None);
+        }
+        for miss in &mut misses {
+            miss.candidates =
+                context.copy_sources.find_candidates(miss.slice.page, excluded_source);
         }
         let pages = misses.iter().map(|miss| miss.slice.page.0);
         let is_scan = options.priority == Priority::Demand && self.track_misses(pages);

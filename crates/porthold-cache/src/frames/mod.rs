@@ -33,6 +33,7 @@ mod writer;
 
 pub use guard::PageGuard;
 pub(crate) use header::{FrameHeader, FrameId, Version};
+pub(crate) use reader::{FrameReader, NullRecorder};
 pub(crate) use reservation::ReservedFrame;
 pub(crate) use table::{BUCKETS_PER_FRAME, FrameTable};
 pub(crate) use undo::MAX_UNDO_BYTES;

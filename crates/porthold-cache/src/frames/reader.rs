@@ -32,6 +32,14 @@ impl UsageRecorder for HeaderRecorder {
     }
 }
 
+/// Records nothing, so that its reader writes no shared memory.
+#[derive(Clone, Copy)]
+pub(crate) struct NullRecorder;
+
+impl UsageRecorder for NullRecorder {
+    fn record_read(self, _table: &FrameTable, _frame: FrameId, _header: &FrameHeader) {}
+}
+
 /// Copies versions of resident pages, with no lock.
 #[derive(Clone, Copy)]
 pub(crate) struct FrameReader<'a, R: UsageRecorder> {

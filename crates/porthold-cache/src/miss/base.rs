@@ -1,14 +1,16 @@
 //! The image that a load starts from.
 
-use porthold_core::{Lsn, PageImage, Result};
+use porthold_core::{Error, Lsn, PageChanges, PageChangesRequest, PageImage, Result};
 
 use super::plan::LoadPlan;
+use crate::source::{PageCopy, SourceIndex};
 
 /// Where a base came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum BaseOrigin {
     /// A frame from before a skip or a restart.
     StaleFrame,
+    CopySource(SourceIndex),
     /// The page service, at whatever LSN it had applied.
     Fetch,
     /// The page service, once it had reached the plan's `required_lsn`.
@@ -20,38 +22,77 @@ pub(super) enum BaseOrigin {
 pub(super) struct Base {
     /// Holds the bytes of the plan's range.
     pub(super) image: PageImage,
+    /// Intervals that continue `image`, each joining the one before.
+    pub(super) later_changes: Vec<PageChanges>,
     pub(super) origin: BaseOrigin,
 }
 
 impl Base {
     pub(super) fn from_stale_frame(image: PageImage) -> Self {
-        Self { image, origin: BaseOrigin::StaleFrame }
+        Self { image, later_changes: Vec::new(), origin: BaseOrigin::StaleFrame }
     }
 
     pub(super) fn from_zeros(plan: &LoadPlan) -> Self {
         let bytes = vec![0; plan.range.len()].into();
         let image =
             PageImage { page: plan.page, page_lsn: Lsn(0), through_lsn: plan.required_lsn, bytes };
-        Self { image, origin: BaseOrigin::Zeros }
+        Self { image, later_changes: Vec::new(), origin: BaseOrigin::Zeros }
     }
 
     /// Validates the page service's reply to a fetch with `not_modified_since`.
     pub(super) fn from_fetch(
         plan: &LoadPlan,
         not_modified_since: Lsn,
-        mut image: PageImage,
+        image: PageImage,
         origin: BaseOrigin,
     ) -> Result<Self> {
         plan.create_page_request(not_modified_since).validate_image(&image, plan.range.len())?;
-        if image.through_lsn < plan.required_lsn {
-            // While it waits for records, it must not keep its whole reply frame in memory.
-            image.bytes = image.bytes.to_vec().into();
+        let mut base = Self { image, later_changes: Vec::new(), origin };
+        if base.get_through_lsn() < plan.required_lsn {
+            base.detach_image();
         }
-        Ok(Self { image, origin })
+        Ok(base)
     }
 
-    /// Returns the LSN through which the base is exact.
+    /// Validates a copy from the source at `index` (invariant 6).
+    pub(super) fn from_copy(
+        plan: &LoadPlan,
+        index: SourceIndex,
+        copy: PageCopy,
+        page_size: usize,
+    ) -> Result<Self> {
+        let PageCopy { mut image, later_changes } = copy;
+        plan.create_page_request(Lsn(0)).validate_image(&image, page_size)?;
+        if let Some(changes) = &later_changes {
+            // They cannot be cut at the plan's LSN, because one record may fold several changes.
+            if changes.through_lsn > plan.lsn {
+                return Err(Error::Corrupt(format!(
+                    "the records of page={} end at through_lsn={}, above request_lsn={}",
+                    changes.page, changes.through_lsn, plan.lsn
+                )));
+            }
+            let request = PageChangesRequest {
+                page: plan.page,
+                after_lsn: image.through_lsn,
+                through_lsn: changes.through_lsn,
+                priority: plan.options.priority,
+                deadline: plan.options.deadline,
+            };
+            request.validate_changes(changes)?;
+        }
+        image.bytes = image.bytes.slice(plan.range.clone());
+        let later_changes = Vec::from_iter(later_changes);
+        Ok(Self { image, later_changes, origin: BaseOrigin::CopySource(index) })
+    }
+
+    /// Gives the image its own memory. While it waits for records, it must not keep a whole reply frame.
+    pub(super) fn detach_image(&mut self) {
+        self.image.bytes = self.image.bytes.to_vec().into();
+    }
+
+    /// Returns the LSN through which the base, with its later changes, is exact.
     pub(super) fn get_through_lsn(&self) -> Lsn {
-        self.image.through_lsn
+        let through_lsns = self.later_changes.iter().map(|changes| changes.through_lsn);
+        through_lsns.fold(self.image.through_lsn, Lsn::max)
     }
 }

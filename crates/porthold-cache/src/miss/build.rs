@@ -7,6 +7,7 @@ use super::plan::LoadPlan;
 use super::roll_forward::roll_forward;
 use crate::context::CacheContext;
 use crate::metrics::Counter;
+use crate::source::{CopyOutcome, ImageOrigin};
 
 /// The parts of the exact image: a base, the log's records from there to the plan's `required_lsn`, and
 /// the tail's records above that.
@@ -17,23 +18,40 @@ pub(crate) struct LoadParts {
 }
 
 impl LoadParts {
+    /// Returns the origin of a whole page.
+    pub(crate) fn get_origin(&self, context: &CacheContext) -> ImageOrigin {
+        match self.base.origin {
+            BaseOrigin::StaleFrame => ImageOrigin::StaleFrame,
+            BaseOrigin::CopySource(index) => {
+                ImageOrigin::CopySource(context.copy_sources.get(index).name)
+            }
+            BaseOrigin::Fetch | BaseOrigin::WaitingFetch | BaseOrigin::Zeros => {
+                ImageOrigin::PageService
+            }
+        }
+    }
+
     /// Rolls the base forward to the plan's LSN, and counts the load.
     pub(crate) fn build_image(self, context: &CacheContext) -> Result<PageImage> {
         let Self { mut plan, base, log_records } = self;
-        let Base { mut image, origin } = base;
+        let Base { mut image, later_changes, origin } = base;
         let tail_records = PageChanges {
             page: plan.page,
             after_lsn: plan.required_lsn,
             through_lsn: plan.lsn,
             records: std::mem::take(&mut plan.tail_records),
         };
-        let intervals = log_records.as_deref().into_iter().chain([&tail_records]);
+        let intervals = later_changes.iter().chain(log_records.as_deref()).chain([&tail_records]);
         let base_page_lsn = image.page_lsn;
         let needs_log = image.through_lsn < plan.required_lsn;
         let redo = &*context.services.redo;
         roll_forward(&mut image, plan.range.start, intervals, redo, context.frames.page_size())?;
 
         let counter = match origin {
+            BaseOrigin::CopySource(index) => {
+                context.copy_sources.count_outcome(index, CopyOutcome::Used);
+                return Ok(image);
+            }
             BaseOrigin::StaleFrame => Counter::StaleFrameLoads,
             BaseOrigin::Fetch if needs_log => Counter::LogLoads,
             BaseOrigin::Fetch if image.page_lsn != base_page_lsn => Counter::TailLoads,

@@ -1,15 +1,16 @@
 //! The state machine of one load. It does no I/O: it names its next request, and is given the reply.
 //!
-//! A load requests the [`LoadParts`] that it lacks.
+//! A load requests the [`LoadParts`] that it lacks. Its base is a stale frame, or else the first usable
+//! reply of the copy sources, or else the page service's image.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_core::{
-    Error, ImageRequest, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, Priority, Redo,
-    Result,
+    Error, ImageRequest, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRequest,
+    Priority, Redo, Result,
 };
 use tokio::time::Instant;
 
@@ -21,10 +22,15 @@ use crate::history::History;
 use crate::metrics::Counter;
 use crate::read_options::ReadOptions;
 use crate::read_source::ReadSource;
+use crate::source::{Candidates, CopyOutcome, PageCopy, SourceIndex};
 
 const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) enum Request {
+    Copy {
+        source: SourceIndex,
+        request: PageRequest,
+    },
     /// `is_applied` says whether the plan expects that the page service has `not_modified_since`.
     Image {
         fetch: ImageRequest,
@@ -42,15 +48,25 @@ pub(crate) enum Request {
 }
 
 pub(crate) enum Reply {
+    Copy {
+        source: SourceIndex,
+        result: Result<Option<Box<PageCopy>>>,
+    },
+    /// The deadline of a request for a copy may have passed.
+    CopyTimeout,
+    /// The copy in the load's parts could not be rolled forward.
+    CopyBuildFailure,
     Image(Result<PageImage>),
     Records(Result<PageChanges>),
     Completion,
 }
 
-#[derive(Default)]
 enum BaseState {
-    #[default]
     Missing,
+    AwaitingCopy {
+        source: SourceIndex,
+        deadline: Instant,
+    },
     Fetching {
         not_modified_since: Lsn,
         origin: BaseOrigin,
@@ -58,6 +74,8 @@ enum BaseState {
     /// The page service's reply did not answer the request.
     Invalid,
     Ready(Base),
+    /// It has been moved to the load's parts.
+    Building(BaseOrigin),
 }
 
 #[derive(Default)]
@@ -75,6 +93,9 @@ pub(crate) struct Load {
     base: BaseState,
     log_records: RecordsState,
     may_read_log: bool,
+    candidates: Candidates,
+    /// A copy that ends below this is of no use.
+    min_copy_lsn: Lsn,
 }
 
 impl Load {
@@ -95,6 +116,8 @@ impl Load {
                 .map_or(BaseState::Missing, BaseState::Ready),
             log_records: RecordsState::Missing,
             may_read_log: context.can_read_log(),
+            candidates: Candidates::default(),
+            min_copy_lsn: lsn,
         }
     }
 
@@ -111,7 +134,38 @@ impl Load {
         }
     }
 
-    /// Returns how a load that has sent nothing proceeds if nothing fails.
+    /// Makes a load that has sent nothing ask `candidates` before the page service.
+    pub(crate) fn set_candidates(
+        &mut self,
+        candidates: Candidates,
+        context: &CacheContext,
+        history: &History,
+    ) {
+        self.candidates = candidates;
+        self.min_copy_lsn = self.plan.required_lsn;
+        if context.config.roll_forward {
+            self.min_copy_lsn = self.min_copy_lsn.min(history.get_tail_floor(self.plan.page));
+        }
+        if let Some(log_start_lsn) = self.get_log_start_lsn() {
+            self.min_copy_lsn = self.min_copy_lsn.min(log_start_lsn);
+        }
+    }
+
+    /// Returns the LSN from which the page service's image could be continued with a log read. That read
+    /// costs as much as a fetch, so it is never made for an older copy.
+    fn get_log_start_lsn(&self) -> Option<Lsn> {
+        self.plan.applied_lsn.filter(|_| self.may_read_log)
+    }
+
+    /// Returns when the load stops waiting for a copy, if it is waiting for one.
+    pub(super) fn get_copy_deadline(&self) -> Option<Instant> {
+        match self.base {
+            BaseState::AwaitingCopy { deadline, .. } => Some(deadline),
+            _ => None,
+        }
+    }
+
+    /// Returns how a load that has sent nothing proceeds if it gets no copy and nothing fails.
     pub(crate) fn predict_source(&self) -> ReadSource {
         if self.has_base() && (self.may_read_log || self.is_complete()) {
             ReadSource::SurvivingImage
@@ -145,7 +199,7 @@ impl Load {
     pub(super) fn poll_request(&mut self, context: &CacheContext, now: Instant) -> Option<Request> {
         let plan = &self.plan;
         let after_lsn = match (&self.base, &self.log_records) {
-            (BaseState::Missing, _) => return Some(self.request_image(context, None)),
+            (BaseState::Missing, _) => return Some(self.request_base(context, now)),
             (BaseState::Invalid, _) => {
                 let send_at = plan.options.deadline.min(now + INVALID_REPLY_DELAY);
                 return Some(self.request_image(context, Some(send_at)));
@@ -153,7 +207,7 @@ impl Load {
             (_, RecordsState::Requested { .. }) => return None,
             (BaseState::Ready(_), _) if self.is_complete() => return None,
             (BaseState::Ready(_), _) if !self.may_read_log => {
-                return Some(self.request_image(context, None));
+                return Some(self.request_base(context, now));
             }
             (BaseState::Ready(base), _) => base.get_through_lsn(),
             // The records are read beside the image, unless its position is unknown.
@@ -168,6 +222,16 @@ impl Load {
         };
         self.log_records = RecordsState::Requested { after_lsn };
         Some(Request::Records(plan.create_log_request(after_lsn, now)))
+    }
+
+    fn request_base(&mut self, context: &CacheContext, now: Instant) -> Request {
+        let Some(source) = self.candidates.pop_first() else {
+            return self.request_image(context, None);
+        };
+        let timeout = context.copy_sources.get(source).timeout;
+        let request = self.plan.create_copy_request(self.min_copy_lsn, timeout, now);
+        self.base = BaseState::AwaitingCopy { source, deadline: request.deadline };
+        Request::Copy { source, request }
     }
 
     fn request_image(&mut self, context: &CacheContext, send_at: Option<Instant>) -> Request {
@@ -211,10 +275,27 @@ impl Load {
     pub(super) fn handle_reply(
         &mut self,
         context: &CacheContext,
+        history: &History,
         reply: Reply,
         now: Instant,
     ) -> Result<bool> {
         match (reply, &self.base, &self.log_records) {
+            (
+                Reply::Copy { source, result },
+                &BaseState::AwaitingCopy { source: awaited, .. },
+                _,
+            ) if source == awaited => match self.accept_copy(context, history, source, result) {
+                Ok(base) => self.base = BaseState::Ready(base),
+                Err(outcome) => self.drop_copy(context, source, outcome),
+            },
+            (Reply::CopyTimeout, &BaseState::AwaitingCopy { source, deadline }, _)
+                if now >= deadline =>
+            {
+                self.drop_copy(context, source, CopyOutcome::Timeout);
+            }
+            (Reply::CopyBuildFailure, &BaseState::Building(BaseOrigin::CopySource(source)), _) => {
+                self.drop_copy(context, source, CopyOutcome::Invalid);
+            }
             (Reply::Image(result), &BaseState::Fetching { not_modified_since, origin }, _) => {
                 let create_base =
                     |image| Base::from_fetch(&self.plan, not_modified_since, image, origin);
@@ -237,21 +318,68 @@ impl Load {
         Ok(true)
     }
 
+    /// Returns the base that a reply of `source` gives, or why it gives none.
+    fn accept_copy(
+        &self,
+        context: &CacheContext,
+        history: &History,
+        source: SourceIndex,
+        result: Result<Option<Box<PageCopy>>>,
+    ) -> Result<Base, CopyOutcome> {
+        let copy = match result {
+            Ok(Some(copy)) => *copy,
+            Ok(None) => return Err(CopyOutcome::Absent),
+            Err(Error::Timeout { .. }) => return Err(CopyOutcome::Timeout),
+            Err(_) => return Err(CopyOutcome::Failed),
+        };
+        let mut base = match Base::from_copy(&self.plan, source, copy, context.frames.page_size()) {
+            Ok(base) => base,
+            Err(error) => {
+                let source = context.copy_sources.get(source).name;
+                tracing::debug!(source, %error, "ignored an invalid copy");
+                return Err(CopyOutcome::Invalid);
+            }
+        };
+        let through_lsn = base.get_through_lsn();
+        if through_lsn >= self.plan.required_lsn {
+            return Ok(base);
+        }
+        if context.config.roll_forward
+            && let Some(changes) = self.plan.list_earlier_changes(history, through_lsn)
+        {
+            base.later_changes.push(changes);
+            return Ok(base);
+        }
+        if self.get_log_start_lsn().is_some_and(|lsn| through_lsn >= lsn) {
+            base.detach_image();
+            return Ok(base);
+        }
+        Err(CopyOutcome::Old)
+    }
+
+    /// Ends the request to `source`, so that the next source is asked (invariant 19).
+    fn drop_copy(&mut self, context: &CacheContext, source: SourceIndex, outcome: CopyOutcome) {
+        context.copy_sources.count_outcome(source, outcome);
+        self.base = BaseState::Missing;
+    }
+
     fn handle_records(
         &mut self,
         context: &CacheContext,
         request: PageChangesRequest,
         result: Result<PageChanges>,
     ) -> Result<()> {
-        let is_base_stale =
-            matches!(&self.base, BaseState::Ready(base) if base.origin == BaseOrigin::StaleFrame);
+        let origin = match &self.base {
+            BaseState::Ready(base) => Some(base.origin),
+            _ => None,
+        };
         self.log_records = RecordsState::Missing;
         match result {
             Ok(changes) if request.validate_changes(&changes).is_ok() => {
                 self.log_records = RecordsState::Ready(Box::new(changes));
             }
             // The log may still have the records above the page service's image.
-            Err(Error::TooOld { .. }) if is_base_stale => {
+            Err(Error::TooOld { .. }) if origin == Some(BaseOrigin::StaleFrame) => {
                 context.metrics.add(Counter::FailedLogReads, 1);
                 self.base = BaseState::Missing;
             }
@@ -266,21 +394,32 @@ impl Load {
                 self.may_read_log = false;
             }
         }
+        if let Some(BaseOrigin::CopySource(source)) = origin
+            && !self.is_complete()
+        {
+            self.drop_copy(context, source, CopyOutcome::Old);
+        }
         Ok(())
     }
 
-    /// Moves the parts out if the load is complete. It then awaits no reply.
+    /// Moves the parts out if the load is complete. It then awaits only [`Reply::CopyBuildFailure`].
     pub(super) fn take_parts(&mut self) -> Option<LoadParts> {
         if !self.is_complete() {
             return None;
         }
-        let BaseState::Ready(base) = take(&mut self.base) else {
+        let BaseState::Ready(base) = replace(&mut self.base, BaseState::Missing) else {
             unreachable!("a complete load has a base")
         };
+        self.base = BaseState::Building(base.origin);
         let log_records = match take(&mut self.log_records) {
             RecordsState::Ready(changes) => Some(changes),
             _ => None,
         };
-        Some(LoadParts { plan: self.plan.take_records(), base, log_records })
+        let plan = match base.origin {
+            // The next source would need the records again.
+            BaseOrigin::CopySource(_) => self.plan.clone(),
+            _ => self.plan.take_records(),
+        };
+        Some(LoadParts { plan, base, log_records })
     }
 }

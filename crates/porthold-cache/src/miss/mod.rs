@@ -7,7 +7,8 @@
 //! | `base` | The image that a load starts from, and its origin |
 //! | `load` | The state machine of one load: which request it sends next |
 //! | `build`, `roll_forward` | Prove that a base and later records make the exact image, and build it |
-//! | `table` | The loads in progress |
+//! | `table`, `entry` | The loads in progress |
+//! | `copy_deadlines` | Bounds their waits for copy sources |
 //! | `inbox` | Their waiters, and how results reach those |
 //! | `limits` | Bounds what they hold |
 //! | `sharing` | Keeps a miss's priority and deadline while it shares a load |
@@ -17,6 +18,8 @@
 mod base;
 mod build;
 mod congestion;
+mod copy_deadlines;
+mod entry;
 mod fragment;
 mod inbox;
 mod limits;
@@ -27,9 +30,10 @@ mod sharing;
 mod table;
 
 pub(crate) use build::LoadParts;
+pub(crate) use entry::{RequestList, Tag};
 pub(crate) use fragment::FragmentPolicy;
 pub(crate) use inbox::{Inbox, Outcome, Waiter, Waiters};
 pub(crate) use limits::refuse_if;
 pub(crate) use load::{Load, Reply, Request};
 pub(crate) use sharing::{Join, JoinPolicy};
-pub(crate) use table::{LoadTable, RequestList, Tag, WaiterKey};
+pub(crate) use table::{LoadTable, WaiterKey};

@@ -1,9 +1,10 @@
 //! What the cache knew of a page's changes when its miss began.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
-use porthold_core::{Lsn, PageChangesRequest, PageId, PageRecord, PageRequest, Redo};
+use porthold_core::{Lsn, PageChanges, PageChangesRequest, PageId, PageRecord, PageRequest, Redo};
 use tokio::time::Instant;
 
 use crate::context::CacheContext;
@@ -11,6 +12,7 @@ use crate::eviction::Placement;
 use crate::history::History;
 use crate::read_options::ReadOptions;
 
+#[derive(Clone)]
 pub(crate) struct LoadPlan {
     pub(crate) page: PageId,
     pub(crate) lsn: Lsn,
@@ -23,6 +25,9 @@ pub(crate) struct LoadPlan {
     /// The bytes to load. Less than the whole page is a fragment, which is neither shared nor cached.
     pub(super) range: Range<usize>,
     pub(crate) placement: Placement,
+    /// Set if the miss was admitted only because a copy source may have its page. It is then refused
+    /// instead of queueing at a service for longer than this.
+    pub(crate) max_queue_time: Option<Duration>,
 }
 
 fn copy_record(lsn: Lsn, record: &[u8]) -> PageRecord {
@@ -55,6 +60,7 @@ impl LoadPlan {
             options,
             range: 0..context.frames.page_size(),
             placement: Placement::Ordinary,
+            max_queue_time: None,
         }
     }
 
@@ -96,6 +102,21 @@ impl LoadPlan {
         false
     }
 
+    /// Returns the changes from `after_lsn` to `required_lsn`, if the tail has them all. The plan lacks
+    /// them because it expected a newer base.
+    pub(super) fn list_earlier_changes(
+        &self,
+        history: &History,
+        after_lsn: Lsn,
+    ) -> Option<PageChanges> {
+        let (bound_lsn, records) = history.split_changes(self.page, after_lsn, self.required_lsn);
+        if bound_lsn > after_lsn {
+            return None;
+        }
+        let records = records.iter().map(|&(lsn, record)| copy_record(lsn, record)).collect();
+        Some(PageChanges { page: self.page, after_lsn, through_lsn: self.required_lsn, records })
+    }
+
     /// Returns a copy of the plan, and moves the records to it.
     pub(super) fn take_records(&mut self) -> Self {
         let tail_records = std::mem::take(&mut self.tail_records);
@@ -111,6 +132,18 @@ impl LoadPlan {
             priority,
             deadline,
         }
+    }
+
+    /// Returns a request for a copy that is exact through `min_lsn` at least, within `timeout`.
+    pub(super) fn create_copy_request(
+        &self,
+        min_lsn: Lsn,
+        timeout: Duration,
+        now: Instant,
+    ) -> PageRequest {
+        // Most of the time is left for the page service.
+        let deadline = now + timeout.min((self.options.deadline - now) / 4);
+        PageRequest { deadline, ..self.create_page_request(min_lsn) }
     }
 
     pub(super) fn create_log_request(&self, after_lsn: Lsn, now: Instant) -> PageChangesRequest {

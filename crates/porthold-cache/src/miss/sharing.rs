@@ -8,8 +8,9 @@
 use porthold_core::{Error, Lsn, PageId, Result};
 use tokio::time::Instant;
 
+use super::entry::Tag;
 use super::plan::LoadPlan;
-use super::table::{LoadTable, Tag};
+use super::table::LoadTable;
 use crate::context::CacheContext;
 use crate::metrics::Counter;
 use crate::read_options::ReadOptions;

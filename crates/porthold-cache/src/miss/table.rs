@@ -13,24 +13,20 @@ use tokio::time::Instant;
 
 use super::build::LoadParts;
 use super::congestion::Congestion;
+use super::copy_deadlines::CopyDeadlines;
+use super::entry::{Entry, RequestList, Tag};
 use super::inbox::{Waiter, Waiters};
-use super::limits::{LoadCost, LoadLimits};
+use super::limits::LoadLimits;
 use super::load::{Load, Reply, Request};
 use super::plan::LoadPlan;
 use crate::context::CacheContext;
 use crate::hash::hash_to_index;
+use crate::history::History;
 use crate::memory::prefetch_line;
-use crate::metrics::{Counter, get_stripe_index};
+use crate::metrics::get_stripe_index;
 
 const SLAB_COUNT: usize = 32;
 const BUCKET_COUNT: usize = 4096;
-
-/// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
-/// half locates the entry.
-pub(crate) type Tag = u64;
-
-/// Requests to send once the lock is released.
-pub(crate) type RequestList = SmallVec<[(Tag, Request); 8]>;
 
 /// Identifies a waiter until it is removed or its load ends.
 #[derive(Clone, Copy)]
@@ -38,20 +34,6 @@ pub(crate) struct WaiterKey {
     tag: Tag,
     /// `None` for the miss that started the load.
     joined_index: Option<usize>,
-}
-
-pub(crate) struct Entry {
-    pub(super) tag: Tag,
-    pub(super) load: Load,
-    pub(super) started_at: Instant,
-    waiters: Waiters,
-    shard_index: usize,
-    /// What its copy of the tail takes beyond a page.
-    record_bytes: usize,
-    /// Whether it has had to wait for the page service to catch up.
-    is_waiting: bool,
-    /// Whether the time from `started_at` to the next image is the latency of one fetch.
-    is_latency_sample: bool,
 }
 
 pub(crate) struct LoadTable {
@@ -62,6 +44,7 @@ pub(crate) struct LoadTable {
     sequence_number: u32,
     pub(crate) limits: LoadLimits,
     pub(crate) congestion: Congestion,
+    pub(crate) copy_deadlines: CopyDeadlines,
     /// The lowest position of the page service that a load has found too low.
     pub(crate) lowest_applied_lsn: Option<Lsn>,
 }
@@ -76,46 +59,6 @@ fn select_bucket(page: PageId) -> usize {
     hash_to_index(PageId(page.0 / 8), BUCKET_COUNT) ^ (page.0 % 8) as usize
 }
 
-impl Entry {
-    fn get_cost(&self) -> LoadCost {
-        let joined_count = self.waiters.joined.len();
-        LoadCost {
-            shard_index: self.shard_index,
-            miss_count: 1 + joined_count,
-            waiter_count: usize::from(self.waiters.first.is_some()) + joined_count,
-            record_bytes: self.record_bytes,
-            is_waiting: self.is_waiting,
-            is_fetching: self.load.is_fetching(),
-        }
-    }
-
-    /// Adds the requests that the load needs now.
-    fn collect_requests(
-        &mut self,
-        context: &CacheContext,
-        limits: &mut LoadLimits,
-        now: Instant,
-        requests: &mut RequestList,
-    ) -> Result<()> {
-        while let Some(request) = self.load.poll_request(context, now) {
-            let plan = &self.load.plan;
-            if now >= plan.options.deadline || self.waiters.is_empty() {
-                return Err(context.describe_fetch_timeout(plan.page, plan.required_lsn));
-            }
-            if let Request::Image { fetch, .. } | Request::DelayedImage { fetch, .. } = &request
-                && plan.applied_lsn.is_some_and(|lsn| lsn < fetch.request.not_modified_since)
-                && !self.is_waiting
-            {
-                context.metrics.add(Counter::Waits, 1);
-                limits.admit_wait(context, self.shard_index, now)?;
-                self.is_waiting = true;
-            }
-            requests.push((self.tag, request));
-        }
-        Ok(())
-    }
-}
-
 impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
         Self {
@@ -124,6 +67,7 @@ impl LoadTable {
             sequence_number: 0,
             limits: LoadLimits::new(shard_count),
             congestion: Congestion::new(),
+            copy_deadlines: CopyDeadlines::default(),
             lowest_applied_lsn: None,
         }
     }
@@ -158,7 +102,9 @@ impl LoadTable {
         let (slab_index, key) = locate_entry(tag);
         let entry = self.slabs[slab_index].get_mut(key).filter(|entry| entry.tag == tag)?;
         self.limits.add_cost(entry.get_cost(), -1);
+        let old_deadline = entry.load.get_copy_deadline();
         let output = change(entry, &mut self.limits, &mut self.congestion);
+        self.copy_deadlines.replace_deadline(tag, old_deadline, entry.load.get_copy_deadline());
         self.limits.add_cost(entry.get_cost(), 1);
         Some(output)
     }
@@ -172,31 +118,16 @@ impl LoadTable {
         now: Instant,
         requests: &mut RequestList,
     ) -> Result<WaiterKey> {
-        let record_bytes =
-            load.plan.count_record_bytes().saturating_sub(context.frames.page_size());
-        let shard_index = self.limits.locate_shard(context, load.plan.page);
-        self.limits.admit_records(context, shard_index, record_bytes)?;
-        let LoadPlan { page, applied_lsn, options, .. } = load.plan;
-        if !load.plan.is_service_ready() {
-            self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
-        }
-        let is_queued =
-            !context.sources.find_images(page).estimate_wait(options.priority).is_zero();
+        let LoadPlan { page, applied_lsn, .. } = load.plan;
         self.sequence_number = self.sequence_number.wrapping_add(1);
         let slab_index = get_stripe_index() % SLAB_COUNT;
         let slot = self.slabs[slab_index].vacant_entry();
         let tag =
             u64::from(self.sequence_number) << 32 | (slot.key() * SLAB_COUNT + slab_index) as u64;
-        let mut entry = Entry {
-            tag,
-            is_latency_sample: !is_queued && !load.has_base(),
-            load,
-            started_at: now,
-            waiters: Waiters { first: Some(waiter), ..Waiters::default() },
-            shard_index,
-            record_bytes,
-            is_waiting: false,
-        };
+        let mut entry = Entry::new(context, &self.limits, tag, load, waiter, now)?;
+        if !entry.load.plan.is_service_ready() {
+            self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
+        }
         entry.collect_requests(context, &mut self.limits, now, requests)?;
         if entry.load.is_complete() {
             requests.push((tag, Request::Completion));
@@ -207,6 +138,7 @@ impl LoadTable {
             bucket.push((page, tag));
         }
         self.limits.add_cost(entry.get_cost(), 1);
+        self.copy_deadlines.replace_deadline(tag, None, entry.load.get_copy_deadline());
         slot.insert(entry);
         Ok(WaiterKey { tag, joined_index: None })
     }
@@ -216,6 +148,7 @@ impl LoadTable {
     pub(crate) fn handle_reply(
         &mut self,
         context: &CacheContext,
+        history: &History,
         tag: Tag,
         reply: Reply,
         now: Instant,
@@ -223,15 +156,10 @@ impl LoadTable {
     ) -> Result<Option<LoadParts>> {
         let result = self.update_entry(tag, |entry, limits, congestion| {
             if let Reply::Image(result) = &reply {
-                let is_sample = std::mem::take(&mut entry.is_latency_sample);
-                if result.is_ok() && entry.is_waiting {
-                    limits.record_finished_wait(entry.shard_index, entry.started_at, now);
-                } else if result.is_ok() && is_sample {
-                    congestion.record_latency(entry.started_at, now);
-                }
+                entry.record_fetch(result.is_ok(), limits, congestion, now);
             }
             entry.waiters.is_plan_outdated = entry.load.is_plan_outdated(&reply, now);
-            if entry.load.handle_reply(context, reply, now)? {
+            if entry.load.handle_reply(context, history, reply, now)? {
                 entry.collect_requests(context, limits, now, requests)?;
             }
             Ok(entry.load.take_parts())
@@ -258,6 +186,7 @@ impl LoadTable {
         }
         let (slab_index, key) = locate_entry(tag);
         let entry = self.slabs[slab_index].remove(key);
+        self.copy_deadlines.replace_deadline(tag, entry.load.get_copy_deadline(), None);
         self.limits.add_cost(entry.get_cost(), -1);
         let bucket = &mut self.buckets[select_bucket(entry.load.plan.page)];
         bucket.retain(|it| it.1 != tag);

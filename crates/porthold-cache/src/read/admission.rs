@@ -1,5 +1,7 @@
 //! Refuses a read whole, before it sends anything (invariants 11 and 14), if it would spend too much of
 //! its remaining time in the services' queues, or too many misses are in progress.
+//!
+//! A copy source may spare a miss those queues. Such a miss is refused only once it has got no copy.
 
 use std::time::Duration;
 
@@ -20,25 +22,26 @@ pub(super) const MAX_CONCURRENT_MISSES: usize = 1024;
 pub(super) fn admit_read(
     context: &CacheContext,
     state: &mut CacheState,
-    misses: &[Miss],
+    misses: &mut [Miss],
     lsn: Lsn,
     options: ReadOptions,
     now: Instant,
 ) -> Result<()> {
     let priority = options.priority;
-    let is_refused = misses.iter().take(MAX_CONCURRENT_MISSES).any(|miss| {
-        state.loads.limits.is_shard_full(context, miss.slice.page, misses.len(), priority)
-            || is_miss_late(context, state, miss, lsn, options, now)
+    let miss_count = misses.len();
+    let is_refused = misses.iter_mut().take(MAX_CONCURRENT_MISSES).any(|miss| {
+        state.loads.limits.is_shard_full(context, miss.slice.page, miss_count, priority)
+            || !admit_miss(context, state, miss, lsn, options, now)
     });
     state.loads.limits.record_admission(lsn, priority, is_refused, now);
     refuse_if(context, is_refused)
 }
 
-/// Returns whether `miss` needs a service whose queue is too long.
-fn is_miss_late(
+/// Returns false if `miss` needs a service whose queue is too long.
+fn admit_miss(
     context: &CacheContext,
     state: &mut CacheState,
-    miss: &Miss,
+    miss: &mut Miss,
     lsn: Lsn,
     options: ReadOptions,
     now: Instant,
@@ -53,12 +56,17 @@ fn is_miss_late(
         || state.loads.find_load(page).is_some()
         || state.pool.find_current_frame(page).is_some()
     {
-        return false;
+        return true;
     }
     let load = state.plan_load(context, page, lsn, options);
-    match load.predict_source() {
+    let is_late = match load.predict_source() {
         ReadSource::SurvivingImage => are_records_late && !load.is_complete(),
         ReadSource::LogRecords => true,
         _ => is_image_late,
+    };
+    if is_late && !load.has_base() && !miss.candidates.is_empty() {
+        miss.max_queue_time = Some(state.loads.limits.get_max_queue_time(lsn, options, now));
+        return true;
     }
+    !is_late
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use porthold_core::{Lsn, PageId, Priority, Result};
 use tokio::time::Instant;
@@ -12,6 +13,7 @@ use crate::metrics::Counter;
 use crate::miss::{Inbox, Join, JoinPolicy, Load, RequestList, Waiter, WaiterKey};
 use crate::read_options::{ReadOptions, Slice};
 use crate::read_source::ReadSource;
+use crate::source::Candidates;
 use crate::state::CacheState;
 use crate::sync::Mutex;
 
@@ -21,6 +23,10 @@ pub(crate) struct Miss {
     /// Where its result goes in the read's `page_lsns` and `output`.
     pub(super) slice_index: usize,
     output_offset: usize,
+    /// The copy sources that may have its page.
+    pub(crate) candidates: Candidates,
+    /// Set if it was admitted only because of `candidates`: for how long it may queue at a service.
+    pub(super) max_queue_time: Option<Duration>,
     /// Only a first attempt has `Any`.
     pub(super) policy: JoinPolicy,
     /// Set while it waits for a load.
@@ -31,8 +37,16 @@ pub(crate) struct Miss {
 
 impl Miss {
     pub(crate) fn new(slice: Slice, slice_index: usize, output_offset: usize) -> Self {
-        let policy = JoinPolicy::Any;
-        Self { slice, slice_index, output_offset, policy, waiter_key: None, join: None }
+        Self {
+            slice,
+            slice_index,
+            output_offset,
+            candidates: Candidates::default(),
+            max_queue_time: None,
+            policy: JoinPolicy::Any,
+            waiter_key: None,
+            join: None,
+        }
     }
 
     pub(super) fn is_first_attempt(&self) -> bool {
@@ -102,6 +116,10 @@ impl MissStarter<'_> {
             load = newest_load;
         }
         load.plan.placement = self.placement;
+        if !miss.candidates.is_empty() {
+            load.plan.max_queue_time = miss.max_queue_time;
+            load.set_candidates(miss.candidates, context, &self.state.history);
+        }
         let key = self.state.loads.start_load(context, load, waiter, now, self.requests)?;
         miss.waiter_key = Some(key);
         Ok(None)
@@ -121,7 +139,9 @@ impl MissStarter<'_> {
             return false;
         }
         let page = load.plan.page;
-        let probe_age = fragments.probe.map(|(_, started_at)| now - started_at);
+        let probe_age = fragments.probe.and_then(|(probe_page, started_at)| {
+            Some(loads.find_load(probe_page)?.subtract_copy_time(now - started_at))
+        });
         let is_congested = loads.congestion.are_fetches_late(probe_age.unwrap_or_default())
             || !context.sources.find_images(page).estimate_wait(Priority::Demand).is_zero();
         fragments.choose_fragment(page, is_congested, now)

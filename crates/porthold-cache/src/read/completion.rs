@@ -4,19 +4,20 @@
 //! for each that is complete. Rolling forward, checksums and copies need no lock. The second hold
 //! proves each image current and links its frame (invariant 5). Misses join a load until then.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use porthold_core::{Lsn, PageChanges, PageImage, Result, Sink};
+use porthold_core::{Lsn, PageImage, Priority, Result};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep_until};
 
 use crate::context::CacheContext;
 use crate::eviction::Placement;
 use crate::frames::ReservedFrame;
-use crate::inner::{CacheInner, ReplySinks};
+use crate::inner::CacheInner;
 use crate::memory::prefetch_line;
 use crate::metrics::Counter;
 use crate::miss::{LoadParts, Reply, Request, RequestList, Tag, Waiters};
+use crate::source::{CacheEvent, ImageOrigin, LoadedPage};
 use crate::state::CacheState;
 
 /// Replies handled for each hold of the lock.
@@ -24,47 +25,15 @@ const BATCH_LENGTH: usize = 16;
 
 type Batch<T> = SmallVec<[T; BATCH_LENGTH]>;
 
-pub(crate) fn create_sinks(cache: &Weak<CacheInner>) -> ReplySinks {
-    ReplySinks {
-        applied_fetches: Arc::new(ImageSink { cache: cache.clone(), accepts_early_timeout: true }),
-        other_fetches: Arc::new(ImageSink { cache: cache.clone(), accepts_early_timeout: false }),
-        records: Arc::new(RecordSink { cache: cache.clone() }),
-    }
-}
-
-struct ImageSink {
-    cache: Weak<CacheInner>,
-    accepts_early_timeout: bool,
-}
-
-impl Sink<PageImage> for ImageSink {
-    fn accepts_early_timeout(&self) -> bool {
-        self.accepts_early_timeout
-    }
-
-    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
-        let Some(cache) = self.cache.upgrade() else { return results.for_each(drop) };
-        handle_replies(&cache, results.map(|(tag, result)| (tag, Reply::Image(result))));
-    }
-}
-
-struct RecordSink {
-    cache: Weak<CacheInner>,
-}
-
-impl Sink<PageChanges> for RecordSink {
-    fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageChanges>)>) {
-        let Some(cache) = self.cache.upgrade() else { return results.for_each(drop) };
-        let create_reply = |result| Reply::Records(cache.context.divergence.check_result(result));
-        handle_replies(&cache, results.map(|(tag, result)| (tag, create_reply(result))));
-    }
-}
-
 /// The caller must not hold the lock, because a source may reply at once.
 pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList) {
     let CacheInner { context, sinks, .. } = &**cache;
     for (tag, request) in requests.drain(..) {
         match request {
+            Request::Copy { source, request } => {
+                let sink = sinks.copies[usize::from(source)].clone();
+                context.copy_sources.get(source).source.start_request(request, sink, tag);
+            }
             Request::Image { fetch, is_applied } => {
                 context.metrics.add(Counter::Fetches, 1);
                 let sink = if is_applied { &sinks.applied_fetches } else { &sinks.other_fetches };
@@ -87,7 +56,7 @@ pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList)
     }
 }
 
-fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Item = (Tag, Reply)>) {
+pub(super) fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Item = (Tag, Reply)>) {
     let mut replies = replies.peekable();
     let mut batch = Batch::new();
     while replies.peek().is_some() {
@@ -108,7 +77,15 @@ struct BuiltLoad {
     tag: Tag,
     result: Result<PageImage>,
     frame: Option<ReservedFrame>,
+    attributes: LoadAttributes,
+}
+
+/// What installing an image needs to know of its load.
+#[derive(Clone, Copy)]
+struct LoadAttributes {
     placement: Placement,
+    priority: Priority,
+    origin: ImageOrigin,
 }
 
 /// A load that has left the table.
@@ -126,33 +103,45 @@ fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
 
     let mut built_loads = Batch::new();
     for CompleteLoad { tag, parts, mut frame } in complete_loads.drain(..) {
-        let placement = parts.plan.placement;
+        let attributes = LoadAttributes {
+            placement: parts.plan.placement,
+            priority: parts.plan.options.priority,
+            origin: parts.get_origin(context),
+        };
         let result = parts.build_image(context);
         if let (Ok(image), Some(frame)) = (&result, &mut frame) {
             frame.fill(&context.frames, &image.bytes);
         }
-        built_loads.push(BuiltLoad { tag, result, frame, placement });
+        built_loads.push(BuiltLoad { tag, result, frame, attributes });
     }
 
+    let mut failed_copy_tags = Vec::new();
     if !built_loads.is_empty() {
         let state = &mut *cache.state.lock();
-        for BuiltLoad { tag, mut result, mut frame, placement } in built_loads.drain(..) {
+        for BuiltLoad { tag, mut result, mut frame, attributes } in built_loads.drain(..) {
             if let Ok(image) = &mut result
                 && image.bytes.len() == context.frames.page_size()
                 && state.loads.contains_load(tag)
             {
-                install_image(context, state, image, &mut frame, placement);
+                install_image(context, state, image, &mut frame, attributes);
             }
             if let Some(frame) = frame {
                 state.pool.cancel_reservation(frame);
             }
-            ended_loads.push(EndedLoad { waiters: state.loads.remove_load(tag), result });
+            if result.is_err() && matches!(attributes.origin, ImageOrigin::CopySource(_)) {
+                failed_copy_tags.push(tag);
+            } else {
+                ended_loads.push(EndedLoad { waiters: state.loads.remove_load(tag), result });
+            }
         }
     }
     for load in &ended_loads {
         load.waiters.deliver_result(&load.result);
     }
     send_requests(cache, &mut requests);
+    for tag in failed_copy_tags {
+        handle_batch(cache, &mut smallvec![(tag, Reply::CopyBuildFailure)]);
+    }
 }
 
 /// Passes `replies` to their loads with one hold of the lock, and sorts the loads by what follows.
@@ -168,12 +157,14 @@ fn advance_loads(
     let mut addresses = Batch::new();
     context.frames.prefetch_headers(replies.iter().filter_map(|(_, reply)| match reply {
         Reply::Image(Ok(image)) => Some(image.page),
+        Reply::Copy { result: Ok(Some(copy)), .. } => Some(copy.image.page),
         _ => None,
     }));
-    let mut state = cache.state.lock();
+    let mut guard = cache.state.lock();
+    let state = &mut *guard;
     replies.iter().for_each(|&(tag, _)| state.loads.prefetch_load(tag));
     for (tag, reply) in replies.drain(..) {
-        match state.loads.handle_reply(context, tag, reply, now, requests) {
+        match state.loads.handle_reply(context, &state.history, tag, reply, now, requests) {
             Ok(None) => {}
             Ok(Some(mut parts)) => {
                 let plan = &mut parts.plan;
@@ -195,7 +186,7 @@ fn advance_loads(
             }
         }
     }
-    drop(state);
+    drop(guard);
     // A prefetch waits for its TLB miss, so these do not run under the lock.
     addresses.iter().flatten().copied().for_each(prefetch_line);
 }
@@ -206,8 +197,9 @@ fn install_image(
     state: &mut CacheState,
     image: &mut PageImage,
     frame: &mut Option<ReservedFrame>,
-    placement: Placement,
+    attributes: LoadAttributes,
 ) {
+    let LoadAttributes { placement, priority, origin } = attributes;
     let Some(records) = state.history.list_records_after(image.page, image.through_lsn) else {
         context.metrics.add(Counter::UninstalledImages, 1);
         return;
@@ -215,6 +207,9 @@ fn install_image(
     // Waiters at later LSNs can use the image even if it has no frame.
     let unchanged_lsn = records.first().map_or(Lsn(u64::MAX), |(lsn, _)| Lsn(lsn.0 - 1));
     image.through_lsn = unchanged_lsn.min(context.get_visible_lsn());
+    let is_scan = placement == Placement::Scan;
+    let page = LoadedPage { image, later_records: &records, origin, priority, is_scan };
+    context.notify_observers(CacheEvent::Loaded(page));
     let Some(frame) = frame.take() else { return };
     // A later record that cannot be applied does not invalidate the image itself.
     if let Err(error) =

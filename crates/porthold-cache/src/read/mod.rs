@@ -5,16 +5,20 @@
 //! | `pending` | Waits for the misses of one read |
 //! | `attempt` | Starts or joins a load for one miss |
 //! | `admission` | Refuses a read whole, before it sends anything |
-//! | `completion` | Takes the sources' replies in batches, and installs and delivers the images |
+//! | `sinks`, `completion` | Takes the sources' replies in batches, and installs and delivers the images |
+//! | `copy_timer` | Stops waiting for a copy source that is late |
 //! | `prefetch` | Loads pages that no read waits for |
 
 mod admission;
 mod attempt;
 mod completion;
+mod copy_timer;
 mod pending;
 mod prefetch;
+mod sinks;
 
 pub(crate) use attempt::Miss;
-pub(crate) use completion::create_sinks;
+pub(crate) use copy_timer::spawn_copy_timer;
 pub use pending::PendingRead;
 pub(crate) use prefetch::{load_concurrently, spawn_prefetcher};
+pub(crate) use sinks::create_sinks;

@@ -233,7 +233,7 @@ impl PendingRead {
             state.history.prefetch_page(miss.slice.page);
         }
         if self.started_count == 0 {
-            admit_read(context, state, &self.misses, lsn, options, now)?;
+            admit_read(context, state, &mut self.misses, lsn, options, now)?;
         }
         let inbox = &self.inbox;
         let mut starter =

@@ -86,6 +86,7 @@ async fn load_page(cache: &Arc<CacheInner>, page: PageId, placement: Placement) 
     let mut miss = Miss::new(Slice { page, offset: 0, length: 0 }, 0, 0);
     // As a later attempt, it does not count as a miss.
     miss.policy = JoinPolicy::NotWeaker;
+    miss.candidates = context.copy_sources.find_candidates(page, None);
     let mut read =
         PendingRead::start(cache, lsn, vec![miss], placement, options, &mut [], page_lsns)?;
     let counter = match placement {

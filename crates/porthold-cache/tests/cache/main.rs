@@ -1,5 +1,6 @@
 //! Tests of the cache's public API against the in-memory services.
 
+mod copy_sources;
 mod discards;
 mod fetch_ordering;
 mod fetch_sharing;
@@ -8,7 +9,9 @@ mod lineage;
 mod loads;
 mod misuse;
 mod model;
+mod observers;
 mod overload;
+mod peek;
 mod prefetch;
 mod restart;
 mod roll_forward;

@@ -1,0 +1,189 @@
+//! One load in progress, with its waiters and its share of the limits.
+
+use std::time::Duration;
+
+use porthold_core::Result;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use super::congestion::Congestion;
+use super::inbox::{Waiter, Waiters};
+use super::limits::{LoadCost, LoadLimits, refuse_if};
+use super::load::{Load, Request};
+use crate::context::CacheContext;
+use crate::metrics::Counter;
+
+/// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
+/// half locates the entry.
+pub(crate) type Tag = u64;
+
+/// Requests to send once the lock is released.
+pub(crate) type RequestList = SmallVec<[(Tag, Request); 8]>;
+
+pub(crate) struct Entry {
+    pub(super) tag: Tag,
+    pub(super) load: Load,
+    pub(super) started_at: Instant,
+    pub(super) waiters: Waiters,
+    pub(super) shard_index: usize,
+    /// What its copy of the tail takes beyond a page.
+    record_bytes: usize,
+    /// Whether it has had to wait for the page service to catch up.
+    pub(super) is_waiting: bool,
+    /// When it turned to the page service, or `None` while it asks the copy sources. Their time must not
+    /// look like congestion.
+    fetch_started_at: Option<Instant>,
+    /// Whether the time from `fetch_started_at` to the next image is the latency of one fetch.
+    is_latency_sample: bool,
+}
+
+impl Entry {
+    /// Creates the entry of a load that has sent nothing, unless its records exceed `limits`.
+    pub(super) fn new(
+        context: &CacheContext,
+        limits: &LoadLimits,
+        tag: Tag,
+        load: Load,
+        waiter: Waiter,
+        now: Instant,
+    ) -> Result<Self> {
+        let plan = &load.plan;
+        let record_bytes = plan.count_record_bytes().saturating_sub(context.frames.page_size());
+        let shard_index = limits.locate_shard(context, plan.page);
+        limits.admit_records(context, shard_index, record_bytes)?;
+        let wait = context.sources.find_images(plan.page).estimate_wait(plan.options.priority);
+        Ok(Self {
+            tag,
+            is_latency_sample: wait.is_zero() && !load.has_base(),
+            load,
+            started_at: now,
+            waiters: Waiters { first: Some(waiter), ..Waiters::default() },
+            shard_index,
+            record_bytes,
+            is_waiting: false,
+            fetch_started_at: Some(now),
+        })
+    }
+
+    pub(super) fn get_cost(&self) -> LoadCost {
+        let joined_count = self.waiters.joined.len();
+        LoadCost {
+            shard_index: self.shard_index,
+            miss_count: 1 + joined_count,
+            waiter_count: usize::from(self.waiters.first.is_some()) + joined_count,
+            record_bytes: self.record_bytes,
+            is_waiting: self.is_waiting,
+            is_fetching: self.load.is_fetching(),
+        }
+    }
+
+    /// Returns how much of `age` the load did not spend on copy sources.
+    pub(crate) fn subtract_copy_time(&self, age: Duration) -> Duration {
+        match self.fetch_started_at {
+            Some(fetch_started_at) => age.saturating_sub(fetch_started_at - self.started_at),
+            None => Duration::ZERO,
+        }
+    }
+
+    /// Adds the requests that the load needs now, or none after an error.
+    pub(super) fn collect_requests(
+        &mut self,
+        context: &CacheContext,
+        limits: &mut LoadLimits,
+        now: Instant,
+        requests: &mut RequestList,
+    ) -> Result<()> {
+        let initial_count = requests.len();
+        while let Some(request) = self.load.poll_request(context, now) {
+            if let Err(error) = self.admit_request(context, limits, &request, now) {
+                requests.truncate(initial_count);
+                return Err(error);
+            }
+            requests.push((self.tag, request));
+        }
+        Ok(())
+    }
+
+    fn admit_request(
+        &mut self,
+        context: &CacheContext,
+        limits: &mut LoadLimits,
+        request: &Request,
+        now: Instant,
+    ) -> Result<()> {
+        let plan = &self.load.plan;
+        if now >= plan.options.deadline || self.waiters.is_empty() {
+            return Err(context.describe_fetch_timeout(plan.page, plan.required_lsn));
+        }
+        match request {
+            Request::Copy { .. } => self.fetch_started_at = None,
+            Request::Image { fetch, .. } | Request::DelayedImage { fetch, .. } => {
+                let must_wait =
+                    plan.applied_lsn.is_some_and(|lsn| lsn < fetch.request.not_modified_since);
+                self.admit_fetch(context, limits, must_wait, now)?;
+            }
+            Request::Records(request) if plan.max_queue_time.is_some() => {
+                let wait = context.sources.get_records().estimate_wait(request.priority);
+                self.check_queue_time(context, limits, wait, now)?;
+            }
+            Request::Records(_) | Request::Completion => {}
+        }
+        Ok(())
+    }
+
+    /// Admits a request to the page service, which `must_wait` for it to catch up or not.
+    fn admit_fetch(
+        &mut self,
+        context: &CacheContext,
+        limits: &mut LoadLimits,
+        must_wait: bool,
+        now: Instant,
+    ) -> Result<()> {
+        if self.fetch_started_at.is_none() {
+            let plan = &self.load.plan;
+            let wait = context.sources.find_images(plan.page).estimate_wait(plan.options.priority);
+            self.check_queue_time(context, limits, wait, now)?;
+            self.fetch_started_at = Some(now);
+            self.is_latency_sample = wait.is_zero();
+        }
+        if must_wait && !self.is_waiting {
+            context.metrics.add(Counter::Waits, 1);
+            limits.admit_wait(context, self.shard_index, now)?;
+            self.is_waiting = true;
+        }
+        Ok(())
+    }
+
+    /// Refuses a load that was admitted only for a copy, if it would now queue for `wait` (invariant 14).
+    fn check_queue_time(
+        &self,
+        context: &CacheContext,
+        limits: &mut LoadLimits,
+        wait: Duration,
+        now: Instant,
+    ) -> Result<()> {
+        let plan = &self.load.plan;
+        let is_refused = plan.max_queue_time.is_some_and(|max_time| wait > max_time);
+        if is_refused {
+            limits.record_admission(plan.lsn, plan.options.priority, is_refused, now);
+        }
+        refuse_if(context, is_refused)
+    }
+
+    /// Records the time that the page service took to reply.
+    pub(super) fn record_fetch(
+        &mut self,
+        is_success: bool,
+        limits: &mut LoadLimits,
+        congestion: &mut Congestion,
+        now: Instant,
+    ) {
+        let is_sample = std::mem::take(&mut self.is_latency_sample);
+        let Some(started_at) = self.fetch_started_at.filter(|_| is_success) else { return };
+        if self.is_waiting {
+            limits.record_finished_wait(self.shard_index, started_at, now);
+        } else if is_sample {
+            congestion.record_latency(started_at, now);
+        }
+    }
+}

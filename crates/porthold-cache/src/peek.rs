@@ -1,0 +1,34 @@
+//! Reads that serve another cache, and so must not change what this one keeps.
+
+use bytes::Bytes;
+use porthold_core::{Lsn, PageId, PageImage};
+
+use crate::cache::Cache;
+use crate::frames::{FrameReader, NullRecorder};
+
+impl Cache {
+    /// Copies `page` as of the lower of `max_lsn` and the visible LSN, if that version is resident and
+    /// that LSN is readable. The image is what a [`CopySource`](crate::CopySource) replies with.
+    ///
+    /// It fetches nothing, and has no effect on eviction, readahead or the counters of reads.
+    pub fn peek_page(&self, page: PageId, max_lsn: Lsn) -> Option<PageImage> {
+        let through_lsn = self.snapshot_at(max_lsn.min(self.visible_lsn())).ok()?.lsn();
+        let frames = &self.0.context.frames;
+        // A miss allocates nothing and takes no lock.
+        frames.find_frame(page)?;
+        let reader = FrameReader::new(frames, NullRecorder);
+        let mut bytes = vec![0; frames.page_size()];
+        if let Some(page_lsn) = reader.read(page, through_lsn, 0, &mut bytes) {
+            return Some(PageImage { page, page_lsn, through_lsn, bytes: bytes.into() });
+        }
+        // A frame that was read ahead or inherited is off the hit path until its first read.
+        let pool = &mut self.0.state.lock().pool;
+        let frame = pool.find_current_frame(page)?;
+        let page_lsn = Lsn(frames.get_header(frame).page_lsn.get());
+        if page_lsn > through_lsn {
+            return None;
+        }
+        let bytes = Bytes::copy_from_slice(pool.writer.get_image(frame));
+        Some(PageImage { page, page_lsn, through_lsn, bytes })
+    }
+}

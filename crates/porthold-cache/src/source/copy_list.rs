@@ -1,0 +1,141 @@
+//! The [`CopySource`]s of one cache, and the counts of their replies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use porthold_core::{Error, PageId, Result};
+
+use super::copy::CopySource;
+
+const MAX_SOURCE_COUNT: usize = u8::BITS as usize;
+
+/// The position of a source in its [`CopySourceList`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SourceIndex(u8);
+
+/// The sources that a miss has yet to ask.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Candidates(u8);
+
+impl Candidates {
+    pub(crate) fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Removes and returns the source that was added to the cache first.
+    pub(crate) fn pop_first(&mut self) -> Option<SourceIndex> {
+        if self.is_empty() {
+            return None;
+        }
+        let index = self.0.trailing_zeros() as u8;
+        self.0 &= !(1 << index);
+        Some(SourceIndex(index))
+    }
+}
+
+/// How a request to a source ended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum CopyOutcome {
+    /// The copy was the base of a load.
+    Used,
+    Absent,
+    /// The page service was a cheaper base.
+    Old,
+    /// The copy did not answer the request, or could not be rolled forward.
+    Invalid,
+    Failed,
+    Timeout,
+}
+
+const OUTCOME_NAMES: [&str; 6] = ["used", "absent", "old", "invalid", "failed", "timeout"];
+
+pub(crate) struct ListedSource {
+    pub(crate) source: Arc<dyn CopySource>,
+    pub(crate) name: &'static str,
+    pub(crate) timeout: Duration,
+    outcome_counts: CachePadded<[AtomicU64; OUTCOME_NAMES.len()]>,
+}
+
+/// In the order in which a miss asks them.
+pub(crate) struct CopySourceList(Box<[ListedSource]>);
+
+impl CopySourceList {
+    /// Fails if there are too many `sources`, or their names are invalid or repeated.
+    pub(crate) fn new(sources: Vec<Arc<dyn CopySource>>) -> Result<Self> {
+        if sources.len() > MAX_SOURCE_COUNT {
+            return Err(Error::Invalid(format!(
+                "{} copy sources exceed the limit of {MAX_SOURCE_COUNT}",
+                sources.len()
+            )));
+        }
+        let mut list: Vec<ListedSource> = Vec::new();
+        for source in sources {
+            let name = source.get_name();
+            let is_valid = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
+            if name.is_empty() || !name.bytes().all(is_valid) {
+                return Err(Error::Invalid(format!(
+                    "copy source name={name:?} must consist of a-z, 0-9 and _"
+                )));
+            }
+            if list.iter().any(|other| other.name == name) {
+                return Err(Error::Invalid(format!("two copy sources have name={name:?}")));
+            }
+            let timeout = source.get_timeout();
+            list.push(ListedSource {
+                source,
+                name,
+                timeout,
+                outcome_counts: CachePadded::default(),
+            });
+        }
+        Ok(Self(list.into()))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn list_indexes(&self) -> impl Iterator<Item = SourceIndex> + use<> {
+        (0..self.0.len() as u8).map(SourceIndex)
+    }
+
+    pub(crate) fn get(&self, index: SourceIndex) -> &ListedSource {
+        &self.0[usize::from(index)]
+    }
+
+    /// Returns the sources that may have `page`, except the one called `excluded_name`. The caller must
+    /// not hold the cache's lock.
+    pub(crate) fn find_candidates(&self, page: PageId, excluded_name: Option<&str>) -> Candidates {
+        let mut candidates = Candidates::default();
+        for (index, listed) in self.0.iter().enumerate() {
+            if excluded_name != Some(listed.name) && listed.source.may_contain(page) {
+                candidates.0 |= 1 << index;
+            }
+        }
+        candidates
+    }
+
+    pub(crate) fn count_outcome(&self, index: SourceIndex, outcome: CopyOutcome) {
+        self.get(index).outcome_counts[outcome as usize].fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        for ListedSource { name, outcome_counts, .. } in &self.0 {
+            for (outcome, count) in OUTCOME_NAMES.iter().zip(outcome_counts.iter()) {
+                let metric =
+                    format!("cache_copy_reads_total{{source=\"{name}\",outcome=\"{outcome}\"}}");
+                output.insert(metric, count.load(Relaxed) as f64);
+            }
+        }
+    }
+}
+
+impl From<SourceIndex> for usize {
+    fn from(index: SourceIndex) -> Self {
+        index.0.into()
+    }
+}
