@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use porthold_cache::{Cache, CacheServices, CacheWriter};
+use porthold_cache::{Cache, CacheBuilder, CacheServices, CacheWriter};
 use porthold_core::{
     Deadline, Error, LogFeed, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
 };
@@ -183,7 +183,14 @@ pub(crate) fn create_shared(
     config.validate()?;
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
-    let (cache, cache_writer) = Cache::new(config.cache.clone(), Lsn(0), services)?;
+    let mut builder = CacheBuilder::new(config.cache.clone(), services);
+    for source in &config.copy_sources {
+        builder = builder.add_copy_source(source.clone());
+    }
+    for observer in &config.cache_observers {
+        builder = builder.add_observer(observer.clone());
+    }
+    let (cache, cache_writer) = builder.build(Lsn(0))?;
     let divergence = cache.get_divergence_latch().clone();
     let shared = Arc::new(Shared {
         cache,

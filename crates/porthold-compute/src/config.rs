@@ -1,8 +1,9 @@
 //! A compute's configuration.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_cache::{CacheConfig, LastWrittenKind};
+use porthold_cache::{CacheConfig, CacheObserver, CopySource, LastWrittenKind};
 use porthold_config::{ClusterConfig, LastWritten, NodeConfig, Role, Settings};
 use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WallClock, WriterIdentity};
 use xxhash_rust::xxh3::xxh3_64;
@@ -33,6 +34,10 @@ pub struct ComputeConfig {
     pub page_count: u64,
     /// The cache's configuration.
     pub cache: CacheConfig,
+    /// The sources that a miss asks, in this order, before the page service.
+    pub copy_sources: Vec<Arc<dyn CopySource>>,
+    /// The observers of the cache. Each follows one cache, so another compute needs its own.
+    pub cache_observers: Vec<Arc<dyn CacheObserver>>,
     /// Whether the compute starts as the primary.
     pub start_role: StartRole,
     /// Whether a replica takes over by itself when no writer is active. A candidate keeps the
@@ -117,6 +122,8 @@ impl ComputeConfig {
                 seed: xxh3_64(name.as_bytes()),
                 ..CacheConfig::default()
             },
+            copy_sources: Vec::new(),
+            cache_observers: Vec::new(),
             start_role: StartRole::Replica,
             is_candidate: false,
             use_log_index: true,

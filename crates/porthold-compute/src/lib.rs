@@ -65,8 +65,9 @@ pub use confirmation::LogConfirmation;
 pub use lease::LEASE_DURATION;
 pub use pins::MAX_PIN_COUNT;
 pub use porthold_cache::{
-    Cache, CacheConfig, CacheStatus, Explanation, HotSet, LastWrittenKind, PageGuard, PendingRead,
-    ReadOptions, ReadSource, SharedMemoryConfig, Slice, Snapshot,
+    Cache, CacheConfig, CacheEvent, CacheObserver, CacheStatus, CopySource, Explanation, HotSet,
+    ImageOrigin, LastWrittenKind, LoadedPage, PageCopy, PageGuard, PendingRead, ReadOptions,
+    ReadSource, SharedMemoryConfig, Slice, Snapshot,
 };
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};

@@ -7,6 +7,7 @@
 mod checker;
 mod commits;
 mod context;
+mod copy_sources;
 mod counting_redo;
 mod engine;
 mod faults;

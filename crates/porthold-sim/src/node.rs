@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use porthold_cache::{Cache, CacheServices};
+use porthold_cache::{CacheBuilder, CacheServices};
 use porthold_compute::Compute;
 use porthold_core::{Epoch, LogIndex, LogService, PatchRedo, WallClock};
 use tokio::runtime::Handle;
 
 use crate::context::{Coverage, trace};
+use crate::copy_sources::CacheTiers;
 use crate::counting_redo::{COUNTING_PAGE_SIZE, CountingPages, CountingRedo};
 use crate::engine::{Endpoint, Engine, replay_slowly};
 use crate::network::{Link, LinkConditions};
@@ -67,8 +68,12 @@ impl Node {
         let is_compute = node_index < world.parameters.compute_count;
         let relay_port = (is_compute && world.parameters.has_relays)
             .then(|| RelayPort::open(world, node_index, log.clone(), relay_link.clone()));
+        let counts_records = !is_compute && !world.parameters.log_options.folds_page_changes;
+        let tiers = CacheTiers::draw(world, counts_records);
         let engine = Arc::new(if is_compute {
             let mut config = world.parameters.draw_compute_config(context, node_index);
+            config.copy_sources = tiers.sources;
+            config.cache_observers = tiers.observers;
             trace!(context, "{node_name} starts with {config:?}");
             config.cache.shared_memory = shared_memory;
             let context = context.clone();
@@ -93,8 +98,14 @@ impl Node {
                 let pages = Arc::new(CountingPages { pages, log: world.log.clone() });
                 CacheServices { pages, log: index, redo: Arc::new(CountingRedo) }
             };
-            let (cache, mut writer) =
-                Cache::new(config, status.end_lsn, services).expect("valid config");
+            let mut builder = CacheBuilder::new(config, services);
+            for source in tiers.sources {
+                builder = builder.add_copy_source(source);
+            }
+            for observer in tiers.observers {
+                builder = builder.add_observer(observer);
+            }
+            let (cache, mut writer) = builder.build(status.end_lsn).expect("valid config");
             writer.set_lineage(world.log.get_lineage());
             writer.set_horizon(status.retention.horizon);
             tokio::spawn(replay_slowly(writer, log, world.parameters.skip_probability));
@@ -134,7 +145,12 @@ impl Node {
         let mut metrics = BTreeMap::new();
         self.engine.collect_metrics(&mut metrics);
         self.relay_port.iter().for_each(|port| port.relay.collect_metrics(&mut metrics));
-        for (name, value) in metrics.into_iter().filter(|(name, _)| name.ends_with("_total")) {
+        let is_counter = |name: &str| {
+            name.ends_with("_total")
+                || name.contains("source=\"faulty\"")
+                || name.contains("source=\"observed\",outcome=\"used\"")
+        };
+        for (name, value) in metrics.into_iter().filter(|(name, _)| is_counter(name)) {
             *coverage.entry(name).or_default() += value as u64;
         }
     }

@@ -32,6 +32,7 @@ pub(crate) struct Parameters {
     pub has_shared_memory: bool,
     /// Whether the computes relay the log to each other.
     pub has_relays: bool,
+    pub has_copy_sources: bool,
     /// How far the page copies stay behind the log, besides their faults.
     pub page_lag: Duration,
     pub log_options: LogOptions,
@@ -87,6 +88,7 @@ impl Parameters {
             fill_seed: context.draw_bool(0.5).then(|| context.draw(0..=u64::MAX)),
             has_shared_memory,
             has_relays,
+            has_copy_sources: context.draw_bool(0.3),
             page_lag: context.draw_millis(0..=context.choose(&[0, 0, 30, 200, 5000])),
             log_options: LogOptions {
                 supports_page_changes: context.draw_bool(0.75),

@@ -10,6 +10,8 @@ const SEED_COUNT: u64 = 2940;
 const EXPECTED_EVENTS: &str = "
     client.cancel client.concurrent_resend client.late_resend client.retry client.reused_id
     commit.conflict commit.discard commit.ok commit.overloaded commit.pipeline commit.read_only
+    copy.absent copy.failed copy.exact copy.old copy.too_new copy.wrong_page copy.records copy.lost
+    copy.records_after_gap copy.too_new_records copy.malformed_record copy.peer_hit copy.late
     fault.prewarm commit.bulk commit.chain commit.timeout commit.unknown fault.shutdown
     fault.cache_resize fault.cache_wipe fault.crash fault.log_truncation fault.missed_heartbeats
     fault.page_lag fault.partition fault.pause fault.prefetch fault.promote fault.replay_pause
