@@ -94,6 +94,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 
 - [history-proof](design/history-proof.md): A position proves which history it belongs to.
 - [lineage-growth](design/lineage-growth.md): Bounding a lineage that grows with every writer.
+- [incarnations](design/incarnations.md): A restored copy has its own identity, and recovery is one pure function.
 - [lsn-gaps](design/lsn-gaps.md): A restore continues above a gap of LSNs.
 - [observers-after-a-restore](design/observers-after-a-restore.md): Observers of the log after a restore.
 - [relays-and-restores](design/relays-and-restores.md): Relays across a restore.

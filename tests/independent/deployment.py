@@ -151,7 +151,8 @@ class Deployment:
 
     def mark_restored(self, *options, names=LOG_NAMES, check=True):
         directories = [self.directory / name for name in names]
-        return self.run_binary("mark-restored", *directories, *options, check=check)
+        self.run_binary("new-incarnation", directories[0], *options)
+        return self.run_binary("mark-restored", *directories, check=check)
 
     def close(self):
         self.kill_nodes()

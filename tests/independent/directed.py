@@ -155,8 +155,6 @@ def check_disk_restores(context):
             is_exact = isinstance(reply, str) or reply[1][1] == b"1"
             context.verdict.require("an old compute does not misread a new LSN", is_exact, reply)
         for lsn in lost_lsns:
-            # The second restore may continue below the first one's LSNs.
-            expected = ["TOOOLD"] if lsn < new_lsns[-1] else ["TIMEOUT", "ERR"]
             for words in (
                 ("PAGE.READ", "AT", lsn, 2, 0, 8),
                 ("PAGE.READ", "MIN", lsn, 2, 0, 8),
@@ -164,7 +162,7 @@ def check_disk_restores(context):
                 ("TXN.COMMIT", f"check-{lsn}", "CHECKLSN", 4, lsn, "ADD", 3, 0, 1),
             ):
                 reply = deployment.send_command("primary", *words)
-                context.require_value("a lost LSN is refused", reply, *expected)
+                context.require_value("a lost LSN is refused", reply, "TOOOLD")
         time.sleep(2)
         states = {deployment.get_statuses()[name]["state"] for name in LOG_NAMES}
         context.require_value("an old compute does not fail the log", states, {"running"})

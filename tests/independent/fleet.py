@@ -234,6 +234,7 @@ class Fleet:
         self.copy_directories(backup, self.directory)
         if is_marked:
             directories = [self.directory / name for name in self.list_names("log")]
+            subprocess.run([self.binary, "new-incarnation", directories[0]], check=True)
             subprocess.run([self.binary, "mark-restored", *directories], check=True)
         # After a failover, only a candidate becomes the primary.
         early_names = ["primary", "replica-0", "replica-1"]

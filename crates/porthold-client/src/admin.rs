@@ -7,7 +7,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
-use porthold_core::DatabaseId;
+use porthold_core::DatabaseIdentity;
 use porthold_net::{Credentials, IsolationCause, VersionMismatch};
 use porthold_protocol::version::BuildVersions;
 use porthold_protocol::{CallError, CallResult, HotListRequest, NodeStatus};
@@ -42,8 +42,8 @@ pub struct ProcessStatus {
 }
 
 /// Returns the value of [`NODE_HEADER`].
-pub fn format_node_identity(database: DatabaseId, name: &str) -> String {
-    format!("{database}/{name}")
+pub fn format_node_identity(identity: DatabaseIdentity, name: &str) -> String {
+    format!("{name} of {identity}")
 }
 
 /// Sends one request to `node`'s admin port: a `POST` of `body`, or a `GET` if there is none.
@@ -52,14 +52,14 @@ pub fn format_node_identity(database: DatabaseId, name: &str) -> String {
 ///
 /// [`CallError::Unavailable`] if it does not answer, and [`CallError::Invalid`] if it refuses the request.
 pub async fn call_admin<T: DeserializeOwned>(
-    database: DatabaseId,
+    identity: DatabaseIdentity,
     node: &NodeConfig,
     credentials: &Credentials,
     path: &str,
     body: Option<&serde_json::Value>,
     timeout: Duration,
 ) -> CallResult<T> {
-    AdminPort::for_node(database, node, credentials).call_json(path, body, timeout).await
+    AdminPort::for_node(identity, node, credentials).call_json(path, body, timeout).await
 }
 
 /// Returns the cluster description that the node with the admin port `address` was started with.
@@ -84,13 +84,13 @@ pub async fn fetch_cluster_config(
 ///
 /// [`CallError::Unavailable`] if it does not answer or its cache is cold.
 pub async fn fetch_hot_list(
-    database: DatabaseId,
+    identity: DatabaseIdentity,
     node: &NodeConfig,
     credentials: &Credentials,
     request: HotListRequest,
     timeout: Duration,
 ) -> CallResult<Bytes> {
-    let port = AdminPort::for_node(database, node, credentials);
+    let port = AdminPort::for_node(identity, node, credentials);
     port.send_request("/hot-pages", Some(&serde_json::json!(request)), timeout).await
 }
 
@@ -103,8 +103,12 @@ struct AdminPort<'a> {
 }
 
 impl<'a> AdminPort<'a> {
-    fn for_node(database: DatabaseId, node: &'a NodeConfig, credentials: &'a Credentials) -> Self {
-        let identity = Some(format_node_identity(database, &node.name));
+    fn for_node(
+        identity: DatabaseIdentity,
+        node: &'a NodeConfig,
+        credentials: &'a Credentials,
+    ) -> Self {
+        let identity = Some(format_node_identity(identity, &node.name));
         Self { name: &node.name, address: &node.admin_address, identity, credentials }
     }
 

@@ -66,9 +66,9 @@ impl Cluster {
         body: Option<&serde_json::Value>,
         timeout: Duration,
     ) -> Result<T> {
-        let database = self.config.database;
+        let identity = self.config.get_identity();
         self.credentials.prefetch_address(&node.admin_address).await;
-        admin::call_admin(database, node, &self.credentials, path, body, timeout).await
+        admin::call_admin(identity, node, &self.credentials, path, body, timeout).await
     }
 
     /// Creates a new database in `directory`, on free loopback ports. It starts no process.

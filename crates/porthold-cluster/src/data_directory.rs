@@ -320,5 +320,7 @@ pub(crate) fn remove_node_files(path: &Path) -> Result<()> {
 }
 
 fn is_known_entry(entry: &str) -> bool {
-    NODE_ENTRIES.contains(&entry) || entry == "lost+found" || entry.starts_with('.')
+    // A log node renames the files of another incarnation to `data.set-aside-N`.
+    let stem = entry.split_once(".set-aside-").map_or(entry, |(stem, _)| stem);
+    NODE_ENTRIES.contains(&stem) || entry == "lost+found" || entry.starts_with('.')
 }

@@ -55,7 +55,14 @@ pub(crate) async fn check_running_parameters(
 ) -> Result<bool> {
     let mut replies = FuturesUnordered::new();
     for node in config.list_nodes(Role::Log) {
-        replies.push(call_admin(config.database, node, credentials, "/cluster", None, timeout));
+        replies.push(call_admin(
+            config.get_identity(),
+            node,
+            credentials,
+            "/cluster",
+            None,
+            timeout,
+        ));
     }
     while let Some(reply) = replies.next().await {
         if let Ok(running) = reply {

@@ -119,7 +119,7 @@ async fn has_ready_candidate(port: &PortState) -> bool {
         .filter(|node| node.name != *name && ComputeConfig::is_node_candidate(node, &nodes));
     let calls = candidates.map(|node| {
         call_admin::<ProcessStatus>(
-            port.database,
+            port.identity,
             node,
             &port.credentials,
             "/status",

@@ -87,8 +87,12 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
     let computes = cluster.nodes.iter().filter(|node| node.role.is_compute()).cloned().collect();
-    let options =
-        NodeOptions { database: cluster.database, health: health.clone(), computes, unix_listener };
+    let options = NodeOptions {
+        identity: cluster.get_identity(),
+        health: health.clone(),
+        computes,
+        unix_listener,
+    };
     let port = ClientPort::start_for_node(
         context.listener,
         compute.clone(),

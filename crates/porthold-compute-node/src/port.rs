@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_config::{NodeConfig, Role};
-use porthold_core::DatabaseId;
+use porthold_core::DatabaseIdentity;
 use porthold_core::Deadline;
 use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
 use tokio::net::{TcpListener, UnixListener};
@@ -40,7 +40,7 @@ pub(crate) struct PortState {
     pub(crate) compute: Compute,
     pub(crate) credentials: Credentials,
     /// Zero for a port that belongs to no cluster.
-    pub(crate) database: DatabaseId,
+    pub(crate) identity: DatabaseIdentity,
     pub(crate) health: Arc<HealthMonitor>,
     /// The computes of the cluster file, or else only this one, for clients to discover.
     pub(crate) computes: Mutex<Vec<NodeConfig>>,
@@ -86,7 +86,7 @@ impl PortState {
 /// What a port has only as part of a cluster's node.
 #[derive(Default)]
 pub(crate) struct NodeOptions {
-    pub(crate) database: DatabaseId,
+    pub(crate) identity: DatabaseIdentity,
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) computes: Vec<NodeConfig>,
     pub(crate) unix_listener: Option<UnixListener>,
@@ -121,7 +121,7 @@ impl ClientPort {
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        NodeOptions { database, health, mut computes, unix_listener }: NodeOptions,
+        NodeOptions { identity, health, mut computes, unix_listener }: NodeOptions,
     ) -> io::Result<Self> {
         if computes.is_empty() {
             let identity = compute.config().identity.clone();
@@ -147,7 +147,7 @@ impl ClientPort {
             runtimes.iter().map(|_| mpsc::channel(ARRIVAL_QUEUE_LENGTH)).unzip();
         let state = Arc::new(PortState {
             compute,
-            database,
+            identity,
             health,
             computes: Mutex::new(computes),
             credentials: transport.credentials().clone(),

@@ -23,7 +23,10 @@ impl RelayNetwork for AdminPorts {
         Box::pin(async move {
             let describe_unknown = || Error::Invalid(format!("no node is called {name:?}"));
             let address = &self.cluster.find_node(name).ok_or_else(describe_unknown)?.admin_address;
-            self.transport.connect_framed(address, self.cluster.database).await.map(create_link)
+            self.transport
+                .connect_framed(address, self.cluster.get_identity())
+                .await
+                .map(create_link)
         })
     }
 }
@@ -65,5 +68,5 @@ pub fn connect_relays(
         let server = server.clone();
         Box::pin(async move { server.serve_child(create_link(connection)).await })
     };
-    (relay, FramedService { database: cluster.database, handler: Arc::new(handler) })
+    (relay, FramedService { identity: cluster.get_identity(), handler: Arc::new(handler) })
 }

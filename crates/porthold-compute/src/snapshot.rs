@@ -33,11 +33,11 @@ impl Compute {
     /// # Errors
     ///
     /// `TooOld` if one has. The session cannot continue without going backwards. `Diverged` if a
-    /// restore has stopped this compute.
+    /// restore has stopped this compute, and `Unavailable` if it was shut down.
     #[inline]
     pub fn check_token(&self, token: Lsn) -> Result<()> {
-        // `gaps` lacks that restore.
-        if self.shared.divergence.get_error().is_some() {
+        // A stopped compute learns of no restore, so `gaps` may lack one.
+        if self.shared.is_stopped() {
             return Err(self.shared.create_loading_error());
         }
         if (1..=self.shared.gaps_end_lsn.load(Ordering::Relaxed)).contains(&token.0) {

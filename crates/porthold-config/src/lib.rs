@@ -9,7 +9,7 @@ mod validation;
 use std::fmt;
 use std::path::PathBuf;
 
-use porthold_core::{DatabaseId, Error, PageId, Result};
+use porthold_core::{DatabaseId, DatabaseIdentity, Error, Incarnation, Lsn, PageId, Result};
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
@@ -31,6 +31,12 @@ pub const SQLITE_MAGIC: [u8; 8] = *b"PHSQLITE";
 pub struct ClusterConfig {
     /// The database's identity.
     pub database: DatabaseId,
+    /// Which restored copy of the database this is. `porthold new-incarnation` sets it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub incarnation: Incarnation,
+    /// Where the history of `incarnation` continues. `porthold new-incarnation` sets it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore_lsns: Option<RestoreLsns>,
     /// The number of addressable pages.
     pub page_count: u64,
     /// If set, unwritten pages hold incompressible bytes generated from this seed, not zeros.
@@ -55,6 +61,16 @@ pub struct ClusterConfig {
     /// Every node.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
+}
+
+/// The range in which the gap of a restore ends. The log chooses from it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreLsns {
+    /// The history continues above this LSN.
+    pub min: Lsn,
+    /// The next restore continues far above this LSN. It equals `min` after `--above`.
+    pub max: Lsn,
 }
 
 /// What a node does when it starts.
@@ -149,6 +165,11 @@ impl NodeConfig {
 }
 
 impl ClusterConfig {
+    /// Returns what every call to a node of this cluster presents.
+    pub fn get_identity(&self) -> DatabaseIdentity {
+        DatabaseIdentity { database: self.database, incarnation: self.incarnation }
+    }
+
     /// Returns whether every port uses TLS. With `credentials`, only `tls = false` turns it off.
     pub fn uses_tls(&self) -> bool {
         self.tls.unwrap_or(self.credentials.is_some())
@@ -221,12 +242,6 @@ impl ClusterConfig {
     pub fn locate_shard(&self, page: PageId) -> u32 {
         porthold_core::locate_shard(page, self.shard_count)
     }
-}
-
-/// Returns whether most of the log addresses `left` are in `right`. One node may have moved, and a
-/// restored copy, which has the id of its original, may use the address of one that is stopped.
-pub fn shares_address_majority<T: PartialEq>(left: &[T], right: &[T]) -> bool {
-    left.iter().filter(|address| right.contains(address)).count() > left.len() / 2
 }
 
 /// Compares two results of [`ClusterConfig::format_parameters`]: a cluster file's, and that of `source`.

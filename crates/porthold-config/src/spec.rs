@@ -121,6 +121,8 @@ impl ClusterSpec {
         }
         let config = ClusterConfig {
             database,
+            incarnation: Default::default(),
+            restore_lsns: None,
             page_count: self.page_count,
             fill_seed: self.fill_seed,
             shard_count,

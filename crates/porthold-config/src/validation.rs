@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use porthold_core::{Error, Result};
+use porthold_core::{Error, MAX_ABOVE_LSN, Result};
 
-use crate::{ClusterConfig, DelayRange, Injection, NodeConfig, Role, Settings};
+use crate::{ClusterConfig, DelayRange, Injection, NodeConfig, RestoreLsns, Role, Settings};
 
 /// The number of log nodes in every cluster.
 pub const LOG_NODE_COUNT: u32 = 3;
@@ -58,6 +58,10 @@ impl ClusterConfig {
         );
         require!(shard_count > 0, "shard_count=0 is below the minimum of 1");
         require!(!self.uses_tls() || self.credentials.is_some(), "tls=true requires credentials");
+        if let Some(RestoreLsns { min, max }) = self.restore_lsns {
+            require!(min <= max, "restore_lsns has min={min} above max={max}");
+            require!(min <= MAX_ABOVE_LSN, "restore_lsns has min={min} above {MAX_ABOVE_LSN}");
+        }
         check_settings(&self.settings)?;
         check_injection(&self.injection)?;
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());

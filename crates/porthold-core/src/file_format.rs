@@ -17,7 +17,7 @@ impl FileFormat {
     /// The length of an encoded header.
     pub const HEADER_BYTES: usize = 32;
     /// The highest version of any format, which `porthold --version` shows.
-    pub const NEWEST_VERSION: u32 = 5;
+    pub const NEWEST_VERSION: u32 = 6;
 
     /// Returns the format to decode `bytes` with: their own version if it is an earlier one of
     /// this format, and otherwise this one.

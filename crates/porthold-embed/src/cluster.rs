@@ -8,21 +8,20 @@ use porthold_client::LogClient;
 use porthold_client::admin::fetch_cluster_config;
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role};
-use porthold_core::{Deadline, Error, LsnGaps, Result, compute_deadline};
+use porthold_core::{Deadline, Error, LogService, Result, compute_deadline};
 use porthold_net::{Credentials, Transport};
 use porthold_protocol::CallError;
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 
 use crate::BlockingCompute;
-use crate::addresses::{
-    REQUEST_TIMEOUT, fetch_gaps, follow_addresses, get_gaps, shares_log_majority,
-};
+use crate::addresses::follow_addresses;
 use crate::blocking::BackgroundRuntime;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait for a log that may be down, where its silence decides a comparison of two handles.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The role that an embedded compute takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,110 +188,66 @@ impl ClusterHandle {
         self.current_cluster.borrow().clone()
     }
 
-    /// Returns whether most of the current log addresses of the two handles are equal.
-    pub fn shares_log_addresses(&self, other: &Self) -> bool {
-        shares_log_majority(&self.get_current_cluster(), &other.get_current_cluster())
+    /// Returns whether this handle has the database, the incarnation and the current log addresses of
+    /// `other`, so that its compute would make the same calls.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        has_same_log_nodes(&self.get_current_cluster(), &other.get_current_cluster())
     }
 
-    /// Returns whether the two handles reach one log, as through an alias or a proxy. The result is
-    /// `false` for a restored copy, and if the admin ports of either side do not answer. Equal
-    /// cluster files are not sufficient, because a copy can start at the addresses that a log has left.
+    /// Returns whether this handle reaches the same log as `open`, as through an alias or a proxy.
+    ///
+    /// Equal databases and incarnations are not sufficient, since a copy of the disks that was never
+    /// marked has both. So each handle asks its log which process leads it.
     ///
     /// # Errors
     ///
     /// The error of this handle's log, if it gives no status by `deadline`, and as for
     /// [`BlockingCompute::start`].
-    pub fn reaches_same_log_blocking(&self, other: &Self, deadline: Deadline) -> Result<bool> {
-        let get_remaining_time = || deadline.saturating_duration_since(Deadline::now());
-        BackgroundRuntime::new(1)?.handle.block_on(async {
-            // A copy must still open while its original is unreachable.
-            let get_admin_timeout = || (get_remaining_time() / 2).min(REQUEST_TIMEOUT);
-            let has_same_nodes = self.cluster.database == other.cluster.database
-                && self.cluster.nodes == other.cluster.nodes;
-            if has_same_nodes {
-                let (has_log_node, has_page_nodes) = tokio::join!(
-                    self.reaches_unmoved_member(other, get_admin_timeout()),
-                    self.reaches_only_page_nodes(other, get_admin_timeout())
-                );
-                if has_log_node || has_page_nodes {
-                    return Ok(true);
-                }
+    pub fn reaches_same_log_blocking(&self, open: &Self, deadline: Deadline) -> Result<bool> {
+        if self.cluster.get_identity() != open.cluster.get_identity() {
+            return Ok(false);
+        }
+        BackgroundRuntime::new(1)?.handle.block_on(self.compare_leaders(open, deadline))
+    }
+
+    async fn compare_leaders(&self, open: &Self, deadline: Deadline) -> Result<bool> {
+        let create_probe_deadline = || {
+            let now = Deadline::now();
+            now + PROBE_TIMEOUT.min(deadline.saturating_duration_since(now) / 2)
+        };
+        let mut own_id = if has_same_log_nodes(&self.cluster, &open.cluster) {
+            // Both have one cluster file, whose log nodes have moved since `open` read it.
+            let Ok(id) = self.fetch_leadership_id(create_probe_deadline()).await else {
+                return Ok(true);
+            };
+            id
+        } else {
+            self.fetch_leadership_id(deadline).await?
+        };
+        loop {
+            let open_log = open.open_log.borrow().upgrade();
+            if open_log.is_some_and(|log| log.get_leadership_id() == own_id) {
+                return Ok(true);
             }
-            let gaps = self.fetch_current_gaps(get_remaining_time()).await?;
-            if !has_same_nodes && !self.has_same_members(other, get_admin_timeout()).await {
+            // A copy must still open while its original is unreachable.
+            if open.fetch_leadership_id(create_probe_deadline()).await == Ok(own_id) {
+                return Ok(true);
+            }
+            // Unless an election has intervened, the other log has another leader, or none.
+            let previous_id = own_id;
+            own_id = self.fetch_leadership_id(deadline).await?;
+            if own_id == previous_id {
                 return Ok(false);
             }
-            // A compute's own gaps lack a restore until it has reconnected.
-            let other_gaps = other.fetch_current_gaps(get_admin_timeout()).await.ok();
-            Ok(Some(gaps) == other_gaps.or_else(|| get_gaps(&other.open_log.borrow())))
-        })
-    }
-
-    async fn fetch_current_gaps(&self, timeout: Duration) -> Result<LsnGaps> {
-        fetch_gaps(self.get_current_cluster(), &self.credentials, timeout).await
-    }
-
-    /// Returns whether a log node at an address that both handles use advertises the log of `other`.
-    async fn reaches_unmoved_member(&self, other: &Self, timeout: Duration) -> bool {
-        let (mut cluster, other_cluster) =
-            (self.get_current_cluster(), other.get_current_cluster());
-        cluster.nodes.retain(|node| other_cluster.nodes.contains(node));
-        let advertised = self.fetch_advertised_cluster(cluster, timeout).await;
-        advertised.is_some_and(|advertised| shares_log_majority(&advertised, &other_cluster))
-    }
-
-    /// Returns whether no log node of this handle answers, and its page nodes are all those of `other`
-    /// and advertise its log. A copy at these addresses would have no page service.
-    async fn reaches_only_page_nodes(&self, other: &Self, timeout: Duration) -> bool {
-        let (cluster, other_cluster) = (self.get_current_cluster(), other.get_current_cluster());
-        if !cluster.list_nodes(Role::Page).eq(other_cluster.list_nodes(Role::Page)) {
-            return false;
         }
-        if self.fetch_advertised_cluster(cluster.clone(), timeout).await.is_some() {
-            return false;
-        }
-        let advertised = self.fetch_first_description(cluster, Role::Page, timeout / 2).await;
-        advertised.is_some_and(|advertised| shares_log_majority(&advertised, &other_cluster))
     }
 
-    /// Returns whether log nodes of both handles answer, and advertise mostly equal log addresses.
-    async fn has_same_members(&self, other: &Self, timeout: Duration) -> bool {
-        let (left, right) = tokio::join!(
-            self.fetch_advertised_cluster(self.get_current_cluster(), timeout),
-            other.fetch_advertised_cluster(other.get_current_cluster(), timeout)
-        );
-        left.zip(right).is_some_and(|(left, right)| shares_log_majority(&left, &right))
-    }
-
-    /// Returns the description that a log node of `cluster` has, which is free of aliases and proxies.
-    async fn fetch_advertised_cluster(
-        &self,
-        cluster: ClusterConfig,
-        timeout: Duration,
-    ) -> Option<ClusterConfig> {
-        self.fetch_first_description(cluster, Role::Log, timeout).await
-    }
-
-    async fn fetch_first_description(
-        &self,
-        cluster: ClusterConfig,
-        role: Role,
-        timeout: Duration,
-    ) -> Option<ClusterConfig> {
-        let mut requests = JoinSet::new();
-        for node in cluster.list_nodes(role) {
-            let (address, credentials) = (node.admin_address.clone(), self.credentials.clone());
-            requests
-                .spawn(async move { fetch_cluster_config(&address, &credentials, timeout).await });
-        }
-        while let Some(reply) = requests.join_next().await {
-            if let Ok(Ok(advertised)) = reply
-                && advertised.database == cluster.database
-            {
-                return Some(advertised);
-            }
-        }
-        None
+    async fn fetch_leadership_id(&self, deadline: Deadline) -> Result<u64> {
+        let transport = Transport::new(self.credentials.clone());
+        let cluster = Arc::new(self.get_current_cluster());
+        let log = LogClient::new(cluster, transport, "embedded-probe")?;
+        log.read_status(deadline).await?;
+        Ok(log.get_leadership_id())
     }
 
     /// Starts a compute on the current Tokio runtime, and waits until it serves in `mode`.
@@ -333,4 +288,10 @@ impl ClusterHandle {
     pub fn open_blocking(self, mode: OpenMode) -> Result<BlockingCompute> {
         BlockingCompute::start(self.timeout, self.open(mode))
     }
+}
+
+fn has_same_log_nodes(left: &ClusterConfig, right: &ClusterConfig) -> bool {
+    let [left_addresses, right_addresses] =
+        [left, right].map(|cluster| cluster.list_nodes(Role::Log).map(|node| &node.address));
+    left.get_identity() == right.get_identity() && left_addresses.eq(right_addresses)
 }

@@ -54,7 +54,7 @@ async fn fetch_any_list(cluster: &Cluster) -> Option<Vec<u8>> {
     let computes = config.nodes.iter().filter(|node| node.role.is_compute());
     let requests = computes.map(|node| {
         Box::pin(fetch_hot_list(
-            config.database,
+            config.get_identity(),
             node,
             cluster.credentials(),
             request,

@@ -128,8 +128,8 @@ fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
 }
 
 /// Records how much of the log is durable here, and how much is committed. Both outlive a power
-/// loss, so that the next start can tell if either was lost. It also saves the retention clocks,
-/// the log addresses and the last restore. Call it only after recovery.
+/// loss, so that the next start can tell if either was lost. It also saves the retention clocks
+/// and the last restore. Call it only after recovery.
 pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
     let (synced, committed_lsn) = {
         let table = storage.table.read();
@@ -140,11 +140,9 @@ pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
     let observed_lsn = shared.observations.replicated_lsn.load(Ordering::SeqCst);
     let samples = Some(shared.retention_clocks.lock().encode());
     let saved = storage.manifest.get_contents();
-    let known_addresses = shared.list_known_addresses(&saved);
     let restore = shared.get_restore();
     if synced > saved.synced_position
         || restore != saved.restore
-        || known_addresses != saved.known_addresses
         || committed_lsn > saved.committed_lsn
         || observed_lsn > saved.observed_lsn
         || samples != saved.retention_samples
@@ -153,7 +151,7 @@ pub(crate) fn save_progress(shared: &Shared, storage: &Storage) -> Result<()> {
             manifest.synced_position = manifest.synced_position.max(synced);
             manifest.committed_lsn = manifest.committed_lsn.max(committed_lsn);
             (manifest.observed_lsn, manifest.retention_samples) = (observed_lsn, samples);
-            (manifest.known_addresses, manifest.restore) = (known_addresses, restore);
+            manifest.restore = restore;
             Ok(())
         })?;
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use porthold_config::Role;
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{Error, Incarnation, Lsn, Result};
 use porthold_net::IsolationCause;
 use porthold_protocol::wire::{LogDiskCondition, LogManifest};
 use porthold_protocol::{AdminCommand, NodeState, NodeStatus};
@@ -72,7 +72,7 @@ pub async fn start_node_with_options(
         Error::Unavailable(format!("cannot listen on {}: {error}", node.address))
     })?;
     let directory = Directory { path: data_directory, database: cluster.database };
-    let manifest = open_manifest(&directory, create)?;
+    let (manifest, foreign_incarnation) = open_manifest(&directory, cluster.incarnation, create)?;
     let restart_record = shared_memory_path
         .map(|path| RestartRecord::open(&path, cluster.database))
         .unwrap_or_default();
@@ -93,6 +93,7 @@ pub async fn start_node_with_options(
         storage: Default::default(),
         consensus: Default::default(),
         restore_mark_ids: Default::default(),
+        foreign_incarnation: foreign_incarnation.into(),
         committed_lsn: Default::default(),
         awaited_lsn: Default::default(),
         subscribers: Default::default(),
@@ -145,17 +146,26 @@ pub async fn start_node_with_options(
     Ok(Arc::new(LogNode { shared, page_reads, port_stop }))
 }
 
-/// An empty directory is a lost disk, unless the operator asked to `create` the database.
-fn open_manifest(directory: &Directory, create: bool) -> Result<LogManifest> {
-    if let Some(manifest) = read_manifest(directory)? {
-        return Ok(manifest);
+/// An empty directory is a lost disk, unless the operator asked to `create` the database. So is a disk
+/// of another incarnation, which is returned too.
+fn open_manifest(
+    directory: &Directory,
+    Incarnation(incarnation): Incarnation,
+    create: bool,
+) -> Result<(LogManifest, Option<Incarnation>)> {
+    let mut manifest = LogManifest { incarnation, ..LogManifest::default() };
+    match read_manifest(directory)? {
+        Some(saved) if saved.incarnation == incarnation => return Ok((saved, None)),
+        // A damaged manifest names no incarnation.
+        Some(saved) if saved == LogManifest::default() => return Ok((manifest, None)),
+        Some(saved) => return Ok((manifest, Some(Incarnation(saved.incarnation)))),
+        None => {}
     }
-    let mut manifest = LogManifest::default();
     if create && directory.list_segments()?.is_empty() {
         manifest.set_condition(LogDiskCondition::Created);
         ManifestFile::new(directory.clone(), manifest.clone()).update(|_| Ok(()))?;
     }
-    Ok(manifest)
+    Ok((manifest, None))
 }
 
 async fn run_node(

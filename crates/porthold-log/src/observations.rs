@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use porthold_config::{NodeConfig, Role};
+use porthold_config::Role;
 use porthold_core::{EpochId, Error, Lineage, LogPosition, Lsn, Result};
 use porthold_protocol::wire::LogObservation;
 
@@ -36,8 +36,9 @@ pub(crate) struct Observations {
     reports: Mutex<BTreeMap<String, LogPosition>>,
     /// When each of those nodes last reported.
     reported_at: Mutex<BTreeMap<String, Instant>>,
-    waits_for_shards: AtomicBool,
-    started_at: Instant,
+    /// Whether the recovery of a majority waits for the reports of page nodes.
+    pub waits_for_shards: AtomicBool,
+    pub started_at: Instant,
 }
 
 impl Observations {
@@ -120,7 +121,8 @@ pub(crate) fn describe_loss(observed_lsn: Lsn, end_lsn: Lsn) -> String {
     format!(
         "the log has lost committed records, which exceeds the failure budget: it has \
          end_lsn={end_lsn}, and lacks what was seen at observed_lsn={observed_lsn}. Put the current \
-         log disks back, or run `porthold mark-restored` if they were restored on purpose"
+         log disks back, or run `porthold new-incarnation` and `porthold mark-restored` if they were \
+         restored on purpose"
     )
 }
 
@@ -149,12 +151,6 @@ impl Shared {
             }
         }
         ClientObservation { client, position, is_saved }
-    }
-
-    /// Returns whether this node's committed log has both positions of `observation`.
-    pub fn has_observed_positions(&self, observation: &LogObservation) -> bool {
-        let (lineage, end_lsn) = self.get_committed_lineage();
-        !Evidence::decode_observation(observation).iter().any(|it| it.is_missing(&lineage, end_lsn))
     }
 
     fn add_evidence(&self, additions: [Evidence; 2]) {
@@ -191,47 +187,6 @@ impl Shared {
             }
         }
         reports
-    }
-
-    /// Describes what `reports` lacks, and the recovery of a majority still waits for.
-    pub fn find_missing_report(&self, reports: &BTreeMap<String, LogPosition>) -> Option<String> {
-        let Observations { waits_for_shards, started_at, .. } = &self.observations;
-        let get_report = |node: &NodeConfig| reports.get(&node.name).map(|position| position.lsn.0);
-        // A copy that reports nothing may have lost its disk, and speaks only for itself.
-        let is_unheard = |shard: &u32| {
-            let copies =
-                self.cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(*shard));
-            let reports: Vec<_> = copies.map(get_report).collect();
-            reports.contains(&None) && reports.iter().all(|lsn| lsn.is_none_or(|lsn| lsn == 0))
-        };
-        if waits_for_shards.load(Ordering::Relaxed)
-            && let Some(shard) = (0..self.cluster.shard_count).find(is_unheard)
-        {
-            return Some(format!(
-                "a page node of shard={shard}, which shows whether the log disks are old. Start \
-                 one that has this log's history, or run `porthold skip-page-nodes` if every copy \
-                 is lost for good"
-            ));
-        }
-        let mut nodes = self.cluster.nodes.iter().filter(|node| node.role != Role::Log);
-        let node = nodes.find(|node| get_report(node).is_none())?;
-        (started_at.elapsed() < self.options.observation_timeout).then(|| node.name.clone())
-    }
-
-    /// Describes a page node that `reports` lacks, unless an operator has ended the wait.
-    pub fn find_missing_page_node(
-        &self,
-        reports: &BTreeMap<String, LogPosition>,
-    ) -> Option<String> {
-        let node =
-            self.cluster.list_nodes(Role::Page).find(|node| !reports.contains_key(&node.name))?;
-        self.observations.waits_for_shards.load(Ordering::Relaxed).then(|| {
-            format!(
-                "{}, since the log disks were copied and may be old. Start it, or run \
-                 `porthold skip-page-nodes` if it is lost for good",
-                node.name
-            )
-        })
     }
 
     /// Ends the wait for page nodes, until this process exits.

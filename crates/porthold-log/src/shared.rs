@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig};
-use porthold_core::{Error, Lsn, Result};
+use porthold_core::{Error, Incarnation, Lsn, Result};
 use porthold_net::{LastContact, Transport};
 use porthold_protocol::wire::LogManifest;
 use tokio::sync::{Semaphore, watch};
@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub consensus: OnceLock<ConsensusHandle>,
     /// The marks of the last marked restore, once recovery has compared the disks.
     pub restore_mark_ids: Mutex<Option<Vec<u64>>>,
+    /// The disk's incarnation, while that is not the cluster file's. `storage` is then empty.
+    pub foreign_incarnation: Mutex<Option<Incarnation>>,
     pub index: PageIndex,
     pub committed_lsn: watch::Sender<Lsn>,
     /// The end that the last ReadIndex round returns. A compute's reads wait for its records.

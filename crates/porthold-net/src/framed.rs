@@ -1,7 +1,8 @@
 //! Framed connections, which share a port with gRPC and skip its cost for each message.
 //!
 //! After the versions, the client sends [`FRAMED_MARKER`] and then a frame of the 16-byte database,
-//! a byte that is 1 for a node, and its token. The server answers with an empty frame or an `Error`.
+//! the `u64` incarnation, a byte that is 1 for a node, and its token. The server answers with an empty
+//! frame or an `Error`.
 
 use std::io;
 use std::sync::Arc;
@@ -9,9 +10,9 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{SinkExt, StreamExt};
-use porthold_core::{DatabaseId, Error, Result};
+use porthold_core::{DatabaseIdentity, Error, Incarnation, Result};
 use porthold_protocol::frame::FrameCodec;
-use porthold_protocol::log_codec::check_database;
+use porthold_protocol::log_codec::{check_database, check_incarnation};
 use porthold_protocol::wire;
 use prost::Message;
 use tokio_util::codec::Framed;
@@ -30,8 +31,8 @@ pub type FramedConnection = Framed<PeerStream, FrameCodec>;
 /// What a port does with its framed connections.
 #[derive(Clone)]
 pub struct FramedService {
-    /// The database that clients must name.
-    pub database: DatabaseId,
+    /// The database and incarnation that clients must name.
+    pub identity: DatabaseIdentity,
     /// Serves one connection, on the worker that accepted it.
     pub handler: Arc<dyn Fn(FramedConnection) -> BoxFuture<'static, ()> + Send + Sync>,
 }
@@ -59,19 +60,21 @@ impl Transport {
     ///
     /// # Errors
     ///
-    /// [`Error::Unauthorized`] or [`Error::Invalid`] if the node refuses the token or `database`, and
+    /// [`Error::Unauthorized`] or [`Error::Invalid`] if the node refuses the token or `identity`, and
     /// otherwise [`Error::Unavailable`].
     pub async fn connect_framed(
         &self,
         address: &str,
-        database: DatabaseId,
+        identity: DatabaseIdentity,
     ) -> Result<FramedConnection> {
         let stream =
             self.connect_peer(address, Duration::MAX).await.map_err(describe_connection_error)?;
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         connection.write_buffer_mut().extend([FRAMED_MARKER]);
         let token = self.credentials().get_token().unwrap_or_default().as_bytes();
-        let hello = [&database.0.to_le_bytes()[..], &[self.is_node.into()], token].concat();
+        let database = identity.database.0.to_le_bytes();
+        let incarnation = identity.incarnation.0.to_le_bytes();
+        let hello = [&database[..], &incarnation, &[self.is_node.into()], token].concat();
         connection.send(&hello[..]).await.map_err(describe_connection_error)?;
         let refusal = read_frame(&mut connection).await?;
         if refusal.is_empty() { Ok(connection) } else { Err(wire::decode_error(&refusal)) }
@@ -111,7 +114,7 @@ impl Transport {
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         let hello = read_frame(&mut connection).await?;
         let outcome =
-            self.admit_client(&hello, connection.get_ref(), service.database, required_access);
+            self.admit_client(&hello, connection.get_ref(), service.identity, required_access);
         let refusal = outcome.clone().err().map(|error| wire::Error::from(error).encode_to_vec());
         connection
             .send(&refusal.unwrap_or_default()[..])
@@ -126,19 +129,22 @@ impl Transport {
         &self,
         hello: &[u8],
         stream: &PeerStream,
-        database: DatabaseId,
+        identity: DatabaseIdentity,
         required_access: Access,
     ) -> Result<()> {
-        let Some((named_database, [is_node, token @ ..])) = hello.split_first_chunk::<16>() else {
-            return Err(Error::Invalid(format!("the first frame has {} bytes", hello.len())));
-        };
+        let describe_length =
+            || Error::Invalid(format!("the first frame has {} bytes", hello.len()));
+        let (database, rest) = hello.split_first_chunk::<16>().ok_or_else(describe_length)?;
+        let (incarnation, rest) = rest.split_first_chunk().ok_or_else(describe_length)?;
+        let (is_node, token) = rest.split_first().ok_or_else(describe_length)?;
         let access = self.credentials().authenticate(Some(token));
         let access =
             access.ok_or_else(|| Error::Unauthorized("the token is missing or wrong".into()))?;
         if access < required_access {
             return Err(Error::Unauthorized("the connection requires the read-write token".into()));
         }
-        check_database(named_database, database)?;
+        check_database(database, identity.database)?;
+        check_incarnation(Incarnation(u64::from_le_bytes(*incarnation)), identity.incarnation)?;
         stream.establish(access == Access::ReadWrite && *is_node == 1)
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::{self, Stream, StreamExt};
 use porthold_core::{
-    CommitIdEntry, CompactChangedPages, DatabaseId, Epoch, EpochId, EpochStart, Error, Lineage,
-    LogStatus, Lsn, LsnGap, LsnGaps, MAX_RECORD_BYTES, PageId, PageRange, PageSet, Record, Result,
-    Retention, WriterIdentity, compute_checksum,
+    CommitIdEntry, CompactChangedPages, DatabaseId, Epoch, EpochId, EpochStart, Error, Incarnation,
+    Lineage, LogStatus, Lsn, LsnGap, LsnGaps, MAX_RECORD_BYTES, PageId, PageRange, PageSet, Record,
+    Result, Retention, WriterIdentity, compute_checksum,
 };
 use prost::Message;
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ const MAX_APPEND_CHUNK_BYTES: usize = 64 << 10;
 const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
 const DATABASE_MISMATCH: &str = "message is for database";
+const INCARNATION_MISMATCH: &str = "the node belongs to another restored copy of the database";
 
 /// The gRPC header that asks a follower to forward a status or write stream to the leader.
 /// Its value is 1 for a write stream, and otherwise 0.
@@ -53,20 +54,26 @@ pub fn is_database_mismatch(error: &Error) -> bool {
     matches!(error, Error::Invalid(reason) if reason.starts_with(DATABASE_MISMATCH))
 }
 
-const UNCONFIRMED_RESTORE: &str = "the node may belong to another copy of the database";
-
-/// Returns the error of a node for a client that may have meant another log.
-pub fn describe_unconfirmed_restore(addresses: &[String]) -> Error {
-    Error::Unavailable(format!(
-        "{UNCONFIRMED_RESTORE}: its log nodes are at {}, and most log nodes of the caller's \
-         cluster file have not confirmed its history",
-        addresses.join(", ")
-    ))
+/// Checks the incarnation of a `caller` against that of the `node` (invariant 17).
+///
+/// # Errors
+///
+/// [`Error::Unavailable`] if the node's is earlier, since a restore may be about to replace that node.
+/// [`Error::Invalid`] if they differ otherwise.
+pub fn check_incarnation(caller: Incarnation, node: Incarnation) -> Result<()> {
+    if caller == node {
+        return Ok(());
+    }
+    let reason = format!("it has incarnation={node}, and the caller's cluster file has {caller}");
+    if node < caller {
+        return Err(Error::Unavailable(format!("the node is from before a restore: {reason}")));
+    }
+    Err(Error::Invalid(format!("{INCARNATION_MISMATCH}: {reason}")))
 }
 
-/// Returns whether `error` is from [`describe_unconfirmed_restore`].
-pub fn is_unconfirmed_restore(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(reason) if reason.contains(UNCONFIRMED_RESTORE))
+/// Returns whether `error` is the [`Error::Invalid`] of [`check_incarnation`].
+pub fn is_incarnation_mismatch(error: &Error) -> bool {
+    matches!(error, Error::Invalid(reason) if reason.starts_with(INCARNATION_MISMATCH))
 }
 
 fn compute_fragment_checksum(header: &[u8], chunk: &[u8]) -> u32 {

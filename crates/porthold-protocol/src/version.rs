@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// The versions of the protocols between nodes, embedded computes and commands that this build speaks.
 /// Raise it with each incompatible change to a message. Versions 1 and 2 had no preface.
-pub const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 6, max: 6 };
+pub const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 7, max: 7 };
 /// The versions of stored files that this build reads.
 pub const FILE_VERSIONS: VersionRange = VersionRange { min: 1, max: FileFormat::NEWEST_VERSION };
 

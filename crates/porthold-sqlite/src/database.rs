@@ -194,13 +194,11 @@ fn get_store_slot(cluster: &ClusterHandle, deadline: Deadline) -> VfsResult<Arc<
     loop {
         let mut slots = STORES.lock();
         slots.retain(|slot| Arc::strong_count(slot) > 1 || slot.store.lock().strong_count() > 0);
-        if let Some(slot) =
-            slots.iter().find(|slot| slot.cluster.lock().shares_log_addresses(cluster))
-        {
+        if let Some(slot) = slots.iter().find(|slot| slot.cluster.lock().is_equivalent(cluster)) {
             return Ok(slot.clone());
         }
         let candidate = slots.iter().find(|slot| {
-            slot.cluster.lock().cluster().database == cluster.cluster().database
+            slot.cluster.lock().cluster().get_identity() == cluster.cluster().get_identity()
                 && !compared_slots.iter().any(|other| Arc::ptr_eq(slot, other))
         });
         let Some(slot) = candidate.cloned() else {
@@ -235,7 +233,7 @@ fn open_store(
         ))
     })?;
     match open_store.upgrade() {
-        // An alias may have a new slot for the restored log, whose gaps differ from this one's.
+        // An alias may have a new slot for the log that has replaced this one's.
         Some(store) if store.compute().is_stopped() => {
             STORES.lock().retain(|other| !Arc::ptr_eq(&slot, other));
         }

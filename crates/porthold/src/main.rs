@@ -73,6 +73,8 @@ enum Command {
     /// Restore a backup into a new database, or import raw pages. A missing DIR is created
     #[command(visible_alias = "restore")]
     Import(backup::ImportArguments),
+    /// Give a restored copy its own identity in the cluster file, once, before mark-restored
+    NewIncarnation(mark_restored::NewIncarnationArguments),
     /// Mark the directories of stopped log nodes as copied back on purpose, to skip lost LSNs
     MarkRestored(mark_restored::MarkRestoredArguments),
     /// Write the cluster file of a new database on several machines
@@ -113,6 +115,7 @@ fn main() -> ExitCode {
         Command::Explain(arguments) => run_async(explain::run_explain(arguments)),
         Command::Export(arguments) => run_async(backup::run_export(arguments)),
         Command::Import(arguments) => run_async(backup::run_import(arguments)),
+        Command::NewIncarnation(arguments) => mark_restored::run_new_incarnation(arguments),
         Command::MarkRestored(arguments) => mark_restored::run_mark_restored(arguments),
         Command::Init(arguments) => init::run_init(arguments),
         Command::Credentials(arguments) => credentials::run_credentials(arguments),

@@ -15,7 +15,7 @@
     if they share no address and the node has every position that the client has saved.
 - **Cost:** A process with other addresses makes four more connections at its start. A cluster file from before two log nodes moved under an earlier release no longer reaches the log through the third.
 - **Still open:** A cold start of the copy's primary, while its own log does not answer, if it reaches the unrestored original through an alias or a proxy, or if the original has had all three of its addresses.
-  It then sends what a client of the original would. `tests/bugs/open/proxied_copy_commits_to_original.py` shows it with the alias `localhost`: a payment of 5,000 goes into the original.
+  It then sends what a client of the original would. `tests/bugs/fixed/proxied_copy_commits_to_original.py` shows it with the alias `localhost`: a payment of 5,000 goes into the original.
   Without the alias, that primary stays `loading`. The case of all three addresses was not run.
 - **Changed fixture:** `connect_with_limit` counts and limits connections only after that confirmation, which would otherwise use up the four that one test cuts short.
 - **Tests:** `client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_its_addresses`, `old_cluster_file_reaches_the_log_through_the_only_node_that_has_not_moved`,

@@ -1,6 +1,6 @@
 # Two restores of one copy can share LSNs
 
-**Open.** A review of the project's caveats found it. `tests/bugs/open/repeated_restore_reuses_lsns.py` shows a second restore that continues below the first.
+**Open until 0.5.0.** A review of the project's caveats found it. `tests/bugs/fixed/repeated_restore_reuses_lsns.py` shows a second restore that continues below the first.
 
 **Fixed while one log machine keeps its restart record.** The record, which no copy includes, now holds the highest LSN that its node has written, and a default gap
 starts above that. `repeated_restore_continues_above_what_the_restart_records_have_seen` fails without it. The script's first form is now its `--control`.
@@ -15,3 +15,5 @@ The second must start above all that the first issued, and only the clock and ch
 - A token that names its history would turn the collision into an error, but it is no longer an integer that JavaScript holds exactly. That changes every client.
 
 `--above` supplies the missing knowledge.
+
+**Fixed in 0.5.0** by [incarnations](../../design/incarnations.md). The script is now in `tests/bugs/fixed`.

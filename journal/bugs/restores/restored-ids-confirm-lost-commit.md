@@ -9,4 +9,4 @@
 - **Fix:** `mark-restored` cuts the id files back to the disk's last record, and the recorder stops at the last entry that its own disk has synced.
 - **Test:** `restore_drops_the_ids_that_a_disk_has_past_its_log` for the first, `tests/bugs/fixed/id_files_precede_their_records.py` for the second, and `tests/bugs/manual/restored_ids_confirm_lost_commit.py`.
   `tests/bugs/manual/restored_snapshot_confirms_lost_commit.py` shows the case of a snapshot.
-- **Not covered:** a disk that 0.3.0 has already marked keeps such ids until they expire.
+- **A restore that 0.3.0 completed** kept such ids. Since 0.5.0, recovery removes every id inside a marked gap (`start_drops_the_ids_inside_the_gap_of_a_completed_restore`).

@@ -18,4 +18,4 @@ compute's log, the file cannot be that of a working copy, which would have no pa
 **Still open** if a page node has moved too. The file then cannot be distinguished from the equal file of a restored copy that has yet to start at most of those addresses.
 A commit to the wrong database is worse than a failed open, so the open times out, as in a new process. An updated cluster file avoids it.
 
-**Test.** `tests/bugs/fixed/old_file_misses_open_compute.py`, and `tests/bugs/open/old_file_misses_moved_cluster.py` for the remainder.
+**Test.** `tests/bugs/fixed/old_file_misses_open_compute.py`, and `tests/bugs/fixed/old_file_misses_moved_cluster.py` for the remainder.

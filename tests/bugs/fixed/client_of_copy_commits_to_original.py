@@ -11,7 +11,8 @@ import sys
 import tempfile
 
 from clients_support import build_driver, parse_calls
-from cluster import BINARY, Cluster, create_uuid7, wait_until
+from cluster import Cluster, create_uuid7, wait_until
+from support import mark_restored
 
 OPTIONS = ("--replicas", 1, "--shards", 1, "--cache-size", "32MiB")
 
@@ -32,8 +33,7 @@ def restore_copy(original, copy):
     copy.config["database"] = original.config["database"]
     for name in original.nodes:
         shutil.copytree(f"{original.directory}/{name}", f"{copy.directory}/{name}")
-    for name in copy.logs:
-        subprocess.run([BINARY, "mark-restored", f"{copy.directory}/{name}"], check=True)
+    mark_restored(copy)
 
 
 def start_primary(cluster):

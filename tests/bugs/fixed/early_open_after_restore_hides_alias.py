@@ -1,6 +1,6 @@
 """An alias that opens before its process's compute has heard of a restore gets a second compute.
 
-That compute has seen no lost commit, so it continues, and its readers miss the alias's commits.
+If that compute is used again, its readers miss the alias's commits.
 A proxy delays its reconnection until the alias has opened, or has probed the log through the proxy.
 With --control, the nodes only restart.
 """
@@ -10,7 +10,7 @@ import threading
 
 from claim_proxy import LogProxy
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
-from support import kill_nodes, mark_restored, start_nodes
+from support import copy_incarnation, kill_nodes, mark_restored, start_nodes
 
 COMMIT_COUNT = 20
 QUERY = "SELECT value FROM counter"
@@ -35,6 +35,7 @@ def main():
         kill_nodes(nodes, nodes.nodes)
         if not IS_CONTROL:
             mark_restored(nodes)
+            copy_incarnation(nodes, proxy.path)
         start_nodes(nodes, nodes.nodes)
         assert nodes.wait_ready(60) is not None, nodes.list_unready()
         proxy.is_refusing = False

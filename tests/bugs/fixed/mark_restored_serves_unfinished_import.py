@@ -69,12 +69,15 @@ with (
 
     for name in list(target.processes):
         target.kill_node(name, signal.SIGTERM)
+    # It refuses an unfinished import too, but `mark-restored` may get other disks than it has read.
+    subprocess.run([BINARY, "new-incarnation", f"{target.directory}/{target.logs[0]}"])
     marking = subprocess.run(
         [BINARY, "mark-restored", *(f"{target.directory}/{name}" for name in target.logs)],
         capture_output=True,
         text=True,
     )
     if marking.returncode != 0:
+        assert "unfinished import" in marking.stderr, marking.stderr
         print(f"expected a refusal or TOOOLD, actual: {marking.stderr.strip()}")
         sys.exit(0)
     for name in target.nodes:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from cluster import BINARY, Cluster, wait_until
 from log_support import write_log
-from support import kill_nodes
+from support import create_incarnation, kill_nodes
 
 with Cluster("--replicas", 0, "--shards", 1, "--cache-size", "8MiB").create() as nodes:
     root = Path(nodes.directory).resolve()
@@ -16,6 +16,7 @@ with Cluster("--replicas", 0, "--shards", 1, "--cache-size", "8MiB").create() as
     write_log(nodes, 34)
     assert wait_until(lambda: any(root.glob("log-0/data/*.ids")), 60) is not None, "no id file"
     kill_nodes(nodes, nodes.nodes)
+    create_incarnation(nodes)
     directory, trace = shutil.copytree(root / "log-0", root / "copy"), root / "trace"
     paths = {str(path) for path in [root, directory, *directory.rglob("*")]}
     options = ["-f", "-y", "-e", "trace=fsync,fdatasync", "-o", trace]

@@ -42,6 +42,7 @@ with Cluster(*OPTIONS).create() as nodes:
     copy_directories(nodes, nodes.nodes, ".", "restored")
     old_file, new_file = nodes.file, shutil.copy(nodes.file, f"{nodes.directory}/restored")
     directories = [Path(nodes.directory, "restored", name) for name in nodes.logs]
+    subprocess.run([BINARY, "new-incarnation", directories[0]], check=True)
     subprocess.run([BINARY, "mark-restored", *directories], check=True)
     nodes.file = new_file
     start_cluster(nodes, nodes.nodes)

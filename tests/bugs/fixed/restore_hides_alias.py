@@ -7,7 +7,7 @@ from before the restore is still open. With --control, the nodes only restart.
 from pathlib import Path
 
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
-from support import copy_directories, kill_nodes, mark_restored, start_nodes
+from support import copy_directories, copy_incarnation, kill_nodes, mark_restored, start_nodes
 
 COMMIT_COUNT = 50
 
@@ -37,6 +37,7 @@ def main():
         if not IS_CONTROL:
             copy_directories(nodes, nodes.nodes, "copy", ".")
             mark_restored(nodes)
+            copy_incarnation(nodes, path)
         start_cluster(nodes)
 
         writer = connect_database(path, "role=primary&takeover=1")

@@ -5,11 +5,10 @@ original is closed before the copy is opened.
 """
 
 import shutil
-import subprocess
 
-from cluster import BINARY, Cluster
+from cluster import Cluster
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
-from support import execute_in_process, kill_nodes, start_nodes, start_sqlite_process
+from support import execute_in_process, kill_nodes, mark_restored, start_nodes, start_sqlite_process
 
 
 def restore_copy(original, copy):
@@ -20,8 +19,7 @@ def restore_copy(original, copy):
     copy.config["database"] = original.config["database"]
     for name in original.nodes:
         shutil.copytree(f"{original.directory}/{name}", f"{copy.directory}/{name}")
-    for name in copy.logs:
-        subprocess.run([BINARY, "mark-restored", f"{copy.directory}/{name}"], check=True)
+    mark_restored(copy)
 
 
 def count_rows(nodes):

@@ -6,15 +6,14 @@ With --control, the connection to the original is closed before the copy is open
 
 import shutil
 import signal
-import subprocess
 import threading
 import time
 from copy import deepcopy
 from pathlib import Path
 
-from cluster import BINARY, Cluster
+from cluster import Cluster
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
-from support import execute_in_process, kill_nodes, start_nodes, start_sqlite_process
+from support import execute_in_process, kill_nodes, mark_restored, start_nodes, start_sqlite_process
 
 
 def count_rows(nodes):
@@ -45,8 +44,7 @@ def main():
         kill_nodes(original, original.nodes)
         shutil.copytree(original.directory, copy.directory, dirs_exist_ok=True)
         copy.config, copy.nodes = deepcopy((original.config, original.nodes))
-        for name in copy.logs:
-            subprocess.run([BINARY, "mark-restored", f"{copy.directory}/{name}"], check=True)
+        mark_restored(copy)
         start_nodes(original, original.nodes)
         assert original.wait_ready(30) is not None, original.list_unready()
         reader = connect_database(original.file, "consistency=latest")

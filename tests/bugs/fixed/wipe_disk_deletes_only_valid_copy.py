@@ -94,6 +94,7 @@ try:
     for name in names:
         shutil.rmtree(f"{directory}/{name}")
         os.rename(f"{root}/{name}", f"{directory}/{name}")
+    subprocess.run([BINARY, "new-incarnation", f"{directory}/{names[0]}"], check=True)
     subprocess.run(
         [BINARY, "mark-restored", *(f"{directory}/{name}" for name in names[:3])],
         check=True,

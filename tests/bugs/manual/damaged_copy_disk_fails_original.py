@@ -59,7 +59,7 @@ with Cluster(*OPTIONS).create() as original, Cluster(*OPTIONS) as copy:
         lines = original.search_logs("has lost committed records")
         return any(not line.startswith("log-2") for line in lines)
 
-    wait_until(lambda: has_failed() or original.search_logs("delete its directory"), 60)
+    wait_until(lambda: has_failed() or original.get_admin("log-2", "/ready"), 60)
     reply = send_payment(original, "second", 1, timeout=3)
     has_failed_node = has_failed()
     print(*original.search_logs("has lost committed records")[:4], sep="\n")

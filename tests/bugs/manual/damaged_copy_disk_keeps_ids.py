@@ -6,13 +6,19 @@ copy has a short gap, which the original has passed. With --control, the disk is
 
 import shutil
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
-from cluster import BINARY, Cluster, wait_until
+from cluster import Cluster, wait_until
 from log_support import has_recorded_ids, split_log_nodes, write_log
-from support import call_with_retry, copy_directories, kill_nodes, read_number, start_nodes
+from support import (
+    call_with_retry,
+    copy_directories,
+    kill_nodes,
+    mark_restored,
+    read_number,
+    start_nodes,
+)
 
 OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
 
@@ -44,9 +50,7 @@ with Cluster(*OPTIONS).create() as original, Cluster(*OPTIONS) as copy:
     copy_directories(original, original.nodes, ".", copy.directory)
     path = Path(copy.file)
     path.write_text(path.read_text().replace(copy.config["database"], original.config["database"]))
-    directories = [Path(copy.directory, name) for name in copy.logs]
-    above_lsn = str(end_lsn + (1 << 20))
-    subprocess.run([BINARY, "mark-restored", "--above", above_lsn, *directories], check=True)
+    mark_restored(copy, end_lsn + (1 << 20))
     start_cluster(copy, copy.nodes)
     copy.kill_node("log-2")
     directory = Path(copy.directory, "log-2", "data")

@@ -35,7 +35,7 @@ with Cluster("--replicas", 0, "--shards", 1, "--cache-size", "8MiB").create() as
     start_nodes(nodes, nodes.nodes)
 
     def is_refused():
-        lines = nodes.search_logs("before the restore") + nodes.search_logs("marked by mistake")
+        lines = nodes.search_logs("this disk has incarnation=0")
         return any(line.startswith(("log-0", "log-1")) for line in lines)
 
     elapsed = wait_until(lambda: is_refused() or nodes.find_primary(), 60)

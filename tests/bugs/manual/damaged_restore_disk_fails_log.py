@@ -7,13 +7,18 @@ and a reboot precedes the second. With --control, the disk is intact.
 import os
 import shutil
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
-from cluster import BINARY, Cluster, wait_until
+from cluster import Cluster, wait_until
 from log_support import has_recorded_ids, write_log
-from support import call_with_retry, copy_directories, mark_restored, start_nodes
+from support import (
+    call_with_retry,
+    copy_directories,
+    forget_restore_lsns,
+    mark_restored,
+    start_nodes,
+)
 
 OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
 
@@ -37,8 +42,7 @@ with Cluster(*OPTIONS).create() as nodes:
     write_log(nodes, 3)
     stop_nodes(nodes)
     copy_directories(nodes, nodes.nodes, ".", "copy")
-    directories = [Path(nodes.directory, name) for name in nodes.logs]
-    subprocess.run([BINARY, "mark-restored", "--above", str(1 << 46), *directories], check=True)
+    mark_restored(nodes, 1 << 46)
     start_cluster(nodes, nodes.nodes)
     nodes.kill_node("log-2")
     directory = Path(nodes.directory, "log-2", "data")
@@ -54,6 +58,7 @@ with Cluster(*OPTIONS).create() as nodes:
     copy_directories(nodes, nodes.nodes, "copy", ".")
     for path in nodes.list_shared_files():
         os.unlink(path)
+    forget_restore_lsns(nodes)
     mark_restored(nodes)
     start_cluster(nodes, nodes.nodes)
     nodes.kill_node("log-2")
@@ -69,7 +74,7 @@ with Cluster(*OPTIONS).create() as nodes:
         lines = nodes.search_logs("has lost committed records")
         return any(not line.startswith("log-2") for line in lines)
 
-    wait_until(lambda: has_failed() or nodes.search_logs("delete its directory"), 60)
+    wait_until(lambda: has_failed() or nodes.get_admin("log-2", "/ready"), 60)
     reply = send_payment(nodes, "second", 1, timeout=3)
     has_failed_node = has_failed()
     print(*nodes.search_logs("has lost committed records")[:4], sep="\n")

@@ -39,7 +39,7 @@ with Cluster("--replicas", 0) as nodes:
     nodes.kill_node("log-2")
     copy_directories(nodes, ["log-2"], "copy" if "--control" in sys.argv else "old", ".")
     nodes.start_node("log-2")
-    elapsed = wait_until(lambda: nodes.search_logs("mark-restored|before the restore"), 60)
+    elapsed = wait_until(lambda: nodes.search_logs("of another incarnation"), 60)
     assert elapsed is not None, "log-2 was not refused"
     nodes.kill_node("log-1", signal.SIGTERM)
     nodes.start_node("log-1")

@@ -4,12 +4,19 @@
 LSN. With --control, it is far below the limit.
 """
 
-import subprocess
 import sys
 from pathlib import Path
 
-from cluster import BINARY, Cluster, wait_until
-from support import call_with_retry, copy_directories, kill_nodes, read_number, start_nodes
+from cluster import Cluster, wait_until
+from support import (
+    call_with_retry,
+    copy_directories,
+    forget_restore_lsns,
+    kill_nodes,
+    mark_restored,
+    read_number,
+    start_nodes,
+)
 
 ABOVE_LSN = 1 << 50 if "--control" in sys.argv else (1 << 53) - (1 << 45)
 
@@ -21,11 +28,11 @@ def commit_deposit(nodes, commit_id, page):
     return lsn
 
 
-def restore_copy(nodes, *options):
+def restore_copy(nodes, above_lsn=None):
     kill_nodes(nodes, nodes.nodes)
     copy_directories(nodes, nodes.logs + nodes.pages, "copy", ".")
-    directories = [f"{nodes.directory}/{name}" for name in nodes.logs]
-    subprocess.run([BINARY, "mark-restored", *options, *directories], check=True)
+    forget_restore_lsns(nodes)
+    mark_restored(nodes, above_lsn)
     # The log recovers only once its third node is up, so the replica reaches it before that.
     start_nodes(nodes, nodes.logs[:2])
     for name in nodes.logs[:2]:
@@ -45,7 +52,7 @@ with Cluster("--replicas", 1, "--candidates", 0) as nodes:
     commit_deposit(nodes.create(), "copied", 1)
     kill_nodes(nodes, nodes.nodes)
     copy_directories(nodes, nodes.logs + nodes.pages, ".", "copy")
-    restore_copy(nodes, "--above", str(ABOVE_LSN))
+    restore_copy(nodes, ABOVE_LSN)
     commit_deposit(nodes, "first", 2)
     restore_copy(nodes)
     token = commit_deposit(nodes, "lost", 1)

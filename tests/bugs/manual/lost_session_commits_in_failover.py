@@ -46,6 +46,7 @@ with (
         mark_restored(nodes)
         start_nodes(nodes, nodes.nodes)
         assert nodes.wait_ready(60) is not None, nodes.list_unready()
+        assert execute_in_process(process, "reopen") == "OK"
         commit_deposit(process, "restored")
         assert read_number(nodes, "replica-0", 1) == 2, "the restore has lost no commit"
         if "--control" not in sys.argv:

@@ -13,7 +13,12 @@ from pathlib import Path
 import cluster
 from cluster import Cluster, wait_until
 from log_support import has_recorded_ids, write_log
-from support import call_with_retry, copy_directories, mark_restored, start_nodes
+from support import (
+    call_with_retry,
+    copy_directories,
+    mark_restored,
+    start_nodes,
+)
 
 OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
 
@@ -72,7 +77,7 @@ with Cluster(*OPTIONS).create() as nodes:
         lines = nodes.search_logs("has lost committed records")
         return any(not line.startswith("log-2") for line in lines)
 
-    wait_until(lambda: has_failed() or nodes.search_logs("delete its directory"), 60)
+    wait_until(lambda: has_failed() or nodes.get_admin("log-2", "/ready"), 60)
     reply = send_payment(nodes, "second", 1, timeout=3)
     has_failed_node = has_failed()
     print(*nodes.search_logs("has lost committed records")[:4], sep="\n")

@@ -45,6 +45,7 @@ with tempfile.TemporaryDirectory() as directory, Cluster("--replicas", 1) as nod
         copy_directories(nodes, nodes.logs + nodes.pages, "copy", ".")
         mark_restored(nodes)
         start_cluster(nodes)
+        assert execute_in_process(process, "reopen") == "OK"
         commit_until_confirmed(process, "restored")
         results = [execute_in_process(process, command) for _ in range(100)]
 open_count = sum(result.startswith("UNKNOWN") for result in results)

@@ -3,7 +3,6 @@
 `--above` stands for about 170 restores, and leaves 2^44 LSNs. With --control, it leaves 2^50.
 """
 
-import subprocess
 import sys
 
 import cluster
@@ -13,15 +12,14 @@ with cluster.Cluster("--replicas", 0) as nodes:
     support.kill_nodes(nodes.create(), nodes.nodes)
     support.copy_directories(nodes, nodes.logs + nodes.pages, ".", "copy")
     above_lsn = 2**53 - 2 ** (50 if "--control" in sys.argv else 44)
-    directories = [f"{nodes.directory}/{name}" for name in nodes.logs]
-    command = [cluster.BINARY, "mark-restored", "--above", str(above_lsn), *directories]
-    subprocess.run(command, check=True)
+    support.mark_restored(nodes, above_lsn)
     support.start_nodes(nodes, nodes.nodes)
     lost_lsn = support.call_with_retry(nodes, "primary", "TXN.COMMIT", "lost", "ADD", 1, 0, 1)
     assert isinstance(lost_lsn, int), lost_lsn
 
     support.kill_nodes(nodes, nodes.nodes)
     support.copy_directories(nodes, nodes.logs + nodes.pages, "copy", ".")
+    support.forget_restore_lsns(nodes)
     support.mark_restored(nodes)
     support.start_nodes(nodes, nodes.nodes)
     lsn = support.call_with_retry(nodes, "primary", "TXN.COMMIT", "new", "ADD", 2, 0, 1)

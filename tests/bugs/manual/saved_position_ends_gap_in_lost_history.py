@@ -4,12 +4,18 @@
 the replica starts with `--cold`.
 """
 
-import subprocess
 import sys
 from pathlib import Path
 
-from cluster import BINARY, Cluster, wait_until
-from support import call_with_retry, copy_directories, kill_nodes, mark_restored, start_nodes
+from cluster import Cluster, wait_until
+from support import (
+    call_with_retry,
+    copy_directories,
+    forget_restore_lsns,
+    kill_nodes,
+    mark_restored,
+    start_nodes,
+)
 
 
 def commit_deposit(nodes, commit_id, page):
@@ -24,8 +30,7 @@ with Cluster("--replicas", 1, "--candidates", 0) as nodes:
     commit_deposit(nodes, "copied", 1)
     kill_nodes(nodes, nodes.nodes)
     copy_directories(nodes, services, ".", "copy")
-    directories = [f"{nodes.directory}/{name}" for name in nodes.logs]
-    subprocess.run([BINARY, "mark-restored", "--above", str(1 << 46), *directories], check=True)
+    mark_restored(nodes, 1 << 46)
     start_nodes(nodes, nodes.nodes)
     saved_lsn = commit_deposit(nodes, "lost-1", 1)
     reply = call_with_retry(nodes, "replica-0", "PAGE.READ", "MIN", saved_lsn, 1, 0, 8)
@@ -39,6 +44,7 @@ with Cluster("--replicas", 1, "--candidates", 0) as nodes:
     for name in nodes.logs:
         (path,) = nodes.list_shared_files(name)
         Path(path).unlink()
+    forget_restore_lsns(nodes)
     mark_restored(nodes)
     # The log recovers only once its third node is up, so the replica reaches it before that.
     start_nodes(nodes, nodes.logs[:2])

@@ -5,13 +5,13 @@ it is the shorter one.
 """
 
 import os
-import subprocess
 import sys
 
-from cluster import BINARY, Cluster
+from cluster import Cluster
 from support import (
     call_with_retry,
     copy_directories,
+    forget_restore_lsns,
     kill_nodes,
     mark_restored,
     read_number,
@@ -24,8 +24,7 @@ with Cluster("--replicas", 0) as nodes:
     kill_nodes(nodes, nodes.nodes)
     copy_directories(nodes, nodes.nodes, ".", "copy")
     above_lsn = 1 << (40 if "--control" in sys.argv else 47)
-    directories = [f"{nodes.directory}/{name}" for name in nodes.logs]
-    subprocess.run([BINARY, "mark-restored", "--above", str(above_lsn), *directories], check=True)
+    mark_restored(nodes, above_lsn)
     start_nodes(nodes, nodes.nodes)
     token = call_with_retry(nodes, "primary", "TXN.COMMIT", "lost", "ADD", 1, 0, 100)
     assert read_number(nodes, "primary", 1, "MIN", token) == 200
@@ -35,6 +34,7 @@ with Cluster("--replicas", 0) as nodes:
     # With its restart records, the log would continue above the first gap.
     for path in nodes.list_shared_files():
         os.unlink(path)
+    forget_restore_lsns(nodes)
     mark_restored(nodes)
     start_nodes(nodes, nodes.logs + nodes.pages)
     nodes.start_node("primary", "--cold")

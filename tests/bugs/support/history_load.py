@@ -495,16 +495,12 @@ def record_history(profile, name, output_directory):
                             f"{cluster.directory}/{node}.copy",
                         ]
                     )
-                subprocess.run(
-                    [
-                        BINARY,
-                        "mark-restored",
-                        *(f"{cluster.directory}/{node}" for node in cluster.logs),
-                        *above,
-                    ],
-                    check=True,
-                    stdout=subprocess.DEVNULL,
-                )
+                directories = [f"{cluster.directory}/{node}" for node in cluster.logs]
+                for arguments in (
+                    ["new-incarnation", directories[0], *above],
+                    ["mark-restored", *directories],
+                ):
+                    subprocess.run([BINARY, *arguments], check=True, stdout=subprocess.DEVNULL)
                 [cluster.start_node(node) for node in cluster.nodes]
             elif transition == "forget":
                 phase["kept_lsn"] = phase["lost_lsn"]

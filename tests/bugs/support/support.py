@@ -4,12 +4,14 @@ import _sqlite3
 import ctypes
 import multiprocessing
 import os
+import re
 import secrets
 import shutil
 import subprocess
 import sys
 import time
 import uuid
+from pathlib import Path
 
 import cluster
 
@@ -118,15 +120,33 @@ def copy_directories(nodes, names, source, destination):
         shutil.copytree(os.path.join(nodes.directory, source, name), target)
 
 
-def mark_restored(nodes):
-    """Marks the stopped log nodes' directories. A binary without the command prints its error and changes nothing."""
-    subprocess.run(
-        [
-            cluster.BINARY,
-            "mark-restored",
-            *(os.path.join(nodes.directory, name) for name in nodes.logs),
-        ]
-    )
+def create_incarnation(nodes, above_lsn=None):
+    """Gives the cluster file a new incarnation. The log nodes must be stopped."""
+    options = [] if above_lsn is None else ["--above", str(above_lsn)]
+    directory = os.path.join(nodes.directory, nodes.logs[0])
+    command = [cluster.BINARY, "new-incarnation", directory, "--cluster", nodes.file, *options]
+    subprocess.run(command, check=True)
+
+
+def mark_restored(nodes, above_lsn=None):
+    """Creates an incarnation, and marks each stopped log node's directory as its own machine would."""
+    create_incarnation(nodes, above_lsn)
+    for name in nodes.logs:
+        directory = os.path.join(nodes.directory, name)
+        command = [cluster.BINARY, "mark-restored", directory, "--cluster", nodes.file]
+        subprocess.run(command, check=True)
+
+
+def forget_restore_lsns(nodes):
+    """Removes the last restore's LSNs from the cluster file, so that the next can continue below them."""
+    path = Path(nodes.file)
+    path.write_text(re.sub(r"(?m)^restore_lsns = .*\n", "", path.read_text()))
+
+
+def copy_incarnation(nodes, path):
+    """Gives the application's cluster file `path` the incarnation of `nodes`, after its first restore."""
+    lines = re.findall(r"(?m)^incarnation = .*\n", Path(nodes.file).read_text())
+    Path(path).write_text("".join(lines) + Path(path).read_text())
 
 
 def set_clock_offset(nodes, name, offset_seconds):

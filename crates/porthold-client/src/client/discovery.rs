@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use porthold_core::{DatabaseId, Error, Result};
+use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_protocol::resp::{Reply, RespBuffer, parse_reply};
 use porthold_routing::{EndpointSet, ErrorClass};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -47,7 +47,7 @@ fn is_unix_socket(address: &str) -> bool {
 pub(super) async fn ask_seeds(
     addresses: &[impl AsRef<str> + Sync],
     options: &ClientOptions,
-) -> Result<(DatabaseId, Vec<NodeAddress>)> {
+) -> Result<(DatabaseIdentity, Vec<NodeAddress>)> {
     let deadline = compute_deadline(options.connect_timeout);
     let mut seeds = EndpointSet::new(addresses.iter().map(AsRef::as_ref), rand::random());
     let start_attempt = async |index: usize, delay| {
@@ -79,7 +79,7 @@ pub(super) async fn ask_seeds(
 async fn ask_seed(
     address: &str,
     options: &ClientOptions,
-) -> Result<(DatabaseId, Vec<NodeAddress>)> {
+) -> Result<(DatabaseIdentity, Vec<NodeAddress>)> {
     let Handshake { mut connection, database, node_name, .. } =
         Handshake::perform(address, &options.credentials).await?;
     let reply = connection.call(&["CLUSTER.NODES"]).await.map_err(convert_error)?;

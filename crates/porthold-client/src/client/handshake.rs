@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use porthold_core::{DatabaseId, Error, Result};
+use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_net::Credentials;
 use porthold_protocol::CallError;
 use porthold_protocol::resp::{Reply, parse_error};
@@ -16,7 +16,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An authenticated connection with no command in flight.
 pub(super) struct Handshake {
     pub connection: Connection,
-    pub database: DatabaseId,
+    pub database: DatabaseIdentity,
     pub node_name: String,
     pub epoch: u64,
     pub worker_count: usize,
@@ -44,7 +44,12 @@ impl Handshake {
         let parse_info = || {
             Some(Self {
                 connection,
-                database: parse_info_field::<String>(&info, "database:")?.try_into().ok()?,
+                database: DatabaseIdentity {
+                    database: parse_info_field::<String>(&info, "database:")?.try_into().ok()?,
+                    incarnation: parse_info_field::<String>(&info, "incarnation:")?
+                        .try_into()
+                        .ok()?,
+                },
                 node_name: parse_info_field(&info, "node:")?,
                 epoch: parse_info_field(&info, "epoch:")?,
                 worker_count: parse_info_field(&info, "workers:")?,
@@ -53,7 +58,7 @@ impl Handshake {
             })
         };
         parse_info().ok_or_else(|| {
-            Error::Invalid(format!("{address} is not a client port of Porthold 0.4.0 or later"))
+            Error::Invalid(format!("{address} is not a client port of Porthold 0.5.0 or later"))
         })
     }
 }

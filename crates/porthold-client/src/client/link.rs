@@ -97,7 +97,7 @@ async fn connect_node(shared: &Shared, node: &NodeAddress) -> Result<Handshake> 
     let database = *shared.state.lock().database.get_or_insert(handshake.database);
     if handshake.database != database {
         return Err(Error::Invalid(format!(
-            "{} serves database={}, not {database}",
+            "{} serves {}, not {database}",
             node.address, handshake.database
         )));
     }

@@ -22,7 +22,7 @@ use std::time::Duration;
 use porthold_config::ClusterConfig;
 #[cfg(doc)]
 use porthold_core::Error;
-use porthold_core::{DatabaseId, Result, compute_deadline};
+use porthold_core::{DatabaseIdentity, Result, compute_deadline};
 use porthold_net::Credentials;
 use tokio_util::sync::DropGuard;
 
@@ -125,9 +125,10 @@ impl Client {
         if options.credentials.get_token().is_none() {
             options.credentials = Credentials::load_for_client(&config, cluster_file.as_ref())?;
         }
+        let identity = config.get_identity();
         let computes = config.nodes.into_iter().filter(|node| node.role.is_compute());
         let nodes = computes.map(|node| NodeAddress { name: node.name, address: node.address });
-        let client = Self::with_database(Some(config.database), nodes, options);
+        let client = Self::with_database(Some(identity), nodes, options);
         client.wait_until_connected().await.map(|()| client)
     }
 
@@ -159,7 +160,7 @@ impl Client {
     }
 
     fn with_database(
-        database: Option<DatabaseId>,
+        database: Option<DatabaseIdentity>,
         nodes: impl IntoIterator<Item = NodeAddress>,
         options: ClientOptions,
     ) -> Self {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::Mutex;
-use porthold_core::{DatabaseId, Error, Result};
+use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_routing::EndpointSet;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -35,7 +35,7 @@ pub(super) struct State {
     pub endpoints: EndpointSet,
     pub nodes: Vec<Node>,
     /// The only database that is used: the cluster file's, or that of the first node to answer.
-    pub database: Option<DatabaseId>,
+    pub database: Option<DatabaseIdentity>,
     pub primary_index: Option<usize>,
     /// The epoch of the last accepted report of the primary.
     primary_epoch: u64,
@@ -99,7 +99,7 @@ pub(super) enum Response {
 }
 
 impl Shared {
-    pub fn new(database: Option<DatabaseId>, options: ClientOptions) -> Self {
+    pub fn new(database: Option<DatabaseIdentity>, options: ClientOptions) -> Self {
         let state = State {
             endpoints: EndpointSet::new([""; 0], rand::random()),
             nodes: Vec::new(),

@@ -10,9 +10,7 @@ use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result};
 use porthold_net::TrafficClass;
-use porthold_protocol::log_codec::{
-    FORWARD_HEADER, Packet, PacketReader, is_unconfirmed_restore, split_call_packets,
-};
+use porthold_protocol::log_codec::{FORWARD_HEADER, Packet, PacketReader, split_call_packets};
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogMethod, LogRequest, LogStatusReply, decode_status};
 use porthold_routing::{ATTEMPT_TIMEOUT, ErrorClass};
@@ -30,8 +28,6 @@ const BULK_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The time that the leader has to answer before followers are asked. With the silence timeout, it
 /// is well below the second after which the log reports a writer as inactive.
 const FORWARD_DELAY: Duration = Duration::from_millis(100);
-/// If a client's first call takes this long, it queries the log's restore without waiting for a refusal.
-const RESTORE_QUERY_DELAY: Duration = Duration::from_millis(400);
 /// The pause between two rounds of [`Nodes::wait_for_leader`].
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -145,30 +141,11 @@ impl Nodes {
             let reply = call.replies.wait_for_packet().await.map_err(describe_lost_stream)?;
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
-        let restore = self.restore.lock().clone();
-        let (started_at, is_restore_unknown) = (Instant::now(), restore.is_none());
-        let query_restore = async {
-            sleep(RESTORE_QUERY_DELAY).await;
-            Box::pin(self.update_restore(None)).await;
-            std::future::pending().await
-        };
-        let answer = tokio::select! {
-            biased;
-            answer = self.start_call(route, request.clone()) => answer,
-            never = query_restore, if is_restore_unknown => never,
-        };
-        if answer.as_ref().is_err_and(is_unconfirmed_restore)
-            && Box::pin(self.update_restore(restore)).await
-            // Otherwise the second call needs the whole timeout of the next attempt.
-            && started_at.elapsed() < ATTEMPT_TIMEOUT / 2
-        {
-            return self.start_call(route, request).await;
-        }
-        answer
+        self.start_call(route, request).await
     }
 
     /// Sends `request` on a new call by `route`.
-    pub async fn start_call<Reply: Message + Default>(
+    async fn start_call<Reply: Message + Default>(
         &self,
         route: usize,
         mut request: Packet<LogRequest>,
@@ -178,7 +155,7 @@ impl Nodes {
         let is_urgent = is_write || request.0.method() == LogMethod::ReadStatus;
         request.0.observation = Some(self.observation.encode());
         request.0.parameters = Some(self.cluster.format_parameters());
-        request.0.identity = Some(self.get_identity());
+        request.0.incarnation = Some(self.cluster.incarnation.0);
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
         let mut fragments =

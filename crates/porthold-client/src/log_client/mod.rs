@@ -85,6 +85,12 @@ impl LogClient {
         PageClient::with_history_check(cluster.clone(), &self.nodes.transport, name, check_history)
     }
 
+    /// Returns the random id of the leader's process and term in the last status, or 0 before the
+    /// first. Two clients with the same id have reached the same log.
+    pub fn get_leadership_id(&self) -> u64 {
+        self.nodes.last_status.lock().leadership_id
+    }
+
     fn create_history_check(&self) -> HistoryCheck {
         let observation = self.nodes.observation.clone();
         Arc::new(move |position| observation.check_position(position))

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{CommitId, Deadline, Error, LogStatus, Lsn, Result, compute_checksum};
 use porthold_net::Transport;
-use porthold_protocol::log_codec::is_database_mismatch;
-use porthold_protocol::wire::{LogDurableReport, LogPageSet, LogRestore, LogStatusReply};
+use porthold_protocol::log_codec::{is_database_mismatch, is_incarnation_mismatch};
+use porthold_protocol::wire::{LogDurableReport, LogPageSet, LogStatusReply};
 use porthold_routing::{ATTEMPT_TIMEOUT, EndpointSet, Failover, Rounds};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout_at};
@@ -31,10 +31,6 @@ pub(super) struct Nodes {
     pub observation: Arc<Observation>,
     /// Notified when a node refuses this client's history.
     pub divergence_found: Notify,
-    /// Held while the nodes are asked for their restore.
-    pub restore_query: Arc<tokio::sync::Mutex<()>>,
-    /// The last marked restore of this client's log, once that is known.
-    pub restore: Mutex<Option<LogRestore>>,
     pub statuses: Rounds<(), Result<LogStatus>>,
     pub last_status: Mutex<LogStatusReply>,
     /// When a status last showed that appends queue.
@@ -83,8 +79,6 @@ impl Nodes {
             spread,
             observation: Arc::new(Observation::new(client)),
             divergence_found: Notify::new(),
-            restore_query: Default::default(),
-            restore: Mutex::default(),
             statuses: Rounds::default(),
             last_status: Mutex::default(),
             congested_at: Mutex::default(),
@@ -127,13 +121,16 @@ impl Nodes {
     }
 
     /// Takes the error that ended a call. Nodes that served this client, and now have another
-    /// database, have been replaced, as by an import.
+    /// database or incarnation, have been replaced, as by an import or a restore.
     pub fn interpret_error(&self, error: Error) -> Error {
         if matches!(error, Error::Diverged(_)) {
             self.divergence_found.notify_one();
         } else if is_database_mismatch(&error) && !self.observation.get_lineage().is_empty() {
             let database = self.cluster.database;
             return Error::Diverged(format!("its nodes no longer have database {database}"));
+        } else if is_incarnation_mismatch(&error) && !self.observation.get_lineage().is_empty() {
+            let incarnation = self.cluster.incarnation;
+            return Error::Diverged(format!("a restore has replaced incarnation={incarnation}"));
         }
         error
     }

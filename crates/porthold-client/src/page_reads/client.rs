@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_core::{DatabaseId, Error, LogPosition, Result, Shard};
+use porthold_core::{DatabaseIdentity, Error, LogPosition, Result, Shard};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
 use porthold_routing::{Driver, EndpointSet};
@@ -67,7 +67,7 @@ impl Connections {
 /// Aligned so that two workers' lanes share no cache line.
 #[repr(align(128))]
 pub(super) struct Lane<R: WireRequest> {
-    pub database: DatabaseId,
+    pub identity: DatabaseIdentity,
     /// The shard that each node must have, or `None` for log nodes.
     pub shard: Option<Shard>,
     pub check_history: HistoryCheck,
@@ -116,7 +116,7 @@ impl<R: WireRequest> ReadClient<R> {
                 endpoints.set_preference(index, preference as u32);
             }
             let lane = Arc::new(Lane {
-                database: cluster.database,
+                identity: cluster.get_identity(),
                 shard: shard.map(|index| Shard { index, count: shard_count }),
                 check_history: check_history.clone(),
                 compute_count,

@@ -41,7 +41,7 @@ pub(super) async fn maintain_connection<R: WireRequest>(
     transport: Transport,
 ) {
     loop {
-        let opening = transport.connect_framed(&node.address, lane.database);
+        let opening = transport.connect_framed(&node.address, lane.identity);
         let connect_timeout = CONNECT_TIMEOUT + transport.estimate_connect_time(&node.address);
         let error = match tokio::time::timeout(connect_timeout, opening).await {
             Ok(Ok(frames)) => {

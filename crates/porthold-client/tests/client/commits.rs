@@ -126,7 +126,10 @@ async fn refuses_another_database_that_has_taken_the_address() {
     });
     assert!(!cluster.has_request());
     let text = result.unwrap_err().to_string();
-    assert!(text.contains(&format!("database={:032x}, not {:032x}", 0xbb, 0)), "{text}");
+    assert!(
+        text.contains(&format!("database={:032x} incarnation=0, not database={:032x}", 0xbb, 0)),
+        "{text}"
+    );
 }
 
 #[tokio::test]

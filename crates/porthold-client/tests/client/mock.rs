@@ -217,7 +217,7 @@ fn answer_control_command(state: &MockState, index: usize, name: &str) -> Option
             let worker_count = state.nodes[index].transfer_time.map_or(WORKER_COUNT, |_| 1);
             let text = format!(
                 "node:node-{index}\r\nworkers:{worker_count}\r\nrole:{role}\r\n\
-                 database:{:032x}\r\nepoch:{epoch}",
+                 database:{:032x}\r\nincarnation:0\r\nepoch:{epoch}",
                 state.nodes[index].database
             );
             reply.put_bulk(text.as_bytes());

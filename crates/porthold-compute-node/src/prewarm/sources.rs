@@ -74,7 +74,8 @@ impl Prewarmer {
         request: HotListRequest,
     ) -> Option<Vec<PageId>> {
         let credentials = self.transport.credentials();
-        let reply = fetch_hot_list(self.cluster.database, peer, credentials, request, PEER_TIMEOUT);
+        let reply =
+            fetch_hot_list(self.cluster.get_identity(), peer, credentials, request, PEER_TIMEOUT);
         let bytes = reply.await.inspect_err(|error| tracing::debug!(%error, "no hot list")).ok()?;
         self.accept_list(peer.name.clone(), bytes.into()).await
     }

@@ -26,6 +26,16 @@ async fn assert_stopped(node: &Node) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn confirms_no_token_after_a_shutdown_since_it_would_miss_a_restore() {
+    let primary = Cluster::new().start_primary().await;
+    let lsn = primary.run_commit("first", &[create_add(1, 1)]).await.unwrap();
+    primary.confirm_token(lsn, create_deadline()).await.unwrap();
+    primary.shut_down(create_deadline()).await;
+    assert_error!(primary.check_token(lsn), Error::Unavailable(_));
+    assert_error!(primary.confirm_token(lsn, create_deadline()).await, Error::Unavailable(_));
+}
+
+#[tokio::test(start_paused = true)]
 async fn stops_after_a_diverged_append() {
     let primary = Cluster::new().start_primary().await;
     primary.log.gates().append.replies.fail_next(create_divergence());

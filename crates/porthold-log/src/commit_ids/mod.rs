@@ -10,5 +10,5 @@ mod rollback;
 mod search;
 
 pub(crate) use self::recorder::{Recorder, collect_forgotten_times, find_saved_age};
-pub(crate) use self::rollback::remove_outcomes_after;
+pub(crate) use self::rollback::{remove_outcomes_after, remove_outcomes_in_gaps};
 pub(crate) use self::search::{ArchiveIndex, search_commit_ids};

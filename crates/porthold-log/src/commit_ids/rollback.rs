@@ -4,7 +4,7 @@
 //! own files could be too.
 
 use porthold_core::{CommitIdEntry, Lsn, Result};
-use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogSnapshot};
+use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogGap, LogSnapshot};
 
 use crate::storage::{Directory, read_commit_id_entries, write_commit_id_file};
 
@@ -23,6 +23,33 @@ pub(crate) fn remove_outcomes_after(
         dated_ids.files.retain(|file| file.entry_count > 0);
     }
     truncate_archive(directory, snapshot, end_lsn)
+}
+
+/// Removes the outcomes whose LSNs are inside `gaps`. It changes no file that a manifest names.
+pub(crate) fn remove_outcomes_in_gaps(
+    directory: &Directory,
+    snapshot: &mut LogSnapshot,
+    gaps: &[LogGap],
+) -> Result<()> {
+    let is_skipped = |lsn| gaps.iter().any(|gap| gap.after_lsn < lsn && lsn <= gap.through_lsn);
+    for file in snapshot.commit_id_files.iter_mut().chain(&mut snapshot.archive_files) {
+        let overlaps_file =
+            |gap: &LogGap| gap.after_lsn < file.through_lsn && file.after_lsn < gap.through_lsn;
+        if !gaps.iter().any(overlaps_file) {
+            continue;
+        }
+        let mut entries = read_commit_id_entries(directory, file)?.as_chunks().0.to_vec();
+        entries.retain(|entry| !is_skipped(CommitIdEntry::decode(entry).lsn.0));
+        if entries.len() as u64 == file.entry_count {
+            continue;
+        }
+        if file.kind() == LogCommitIdFileKind::RecentShort {
+            file.set_kind(LogCommitIdFileKind::Recent);
+        }
+        *file = write_commit_id_file(directory, *file, &entries)?;
+    }
+    snapshot.archive_files.retain(|file| file.entry_count > 0);
+    Ok(())
 }
 
 /// Removes the archived outcomes above `end_lsn`.

@@ -48,6 +48,8 @@ use crate::shared::Shared;
 #[derive(Clone)]
 struct LogService {
     shared: Arc<Shared>,
+    /// Random.
+    process_id: u64,
     congestion: Arc<congestion::Congestion>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
@@ -57,6 +59,7 @@ struct LogService {
 pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
     let service = LogService {
         shared: shared.clone(),
+        process_id: rand::random(),
         congestion: Arc::default(),
         presence: Arc::default(),
         shards: Arc::default(),
@@ -81,7 +84,7 @@ impl LogService {
     ) -> Result<()> {
         let (is_trusted, is_forwarded) = (forward::is_trusted(&call), forward::is_forwarded(&call));
         let mut requests = PacketReader::new(self.shared.cluster.database, call.into_inner());
-        let mut identity = None;
+        let mut incarnation = None;
         loop {
             let (mut request, payload) = read_request(&mut requests).await?;
             let (method, shared, replies) =
@@ -90,12 +93,8 @@ impl LogService {
                 let expected = shared.cluster.format_parameters();
                 porthold_config::compare_parameters(&parameters, &expected, "the log service")?;
             }
-            if method == LogMethod::ReadIdentity {
-                let identity = shared.get_identity(&request.observation.unwrap_or_default());
-                return replies.send(identity, Bytes::new()).await;
-            }
-            identity = request.identity.take().or(identity);
-            if let Err(error) = shared.check_identity(identity.as_ref()) {
+            incarnation = request.incarnation.or(incarnation);
+            if let Err(error) = shared.check_incarnation(incarnation.unwrap_or_default()) {
                 // The observation can only raise the end of the gap, whichever log it is from.
                 if shared.has_pending_mark() {
                     shared.record_observation(request.observation, is_trusted);
@@ -110,7 +109,7 @@ impl LogService {
             {
                 return Err(Error::Unauthorized("the call requires the read-write token".into()));
             } else if method == LogMethod::ReportDurableLsns {
-                self.record_report(LogRequest { identity: identity.clone(), ..request }).await?;
+                self.record_report(LogRequest { incarnation, ..request }).await?;
                 replies.send((), Bytes::new()).await?;
                 continue;
             }
@@ -120,8 +119,6 @@ impl LogService {
                 observation.check_history(&shared).await?;
             }
             shared.get_consensus()?;
-            // Recovery may have found another restore meanwhile.
-            shared.check_identity(identity.as_ref())?;
             // The leader verifies its own calls against a view that a majority has confirmed.
             if !matches!(method, LogMethod::ReadStatus | LogMethod::Write) {
                 verify_client(&shared, &observation).await?;
@@ -151,9 +148,7 @@ impl LogService {
                     serve_page_set(shared, after, through, replies).await
                 }
                 LogMethod::ReadLineage => serve_lineage(shared, after, through, replies).await,
-                LogMethod::ReportDurableLsns | LogMethod::ReadIdentity => {
-                    unreachable!("it was answered above")
-                }
+                LogMethod::ReportDurableLsns => unreachable!("it was answered above"),
             }?;
         }
     }
@@ -209,6 +204,7 @@ impl LogService {
                 down_shards: self.shards.list_down_shards(shared.cluster.shard_count),
                 expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                 leader_id: shared.id,
+                leadership_id: self.process_id ^ shared.term.load(Ordering::Relaxed),
                 is_congested: self.congestion.is_append_late(),
                 retention_ms: shared.cluster.settings.retention.as_millis() as u64,
             };

@@ -22,7 +22,7 @@ pub(crate) fn create_page_read_server(shared: &Arc<Shared>) -> ReadServer {
     let node_count = shared.peers.len() as f64 + 1.0;
     ReadServer::new(
         &shared.name,
-        shared.cluster.database,
+        shared.cluster.get_identity(),
         Arc::new(Handler(shared.clone())),
         injection.log_read_delay.unwrap_or(injection.fetch_delay),
         injection.log_read_rate_limit.map(|limit| limit as f64 / node_count),

@@ -28,6 +28,10 @@ impl PeerService {
         require_write_access(request)?;
         check_database(database, self.0.cluster.database).map_err(encode_status)
     }
+
+    fn check_incarnation(&self, incarnation: u64) -> Result<(), Status> {
+        self.0.check_incarnation(incarnation).map_err(encode_status)
+    }
 }
 
 /// Tells the Raft task when the stream of a node ends, however its handler does.
@@ -62,6 +66,7 @@ impl LogPeer for PeerService {
                 loop {
                     if let Some(mut packet) = packets.read_fragment().await? {
                         check_node_id(shared.id, packet.0.to)?;
+                        shared.check_incarnation(packet.0.incarnation)?;
                         shared
                             .check_sender_restore(&packet.0.restore.take().unwrap_or_default())?;
                         notice.peer_id = Some(packet.0.from);
@@ -100,6 +105,7 @@ impl LogPeer for PeerService {
         request: Request<LogStartAnnouncement>,
     ) -> Result<Response<LogEmpty>, Status> {
         self.check_request(&request, &request.get_ref().database)?;
+        self.check_incarnation(request.get_ref().incarnation)?;
         let LogStartAnnouncement { node_id, start_id, to, .. } = request.into_inner();
         check_node_id(self.0.id, to).map_err(encode_status)?;
         if !self.0.peers.contains_key(&node_id) {
@@ -112,6 +118,7 @@ impl LogPeer for PeerService {
 
     async fn fetch_entries(&self, request: Request<LogEntriesRequest>) -> StreamResult {
         self.check_request(&request, &request.get_ref().database)?;
+        self.check_incarnation(request.get_ref().incarnation)?;
         let LogEntriesRequest { mut previous_index, mut previous_term, through_index, .. } =
             request.into_inner();
         spawn_handler(&self.0, |shared, replies| async move {
@@ -128,6 +135,7 @@ impl LogPeer for PeerService {
 
     async fn fetch_snapshot(&self, request: Request<LogSnapshotRequest>) -> StreamResult {
         self.check_request(&request, &request.get_ref().database)?;
+        self.check_incarnation(request.get_ref().incarnation)?;
         spawn_handler(&self.0, |shared, replies| async move {
             let snapshot =
                 shared.run_blocking(|_, storage| Ok(storage.manifest.pin_snapshot(None))).await?;

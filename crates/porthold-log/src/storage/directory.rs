@@ -147,6 +147,17 @@ impl Directory {
         Ok(())
     }
 
+    /// Durably renames the directory to a new sibling, and creates an empty one. Returns the sibling.
+    pub fn set_aside(&self) -> Result<PathBuf> {
+        let suffix = format!("set-aside-{:08x}", rand::random::<u32>());
+        let destination = self.path.with_extension(suffix);
+        fs::rename(&self.path, &destination).map_err(describe_io("rename", &self.path))?;
+        fs::create_dir(&self.path).map_err(describe_io("create", &self.path))?;
+        let parent = Self { path: self.path.with_file_name("."), database: self.database };
+        parent.sync()?;
+        Ok(destination)
+    }
+
     /// Removes `path`, if it exists.
     pub fn remove_file(&self, path: &Path) -> Result<()> {
         check_removal(fs::remove_file(path), path)

@@ -36,8 +36,11 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     {
         reject_foreign_file(&error, &directory.locate_commit_ids(file))?;
         tracing::warn!(%error, "a commit id file is damaged, so the disk counts as lost");
-        let LogManifest { term, restore, .. } = manifest;
-        return load_storage(directory, LogManifest { term, restore, ..Default::default() });
+        let LogManifest { term, restore, incarnation, .. } = manifest;
+        return load_storage(
+            directory,
+            LogManifest { term, restore, incarnation, ..Default::default() },
+        );
     }
     let checkpoint = snapshot.checkpoint.unwrap_or_default();
     let start = Position(manifest.start_position);
@@ -81,9 +84,13 @@ impl Storage {
         Self { restart_record, ..self }
     }
 
-    /// Reads the disk again, and returns its contents if they are intact. It blocks.
+    /// Reads the disk again, and returns its contents if they are intact, and of the node's
+    /// incarnation. It blocks.
     pub fn reload_intact_disk(&self) -> Result<Option<Self>> {
-        let is_intact = |manifest: &LogManifest| manifest.condition() == LogDiskCondition::Intact;
+        let incarnation = self.manifest.get_contents().incarnation;
+        let is_intact = |manifest: &LogManifest| {
+            manifest.condition() == LogDiskCondition::Intact && manifest.incarnation == incarnation
+        };
         let Some(manifest) = read_manifest(&self.directory)?.filter(is_intact) else {
             return Ok(None);
         };
@@ -91,7 +98,7 @@ impl Storage {
         Ok(is_intact(&loaded.manifest.get_contents()).then_some(loaded))
     }
 
-    /// Adopts a result of [`Self::reload_intact_disk`]. Call it only before the first write.
+    /// Adopts a later reading of the disk. Call it only before the first write.
     pub fn replace_contents(&self, loaded: Self) {
         let manifest = loaded.manifest.get_contents();
         // In this order, so that a summary with an intact condition has the whole log.

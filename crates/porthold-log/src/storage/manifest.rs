@@ -16,8 +16,8 @@ use super::directory::describe_io;
 use super::{Directory, list_files};
 
 /// Version 4 added `is_randomized` and `tail` to the restore mark, which an earlier release would ignore.
-/// It also added `committed_lsn`. Version 5 added `restore`.
-const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 5 };
+/// It also added `committed_lsn`. Version 5 added `restore`, and version 6 `incarnation`.
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 6 };
 
 pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogManifest> {
     LogManifest::decode(MANIFEST_FORMAT.select_version(bytes).decode_file(bytes, database)?)

@@ -103,9 +103,9 @@ impl RestartRecord {
         self.state.lock().matches_disk
     }
 
-    /// Returns whether `start_id` is that of one of the record's processes.
-    pub fn has_start_id(&self, start_id: u64) -> bool {
-        self.state.lock().contents.start_ids.contains(&start_id)
+    /// Returns the start ids of the record's processes.
+    pub fn list_start_ids(&self) -> Vec<u64> {
+        self.state.lock().contents.start_ids.clone()
     }
 
     /// Returns this process's start id, or 0 before [`Self::register_start`].

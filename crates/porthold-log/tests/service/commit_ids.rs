@@ -260,7 +260,7 @@ async fn upgrade_archives_the_since_ids_of_the_recent_files() {
         let (path, database) =
             (cluster.locate_directory(index).join("manifest"), cluster.config.database);
         let bytes = std::fs::read(&path).unwrap();
-        let format = FileFormat { magic: *b"PHLOGMAN", version: 5 };
+        let format = FileFormat { magic: *b"PHLOGMAN", version: 6 };
         let mut manifest =
             LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap();
         let snapshot = manifest.snapshot.as_mut().unwrap();

@@ -133,7 +133,7 @@ async fn an_export_at_a_pin_from_before_the_upgrade_expires_no_later_id() {
     history.add_retention(&Retention { horizon: lsn, pins: vec![pin] });
     write_outcomes(&mut history, 200_000).await;
     let (format, database) =
-        (FileFormat { magic: *b"PHLOGMAN", version: 5 }, cluster.config.database);
+        (FileFormat { magic: *b"PHLOGMAN", version: 6 }, cluster.config.database);
     let paths = Vec::from_iter(
         (0..NODE_COUNT).map(|index| cluster.locate_directory(index).join("manifest")),
     );

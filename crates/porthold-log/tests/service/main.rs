@@ -7,6 +7,7 @@ mod dated_ids;
 mod failover;
 mod history;
 mod id_backups;
+mod incarnations;
 mod lost_records;
 mod many_epochs;
 mod page_index;

@@ -1,4 +1,6 @@
 //! Marked restores, and the gaps that they leave (invariant 15).
+//!
+//! Unless a test creates an incarnation, its marks are of incarnation 0, as those of 0.4.0 were.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -26,12 +28,13 @@ use crate::cluster::{
 };
 use crate::commit_ids::{check_searches, start_cluster, write_outcomes};
 use crate::history::{create_identity, create_patch, read_commit_ids};
+use crate::incarnations::create_incarnation;
 use crate::page_index::create_request;
 use crate::recovery::assert_refuses_service;
 
 pub fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
     let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
-    disk.unwrap().write_mark(Lsn(above_lsn)).unwrap();
+    disk.unwrap().write_mark(cluster.config.incarnation, Lsn(above_lsn)).unwrap();
 }
 
 pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
@@ -40,7 +43,7 @@ pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
     cluster.start_all().await;
 }
 
-const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 5 };
+const MANIFEST_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGMAN", version: 6 };
 
 fn read_manifest(cluster: &TestCluster, index: usize) -> LogManifest {
     let bytes = std::fs::read(cluster.locate_directory(index).join("manifest")).unwrap();
@@ -78,7 +81,7 @@ fn create_commit(start_lsn: Lsn) -> LogBatch {
 }
 
 /// Writes `count` commits in a new epoch, and returns the page and the LSN of each.
-async fn write_commits(cluster: &TestCluster, count: usize) -> Vec<(PageId, Lsn)> {
+pub async fn write_commits(cluster: &TestCluster, count: usize) -> Vec<(PageId, Lsn)> {
     let log = cluster.connect("writer");
     let writer = open_next_writer(&log).await;
     let (mut commits, mut end_lsn) = (Vec::new(), writer.start_lsn());
@@ -92,7 +95,7 @@ async fn write_commits(cluster: &TestCluster, count: usize) -> Vec<(PageId, Lsn)
 }
 
 /// Asserts that every kind of read of the whole log returns exactly `commits`.
-async fn check_reads(log: &LogClient, commits: &[(PageId, Lsn)]) {
+pub async fn check_reads(log: &LogClient, commits: &[(PageId, Lsn)]) {
     let (pages, lsns): (Vec<_>, Vec<_>) = commits.iter().copied().unzip();
     let end_lsn = lsns[lsns.len() - 1];
     let (mut batches, mut position, mut streamed) = (log.subscribe(Lsn(0)), Lsn(0), Vec::new());
@@ -140,6 +143,7 @@ async fn marked_copy_at_the_address_of_a_stopped_node_counts_as_down() {
     let mut original = TestCluster::start().await;
     write_commits(&original, 1).await;
     let mut copy = copy_cluster(&mut original).await;
+    create_incarnation(&mut copy);
     restart_with_marks(&mut copy, 1 << 45).await;
     assert_eq!(list_gaps(&copy).await.len(), 1);
     original.start_all().await;
@@ -169,20 +173,24 @@ async fn node_at_the_address_of_a_marked_copy_refuses_its_raft_messages() {
     let (database, address) = (cluster.config.database, &cluster.create_config(1).nodes[0].address);
     let mut stub = LogPeerClient::new(Transport::default().connect(address).unwrap());
     let kind = raft::eraftpb::MessageType::MsgHeartbeat as i32;
+    let heartbeat = RaftMessage { kind, from: 2, to: 1, term: 1 << 32, ..RaftMessage::default() };
     let restore = Some(LogRestore { mark_ids: vec![1, 2, 3], epoch_id: 0 });
-    let message =
-        RaftMessage { kind, from: 2, to: 1, term: 1 << 32, restore, ..RaftMessage::default() };
-    let (sender, receiver) = tokio::sync::mpsc::channel(1);
-    sender.try_send((message, bytes::Bytes::new())).unwrap();
-    let response = stub.replicate(split_packets(database, receiver)).await.unwrap();
-    let mut replies = PacketReader::<()>::new(database, response.into_inner());
-    let error = loop {
-        assert!(cluster.get_metric(0, "log_term") < 1 << 32);
-        if let Err(error) = replies.wait_for_packet().await {
-            break error;
-        }
-    };
-    assert!(error.to_string().contains("took no part in the restore"), "{error}");
+    for (message, expected) in [
+        (RaftMessage { restore, ..heartbeat.clone() }, "took no part in the restore"),
+        (RaftMessage { incarnation: 1 << 48, ..heartbeat }, "it has incarnation=0"),
+    ] {
+        let (sender, receiver) = tokio::sync::mpsc::channel(1);
+        sender.try_send((message, bytes::Bytes::new())).unwrap();
+        let response = stub.replicate(split_packets(database, receiver)).await.unwrap();
+        let mut replies = PacketReader::<()>::new(database, response.into_inner());
+        let error = loop {
+            assert!(cluster.get_metric(0, "log_term") < 1 << 32);
+            if let Err(error) = replies.wait_for_packet().await {
+                break error;
+            }
+        };
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }
 
 #[tokio::test]
@@ -190,6 +198,7 @@ async fn client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_
     let mut original = TestCluster::start().await;
     write_commits(&original, 1).await;
     let mut copy = copy_cluster(&mut original).await;
+    create_incarnation(&mut copy);
     restart_with_marks(&mut copy, 1 << 45).await;
     let (config, transport) = (Arc::new(copy.create_config(CLIENT)), Transport::default());
     let connect = || LogClient::new(config.clone(), transport.clone(), "reader").unwrap();
@@ -239,6 +248,10 @@ async fn check_clusters_stay_apart(mut original: TestCluster, mut copy: TestClus
     let end_lsn = original.get_status(0).lsn;
     copy.stop_all().await;
     copy.reassign_address(0, &original);
+    if copy.config.incarnation == original.config.incarnation {
+        // Only log nodes compare marks, so a client keeps the address of the copy's own node.
+        copy.misdirect_link(CLIENT, 0, 0);
+    }
     copy.start_node(1).await;
     copy.start_node(2).await;
     copy.wait_until_running().await;
@@ -255,23 +268,34 @@ async fn check_clusters_stay_apart(mut original: TestCluster, mut copy: TestClus
 
 #[tokio::test]
 async fn running_copy_leaves_a_node_of_its_restored_original_unchanged() {
-    let mut original = TestCluster::start().await;
-    write_commits(&original, 1).await;
-    let copy = copy_cluster(&mut original).await;
-    for index in 0..NODE_COUNT {
-        mark_disk(&original, index, 1 << 40);
-        mark_disk(&copy, index, 1 << 45);
+    for has_incarnations in [true, false] {
+        let mut original = TestCluster::start().await;
+        write_commits(&original, 1).await;
+        let mut copy = copy_cluster(&mut original).await;
+        if has_incarnations {
+            create_incarnation(&mut original);
+            create_incarnation(&mut copy);
+        }
+        for index in 0..NODE_COUNT {
+            mark_disk(&original, index, 1 << 40);
+            mark_disk(&copy, index, 1 << 45);
+        }
+        check_clusters_stay_apart(original, copy).await;
     }
-    check_clusters_stay_apart(original, copy).await;
 }
 
 #[tokio::test]
 async fn recovering_copy_ignores_a_node_of_its_original() {
-    let mut original = TestCluster::start().await;
-    write_commits(&original, 1).await;
-    let copy = copy_cluster(&mut original).await;
-    (0..NODE_COUNT).for_each(|index| mark_disk(&copy, index, 1 << 45));
-    check_clusters_stay_apart(original, copy).await;
+    for has_incarnation in [true, false] {
+        let mut original = TestCluster::start().await;
+        write_commits(&original, 1).await;
+        let mut copy = copy_cluster(&mut original).await;
+        if has_incarnation {
+            create_incarnation(&mut copy);
+        }
+        (0..NODE_COUNT).for_each(|index| mark_disk(&copy, index, 1 << 45));
+        check_clusters_stay_apart(original, copy).await;
+    }
 }
 
 #[tokio::test]
@@ -461,7 +485,7 @@ async fn damaged_disk_from_before_a_restore_drops_the_ids_of_the_lost_history() 
 }
 
 /// Stops the cluster once every disk has `lsn`, and returns copies of the disks.
-async fn save_disks_at(cluster: &mut TestCluster, lsn: Lsn) -> [TempDir; NODE_COUNT] {
+pub async fn save_disks_at(cluster: &mut TestCluster, lsn: Lsn) -> [TempDir; NODE_COUNT] {
     cluster.wait_until_running().await;
     let has_lsn = |index| read_manifest(cluster, index).committed_lsn >= lsn.0;
     wait_until("every disk has the lsn", || (0..NODE_COUNT).all(has_lsn)).await;
@@ -469,7 +493,7 @@ async fn save_disks_at(cluster: &mut TestCluster, lsn: Lsn) -> [TempDir; NODE_CO
     std::array::from_fn(|index| cluster.save_disk(index))
 }
 
-fn restore_disks(cluster: &TestCluster, disks: &[TempDir; NODE_COUNT]) {
+pub fn restore_disks(cluster: &TestCluster, disks: &[TempDir; NODE_COUNT]) {
     (0..NODE_COUNT).for_each(|index| cluster.restore_disk(index, &disks[index]));
 }
 
@@ -553,7 +577,7 @@ async fn damaged_disk_of_an_earlier_restore_gets_the_ids_of_a_later_copy() {
 }
 
 /// Runs a restore of the stopped `cluster`, and returns a disk that was rebuilt in it and has id files.
-async fn save_rebuilt_disk(cluster: &mut TestCluster, above_lsn: u64) -> TempDir {
+pub async fn save_rebuilt_disk(cluster: &mut TestCluster, above_lsn: u64) -> TempDir {
     restart_with_marks(cluster, above_lsn).await;
     save_disks_at(cluster, Lsn(above_lsn)).await;
     cluster.wipe_disk(0);
@@ -568,7 +592,7 @@ async fn save_rebuilt_disk(cluster: &mut TestCluster, above_lsn: u64) -> TempDir
 }
 
 /// Gives the stopped node 0 `disk`, without its first file with `extension`.
-fn restore_damaged_disk(cluster: &TestCluster, disk: &TempDir, extension: &str) {
+pub fn restore_damaged_disk(cluster: &TestCluster, disk: &TempDir, extension: &str) {
     cluster.restore_disk(0, disk);
     std::fs::remove_file(&cluster.list_files(0, extension)[0]).unwrap();
 }
@@ -623,15 +647,28 @@ async fn damaged_disk_of_another_history_with_higher_lsns_stays_out_of_the_runni
     }
 }
 
+#[tokio::test]
+async fn damaged_disk_with_a_version_4_manifest_stays_out_of_a_later_incarnation() {
+    check_damaged_version_4_disk(true).await;
+}
+
 /// A known issue: see `journal/bugs/restores/old-damaged-disk-fails-log.md`.
 #[tokio::test]
 #[should_panic(expected = "a current node has state=Failed")]
 async fn damaged_disk_with_a_version_4_manifest_stays_out_of_the_running_log() {
+    check_damaged_version_4_disk(false).await;
+}
+
+/// Gives a running restored log a damaged disk of an abandoned restore with higher LSNs.
+async fn check_damaged_version_4_disk(has_incarnation: bool) {
     let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
     let (_, lsn) = write_commits(&cluster, 1).await[0];
     let originals = save_disks_at(&mut cluster, lsn).await;
     let rebuilt = save_rebuilt_disk(&mut cluster, 1 << 41).await;
     restore_disks(&cluster, &originals);
+    if has_incarnation {
+        create_incarnation(&mut cluster);
+    }
     restart_with_marks(&mut cluster, 1 << 40).await;
     write_commits(&cluster, 1).await;
     cluster.wait_until_running().await;
@@ -643,8 +680,11 @@ async fn damaged_disk_with_a_version_4_manifest_stays_out_of_the_running_log() {
     let bytes = format.encode_file(cluster.config.database, &manifest.encode_to_vec());
     std::fs::write(cluster.locate_directory(0).join("manifest"), bytes).unwrap();
     cluster.start_node(0).await;
-    let (log, deadline) = (cluster.connect("reader"), create_deadline());
+    let (log, mut deadline) = (cluster.connect("reader"), create_deadline());
     while Deadline::now() < deadline {
+        if cluster.get_status(0).state == NodeState::Running {
+            deadline = deadline.min(Deadline::now() + REFUSAL_PERIOD);
+        }
         log.read_status(Deadline::now() + Duration::from_millis(100)).await.ok();
         let has_failed = |index| cluster.get_status(index).state == NodeState::Failed;
         assert!(!(1..NODE_COUNT).any(has_failed), "a current node has state=Failed");
@@ -947,7 +987,7 @@ async fn restore_drops_the_ids_that_a_disk_has_past_its_log() {
     write_outcomes(&mut history, 20_000).await;
     let database = cluster.config.database;
     let [source, target] = [leader, lagging].map(|index| cluster.locate_directory(index));
-    let format = FileFormat { magic: *b"PHLOGMAN", version: 5 };
+    let format = FileFormat { magic: *b"PHLOGMAN", version: 6 };
     let read_manifest = |directory: &Path| {
         let bytes = std::fs::read(directory.join("manifest")).unwrap();
         LogManifest::decode(format.decode_file(&bytes, database).unwrap()).unwrap()
@@ -977,6 +1017,39 @@ async fn restore_drops_the_ids_that_a_disk_has_past_its_log() {
     check_searches(&log, &kept).await;
 }
 
+/// 0.3.0 marked a disk without cutting its id files, so a restore left ids inside its gap.
+#[tokio::test]
+async fn start_drops_the_ids_inside_the_gap_of_a_completed_restore() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    write_outcomes(&mut history, 2000).await;
+    let end_lsn = history.get_end_lsn();
+    let kept = history.commits.clone();
+    let copies = save_disks_at(&mut cluster, end_lsn).await;
+    cluster.start_all().await;
+    write_outcomes(&mut history, 20_000).await;
+    let lost = history.commits[2001];
+    let has_id =
+        || read_manifest(&cluster, 0).snapshot.is_some_and(|it| it.archived_lsn > lost.lsn.0);
+    wait_until("the id is in a file", has_id).await;
+    drop((log, history));
+    cluster.stop_all().await;
+    let lost_snapshot = read_manifest(&cluster, 0).snapshot;
+    let read_file = |path: std::path::PathBuf| (std::fs::read(&path).unwrap(), path);
+    let lost_files = Vec::from_iter(cluster.list_files(0, "ids").into_iter().map(read_file));
+    restore_disks(&cluster, &copies);
+    restart_with_marks(&mut cluster, 1 << 45).await;
+    save_disks_at(&mut cluster, Lsn(1 << 45)).await;
+    lost_files.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    edit_manifest(&cluster, 0, |manifest| manifest.snapshot = lost_snapshot);
+    cluster.start_all().await;
+
+    let end_lsn = cluster.connect("reader").read_status(create_deadline()).await.unwrap().end_lsn;
+    let log = cluster.connect_to_node(0);
+    let search = log.find_commit_id(lost.outcome.id, end_lsn, create_deadline()).await;
+    assert_eq!(search.unwrap().entry, None);
+    assert!(read_commit_ids(&log, Lsn(0), end_lsn).await == kept);
+}
+
 #[tokio::test]
 async fn repeated_restore_continues_above_what_the_restart_records_have_seen() {
     let mut cluster = TestCluster::start().await;
@@ -988,7 +1061,7 @@ async fn repeated_restore_continues_above_what_the_restart_records_have_seen() {
             cluster.restore_disk(index, copy);
             let disk =
                 RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
-            disk.unwrap().write_randomized_mark(Lsn(1 << 45)).unwrap();
+            disk.unwrap().write_randomized_mark(cluster.config.incarnation, Lsn(1 << 45)).unwrap();
         }
         cluster.start_all().await;
         let (_, lsn) = write_commits(&cluster, 1).await[0];

@@ -11,7 +11,12 @@ use porthold_protocol::wire::{ListPagesRequest, ShardName, decode_status};
 use crate::fixture::{Service, wait_until};
 
 pub fn create_shard_name(database: u128, shard: u32, shard_count: u32) -> ShardName {
-    ShardName { database: database.to_le_bytes().to_vec().into(), shard, shard_count }
+    ShardName {
+        database: database.to_le_bytes().to_vec().into(),
+        shard,
+        shard_count,
+        incarnation: 0,
+    }
 }
 
 #[tokio::test]

@@ -64,7 +64,7 @@ async fn never_returns_a_late_duplicate_or_damaged_reply() {
         sender.send(Session(connection)).ok();
         Box::pin(async {}) as _
     };
-    let service = FramedService { database: cluster.database, handler: Arc::new(handler) };
+    let service = FramedService { identity: cluster.get_identity(), handler: Arc::new(handler) };
     tokio::spawn(async move {
         Transport::default().serve(listener, Routes::default(), Some(service)).await
     });

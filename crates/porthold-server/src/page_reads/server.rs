@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
-use porthold_core::{DatabaseId, Error, Lsn, Shard};
+use porthold_core::{DatabaseIdentity, Error, Lsn, Shard};
 use porthold_net::{Delay, FramedService, Workers};
 use porthold_protocol::page_reads::{Progress, ReadRequest};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -27,7 +27,7 @@ pub struct ReadServer(Arc<Shared>);
 
 pub(super) struct Shared {
     node_name: String,
-    database: DatabaseId,
+    identity: DatabaseIdentity,
     pub handler: Arc<dyn ReadHandler>,
     pub progress: watch::Sender<Option<Progress>>,
     pub delay: Delay,
@@ -65,14 +65,14 @@ impl ReadServer {
     /// reply by `delay`, and serves at most `reads_per_second`.
     pub fn new(
         node_name: &str,
-        database: DatabaseId,
+        identity: DatabaseIdentity,
         handler: Arc<dyn ReadHandler>,
         delay: DelayRange,
         reads_per_second: Option<f64>,
     ) -> Self {
         Self(Arc::new(Shared {
             node_name: node_name.into(),
-            database,
+            identity,
             handler,
             progress: watch::Sender::new(None),
             delay: Delay::new(delay),
@@ -110,7 +110,7 @@ impl ReadServer {
                 workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
             Box::pin(Session::new(shared.clone(), worker.clone(), shard, connection).run()) as _
         };
-        FramedService { database: self.0.database, handler: Arc::new(handler) }
+        FramedService { identity: self.0.identity, handler: Arc::new(handler) }
     }
 
     /// Adds the server's measurements, with names that start with `prefix`.

@@ -1,51 +1,172 @@
-//! `porthold mark-restored`.
+//! `porthold new-incarnation` and `porthold mark-restored`: the two steps of a restore.
 
-use std::path::PathBuf;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use porthold_cluster::{Error, StoppedDirectory};
-use porthold_core::{Lsn, choose_above_lsn};
+use anyhow::{Context, Result};
+use porthold_cluster::{Error, StoppedDirectory, write_file};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, RestoreLsns};
+use porthold_core::{Incarnation, Lsn, MAX_ABOVE_LSN, choose_above_lsn};
 use porthold_log::RestoredDisk;
+use toml_edit::{DocumentMut, InlineTable, value};
 
 use super::output::print_line;
+use crate::process::refuse;
+
+#[derive(clap::Args)]
+pub struct NewIncarnationArguments {
+    /// The data directory of any one of the restored log nodes. It is only read
+    directory: PathBuf,
+    /// The newest cluster file, which is changed [default: cluster.toml, beside DIRECTORY]
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Continue above this LSN, which should exceed every LSN that a client holds [default: a large
+    /// random gap above the copy's end and the last restore]
+    #[arg(long, value_name = "LSN")]
+    above: Option<u64>,
+}
 
 #[derive(clap::Args)]
 pub struct MarkRestoredArguments {
     /// The data directory of a stopped log node
     #[arg(required = true, value_name = "DIRECTORY")]
     directories: Vec<PathBuf>,
-    /// Continue above this LSN, which should exceed every LSN that a client holds [default: the
-    /// copy's end plus a large random gap]
-    #[arg(long, value_name = "LSN")]
-    above: Option<u64>,
+    /// The cluster file that `new-incarnation` has changed [default: cluster.toml, beside the first
+    /// DIRECTORY]
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
 }
 
-pub fn run_mark_restored(arguments: MarkRestoredArguments) -> Result<()> {
-    let above_lsn = mark_directories(&arguments.directories, arguments.above.map(Lsn))?;
+pub fn run_new_incarnation(arguments: NewIncarnationArguments) -> Result<()> {
+    let (directory, disk) = open_disk(&arguments.directory)?;
+    let cluster_file = locate_cluster_file(arguments.cluster, &arguments.directory);
+    let cluster = ClusterConfig::load(&cluster_file)?;
+    check_database(&directory, &cluster)?;
+    let incarnation =
+        cluster.incarnation.create_successor(disk.get_incarnation(), rand::random())?;
+    let lsns = choose_restore_lsns(disk.get_end_lsn(), cluster.restore_lsns, arguments.above)?;
+    write_incarnation(&cluster_file, incarnation, lsns)
+        .with_context(|| format!("cannot change {}", cluster_file.display()))?;
     print_line(format_args!(
-        "Once every log node is marked and started, the history continues above LSN {above_lsn}"
+        "{} now has incarnation {incarnation}. Copy it to every machine, and then run \
+         `porthold mark-restored` for each log node",
+        cluster_file.display()
     ));
     Ok(())
 }
 
-/// Marks none of `paths` unless all are valid.
-fn mark_directories(paths: &[PathBuf], requested_lsn: Option<Lsn>) -> Result<Lsn, Error> {
-    let mut disks = Vec::new();
-    for path in paths {
-        let directory = StoppedDirectory::lock(path)?;
-        let disk = RestoredDisk::open(&directory.role_path, directory.database)?;
+/// Marks none of the directories unless all are valid.
+pub fn run_mark_restored(arguments: MarkRestoredArguments) -> Result<()> {
+    let paths = arguments.directories;
+    let disks: Vec<_> = paths.iter().map(|path| open_disk(path)).collect::<Result<_, _>>()?;
+    let cluster_file = locate_cluster_file(arguments.cluster, &paths[0]);
+    let cluster = ClusterConfig::load(&cluster_file)?;
+    let Some(lsns) = cluster.restore_lsns else {
+        let path = cluster_file.display();
+        return Err(refuse(format!("{path} has no restore: run `porthold new-incarnation` first")));
+    };
+    for (directory, disk) in &disks {
+        check_database(directory, &cluster)?;
+        check_markable(directory, disk, cluster.incarnation, lsns)?;
         directory.sync_files()?;
-        disks.push((directory, disk));
     }
-    let end_lsn = disks.iter().map(|(_, disk)| disk.get_end_lsn()).max().unwrap_or_default();
-    let above_lsn = choose_above_lsn(end_lsn, requested_lsn, 0)?;
     for (directory, disk) in disks {
         let end_lsn = disk.get_end_lsn();
-        match requested_lsn {
-            Some(_) => disk.write_mark(above_lsn)?,
-            None => disk.write_randomized_mark(above_lsn)?,
+        if lsns.min == lsns.max {
+            disk.write_mark(cluster.incarnation, lsns.min)?;
+        } else {
+            disk.write_randomized_mark(cluster.incarnation, lsns.min)?;
         }
         print_line(format_args!("Marked {}, which ends at LSN {end_lsn}", directory.node_name));
     }
-    Ok(above_lsn)
+    print_line(format_args!(
+        "Once every log node is marked and started, incarnation {} continues above LSN {}",
+        cluster.incarnation, lsns.min
+    ));
+    Ok(())
+}
+
+fn locate_cluster_file(argument: Option<PathBuf>, directory: &Path) -> PathBuf {
+    argument.unwrap_or_else(|| directory.with_file_name(CLUSTER_FILE_NAME))
+}
+
+fn open_disk(path: &Path) -> Result<(StoppedDirectory, RestoredDisk), Error> {
+    let directory = StoppedDirectory::lock(path)?;
+    let disk = RestoredDisk::open(&directory.role_path, directory.database)?;
+    Ok((directory, disk))
+}
+
+fn check_database(directory: &StoppedDirectory, cluster: &ClusterConfig) -> Result<()> {
+    if directory.database != cluster.database {
+        return Err(refuse(format!(
+            "{} belongs to database {}, and the cluster file has {}",
+            directory.node_name, directory.database, cluster.database
+        )));
+    }
+    Ok(())
+}
+
+fn check_markable(
+    directory: &StoppedDirectory,
+    disk: &RestoredDisk,
+    incarnation: Incarnation,
+    lsns: RestoreLsns,
+) -> Result<()> {
+    let name = &directory.node_name;
+    let advice = "run `porthold new-incarnation` with its directory, and then mark every log node";
+    let disk_incarnation = disk.get_incarnation();
+    let is_repeated = disk_incarnation == incarnation && disk.has_pending_mark();
+    if !(disk_incarnation < incarnation || is_repeated) {
+        return Err(refuse(format!(
+            "{name} has incarnation={disk_incarnation}, and the cluster file's {incarnation} is not \
+             later: {advice}"
+        )));
+    }
+    // `new-incarnation` has read one disk, and this one may be longer.
+    let min_gap_length = (lsns.max.0 - lsns.min.0) / 2;
+    let end_lsn = disk.get_end_lsn();
+    if end_lsn.0.saturating_add(min_gap_length) > lsns.min.0 {
+        return Err(refuse(format!(
+            "{name} has end_lsn={end_lsn}, which leaves no gap below lsn={}: {advice}",
+            lsns.min
+        )));
+    }
+    Ok(())
+}
+
+/// Returns where to continue after the restore of a copy that ends at `end_lsn`. The lost history may
+/// have started at any of the `previous` LSNs.
+fn choose_restore_lsns(
+    end_lsn: Lsn,
+    previous: Option<RestoreLsns>,
+    requested_lsn: Option<u64>,
+) -> Result<RestoreLsns> {
+    if let Some(lsn) = requested_lsn.map(Lsn) {
+        choose_above_lsn(end_lsn, Some(lsn), 0)?;
+        if let Some(RestoreLsns { min, .. }) = previous.filter(|previous| lsn <= previous.min) {
+            return Err(refuse(format!(
+                "--above {lsn} would repeat LSNs: the last restore continued above {min}"
+            )));
+        }
+        return Ok(RestoreLsns { min: lsn, max: lsn });
+    }
+    let floor_lsn = previous.map_or(end_lsn, |previous| previous.max.max(end_lsn));
+    let min = choose_above_lsn(floor_lsn, None, 0)?;
+    // The log adds less than the minimum gap at random.
+    let max = Lsn(min.0 + (min.0 - floor_lsn.0)).min(MAX_ABOVE_LSN);
+    Ok(RestoreLsns { min, max })
+}
+
+/// Replaces the two keys atomically and durably. The file keeps its comments, owner and mode.
+fn write_incarnation(path: &Path, incarnation: Incarnation, lsns: RestoreLsns) -> Result<()> {
+    let path = fs::canonicalize(path)?;
+    let metadata = path.metadata()?;
+    let mut document: DocumentMut = fs::read_to_string(&path)?.parse()?;
+    let bounds = [("min", i64::try_from(lsns.min.0)?), ("max", i64::try_from(lsns.max.0)?)];
+    document["incarnation"] = value(incarnation.to_string());
+    document["restore_lsns"] = value(InlineTable::from_iter(bounds));
+    write_file(&path, document.to_string().as_bytes(), true)?;
+    fs::set_permissions(&path, metadata.permissions())?;
+    Ok(chown(&path, Some(metadata.uid()), Some(metadata.gid()))?)
 }

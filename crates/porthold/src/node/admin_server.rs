@@ -70,7 +70,7 @@ impl AdminServer {
         transport: Transport,
         allows_faults: bool,
     ) -> Self {
-        let identity = format_node_identity(cluster.database, &node.name);
+        let identity = format_node_identity(cluster.get_identity(), &node.name);
         let limits = ConnectionLimits::new(transport.descriptor_budget().admin_connections);
         Self {
             connections: ConnectionTable::new(limits),

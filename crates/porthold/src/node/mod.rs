@@ -135,6 +135,7 @@ async fn serve_node(
     tracing::info!(
         node = node.name,
         database = %cluster.database,
+        incarnation = %cluster.incarnation,
         version = env!("CARGO_PKG_VERSION"),
         address,
         admin_address,
@@ -202,6 +203,12 @@ fn reload_addresses(
         "it names database {}, expected {}",
         current.database,
         initial.database
+    );
+    ensure!(
+        current.incarnation == initial.incarnation,
+        "it has incarnation={}, expected {}: a restore needs a restart",
+        current.incarnation,
+        initial.incarnation
     );
     ensure!(
         current.shard_count == initial.shard_count,

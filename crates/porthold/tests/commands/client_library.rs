@@ -93,7 +93,12 @@ async fn refuses_the_nodes_of_another_database_than_the_cluster_file_names() {
     let other_file = cluster_file.with_file_name("other.toml");
     std::fs::write(&other_file, text).unwrap();
     let error = Client::open(other_file, ClientOptions::default()).await.unwrap_err();
-    assert!(error.to_string().contains(&format!("database={database}, not aaaa")), "{error}");
+    assert!(
+        error
+            .to_string()
+            .contains(&format!("database={database} incarnation=0, not database=aaaa")),
+        "{error}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,14 +1,19 @@
 //! `porthold mark-restored`: an LSN that a client holds never means something else (invariant 15).
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
+use porthold_client::admin::{ProcessStatus, call_admin};
 use porthold_client::{Client, ClientOptions, Commit, Error, Lsn, PageId, Session, Slice};
+use porthold_config::ClusterConfig;
+use porthold_net::{Credentials, Transport};
 
 use crate::fixture::{Workspace, parse_slice, retry_until_ok, wait_until};
 use crate::restored_history::{CORE_NODES, DATA, LOG_NODES, copy_disks};
 
 const PAYER: u64 = 7;
 const PAYEE: u64 = 8;
+const NEW_INCARNATION: &str = "new-incarnation porthold-data/log-0";
 const MARK_ALL: &str = "mark-restored porthold-data/log-0 porthold-data/log-1 porthold-data/log-2";
 
 /// Copies the directories to `old` while the payer has 1000, and then transfers 900 to the payee.
@@ -29,7 +34,8 @@ fn start_transfer_to_lose() -> (Workspace, u64, u64) {
 fn restore_disks(workspace: &Workspace, options: &str) {
     workspace.run(&format!("fault kill {CORE_NODES}"));
     copy_disks(workspace, CORE_NODES, "old", DATA);
-    workspace.run(&format!("{MARK_ALL} {options}"));
+    workspace.run(&format!("{NEW_INCARNATION} {options}"));
+    workspace.run(MARK_ALL);
     workspace.run(&format!("fault start {CORE_NODES}"));
 }
 
@@ -78,6 +84,7 @@ fn query_across_a_restore_fails_instead_of_summing_two_histories() {
 
     // A further restore keeps the first gap.
     workspace.run("down");
+    workspace.run(NEW_INCARNATION);
     workspace.run(MARK_ALL);
     workspace.run("up --detach");
     assert!(workspace.commit_addition("primary", PAYER, 1) > 1 << 46);
@@ -144,17 +151,66 @@ fn refuses_bad_input_and_then_marks_no_directory() {
     workspace.run("down");
     let read_manifest = || fs::read(workspace.locate("porthold-data/log-0/data/manifest")).unwrap();
     let expected = read_manifest();
+    workspace.assert_refused(MARK_ALL, "run `porthold new-incarnation` first");
+    workspace.assert_refused(&format!("{NEW_INCARNATION} --above 1"), "--above must be from");
+    workspace.assert_refused(&format!("{NEW_INCARNATION} --above 9007199254740992"), "2^53");
+    workspace.run(&format!("{NEW_INCARNATION} --above 1000000"));
+    workspace.assert_refused(&format!("{NEW_INCARNATION} --above 1000000"), "would repeat LSNs");
     for (arguments, message) in [
         ("missing", "is not a node's directory"),
         ("porthold-data", "is not a node's directory"),
         ("porthold-data/primary", "primary/data"),
         ("porthold-data/page-0", "page-0/data"),
-        ("--above 1", "--above must be from"),
-        ("--above 9007199254740992", "2^53"),
+        ("--cluster missing.toml", "cannot read missing.toml"),
     ] {
         workspace.assert_refused(&format!("{MARK_ALL} {arguments}"), message);
     }
     fs::write(workspace.locate("porthold-data/log-2/data/0000000001.segment"), b"").unwrap();
     workspace.assert_refused(MARK_ALL, "is damaged or incomplete");
     assert_eq!(read_manifest(), expected);
+}
+
+#[test]
+fn each_restore_needs_a_new_incarnation_and_refuses_callers_of_the_last() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    workspace.commit_addition("primary", PAYER, 1000);
+    workspace.run("down");
+    let path = workspace.locate("porthold-data/cluster.toml");
+    let old_path = workspace.locate("porthold-data/old.toml");
+    fs::write(&path, format!("# A comment\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    fs::copy(&path, &old_path).unwrap();
+    workspace.run(NEW_INCARNATION);
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.starts_with("# A comment\n"), "{text}");
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    // Each machine marks its own disk, and an interrupted command can be repeated.
+    for name in ["log-0", "log-1", "log-2", "log-0"] {
+        workspace.run(&format!("mark-restored porthold-data/{name}"));
+    }
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
+    workspace.run("up --detach");
+    assert_eq!(workspace.read_number("primary", PAYER), 1000);
+
+    let old = ClusterConfig::load(&old_path).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let timeout = std::time::Duration::from_secs(2);
+        let client = Client::open(&old_path, ClientOptions { timeout, ..Default::default() }).await;
+        let mut errors = vec![client.unwrap_err().to_string()];
+        let transport = Transport::new(Credentials::load_for_client(&old, &old_path).unwrap());
+        let [log, page, primary] =
+            ["log-0", "page-0", "primary"].map(|name| old.find_node(name).unwrap());
+        for address in [&log.address, &page.address, &primary.admin_address] {
+            let connection = transport.connect_framed(address, old.get_identity()).await;
+            errors.push(connection.map(drop).unwrap_err().to_string());
+        }
+        let (identity, credentials) = (old.get_identity(), transport.credentials());
+        let status =
+            call_admin::<ProcessStatus>(identity, log, credentials, "/status", None, timeout);
+        errors.push(status.await.unwrap_err().to_string());
+        assert!(errors.iter().all(|error| error.contains("incarnation=1-")), "{errors:#?}");
+    });
+    workspace.run("down");
+    workspace.assert_refused(MARK_ALL, "is not later");
 }

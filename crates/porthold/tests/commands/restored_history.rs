@@ -1,6 +1,7 @@
 //! Disks that go back in time, while something else remembers the lost history (invariant 12).
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -45,8 +46,10 @@ fn start_history_to_lose(replica_count: usize) -> (Workspace, u64) {
 
 /// Returns the node's own status, whose `state` ignores isolation, once its admin port is open.
 pub fn fetch_status(workspace: &Workspace, name: &str) -> Value {
-    wait_until(|| !workspace.get_node(name)["lsn"].is_null());
-    let (_, body) = send_http_get(&workspace.get_address(name, "admin_address"), "/status", None);
+    let address = workspace.get_address(name, "admin_address");
+    // `porthold status` shows nothing of a node that has an earlier incarnation.
+    wait_until(|| TcpStream::connect(&address).is_ok());
+    let (_, body) = send_http_get(&address, "/status", None);
     serde_json::from_str(&body).unwrap()
 }
 
@@ -293,7 +296,8 @@ fn keeps_the_log_running_when_old_nodes_return_from_above_a_marked_restore() {
     let restored = format!("{LOG_NODES} page-0");
     workspace.run(&format!("fault kill {restored} primary replica-0"));
     copy_disks(&workspace, &restored, "old", DATA);
-    workspace.run(&format!("mark-restored {DATA}/log-0 {DATA}/log-1 {DATA}/log-2 --above 1000"));
+    workspace.run(&format!("new-incarnation {DATA}/log-0 --above 1000"));
+    workspace.run(&format!("mark-restored {DATA}/log-0 {DATA}/log-1 {DATA}/log-2"));
     workspace.run(&format!("fault start {restored}"));
     wait_until(|| is_serving(&workspace, "page-0"));
 

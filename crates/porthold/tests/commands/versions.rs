@@ -9,8 +9,8 @@ use serde_json::json;
 
 use crate::fixture::{Workspace, retry_until_ok, send_http_get};
 
-const OWN_VERSIONS: &str = "this build speaks 6-6";
-const OWN_PREFACE: &[u8] = b"\xffPHD\x06\0\0\0\x06\0\0\0";
+const OWN_VERSIONS: &str = "this build speaks 7-7";
+const OWN_PREFACE: &[u8] = b"\xffPHD\x07\0\0\0\x07\0\0\0";
 const NEWER_PREFACE: &[u8] = b"\xffPHD\x08\0\0\0\x09\0\0\0";
 const NEWER_VERSIONS: &str = "speaks protocol versions 8-9";
 const NO_VERSIONS: &str = "sent no protocol versions";
@@ -51,15 +51,15 @@ fn shows_the_protocol_and_file_versions() {
     let version = env!("CARGO_PKG_VERSION");
     assert_eq!(
         workspace.run("--version"),
-        format!("porthold {version}\nprotocol versions 6-6\nfile versions 1-5\n")
+        format!("porthold {version}\nprotocol versions 7-7\nfile versions 1-6\n")
     );
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
-        assert_eq!(node["protocol_versions"], json!({"min": 6, "max": 6}));
-        assert_eq!(node["file_versions"], json!({"min": 1, "max": 5}));
+        assert_eq!(node["protocol_versions"], json!({"min": 7, "max": 7}));
+        assert_eq!(node["file_versions"], json!({"min": 1, "max": 6}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
-    assert!(table.ends_with(&format!("{version} 6-6 1-5")), "{table}");
+    assert!(table.ends_with(&format!("{version} 7-7 1-6")), "{table}");
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn admin_port_executes_a_command_only_for_a_client_with_a_common_version() {
         body.len()
     );
     let address = workspace.get_address("replica-0", "admin_address");
-    let overlapping_preface = b"\xffPHD\x06\0\0\0\x07\0\0\0";
+    let overlapping_preface = b"\xffPHD\x07\0\0\0\x08\0\0\0";
     for (preface, role) in
         [(&b""[..], "replica"), (NEWER_PREFACE, "replica"), (overlapping_preface, "primary")]
     {

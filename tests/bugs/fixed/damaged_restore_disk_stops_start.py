@@ -7,13 +7,18 @@ precedes the second restore and the last start. With --control, the disk is inta
 import os
 import shutil
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
-from cluster import BINARY, Cluster, wait_until
+from cluster import Cluster, wait_until
 from log_support import has_recorded_ids, write_log
-from support import call_with_retry, copy_directories, mark_restored, start_nodes
+from support import (
+    call_with_retry,
+    copy_directories,
+    forget_restore_lsns,
+    mark_restored,
+    start_nodes,
+)
 
 OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
 
@@ -42,8 +47,7 @@ with Cluster(*OPTIONS).create() as nodes:
     write_log(nodes, 3)
     stop_nodes(nodes)
     copy_directories(nodes, nodes.nodes, ".", "copy")
-    directories = [Path(nodes.directory, name) for name in nodes.logs]
-    subprocess.run([BINARY, "mark-restored", "--above", str(1 << 46), *directories], check=True)
+    mark_restored(nodes, 1 << 46)
     start_cluster(nodes, nodes.nodes)
     nodes.kill_node("log-2")
     directory = Path(nodes.directory, "log-2", "data")
@@ -58,6 +62,7 @@ with Cluster(*OPTIONS).create() as nodes:
 
     copy_directories(nodes, nodes.nodes, "copy", ".")
     remove_restart_records(nodes)
+    forget_restore_lsns(nodes)
     mark_restored(nodes)
     start_cluster(nodes, nodes.nodes)
     assert isinstance(send_payment(nodes, "first", 1), int)

@@ -22,7 +22,5 @@ with Cluster("--replicas", 1, "--cache-size", "8MiB") as nodes:
     Path(nodes.file).write_text(text)
     nodes.start_node("replica-0")
     is_ready = wait_until(lambda: nodes.get_admin("replica-0", "/ready"), 25) is not None
-    is_refused = bool(nodes.search_logs("may belong to another copy"))
-    assert is_ready or is_refused, "replica-0 logged no refusal"
-print(f"expected: is_ready=True; actual: {is_ready=} {is_refused=}")
+print(f"expected: is_ready=True; actual: {is_ready=}")
 sys.exit(not is_ready)

@@ -1,0 +1,80 @@
+# A restored copy has its own identity
+
+## Problem
+
+A copy of the disks has its original's database id, Raft ids and epochs. Up to 0.4.0, nodes and clients told the two apart by comparing
+addresses and restore marks. Each fix left a narrower case, and the rules also refused callers that were right. At 0.4.0 these scripts failed:
+
+| Kind | Scripts |
+|---|---|
+| A copy commits to its original, or answers for it | `proxied_copy_commits_to_original`, `two_address_copy_commits_to_original`, `marked_copy_at_two_addresses` |
+| LSNs repeat | `repeated_restore_reuses_lsns` |
+| One foreign disk stops a cluster | `marked_copy_disk_stops_original`, `copy_disk_stops_rebooted_original`, `damaged_restore_disk_stops_start` |
+| A correct caller is refused | `partly_proxied_node_is_refused`, `partly_proxied_sqlite_is_refused`, `old_file_misses_moved_cluster` |
+
+The first and the last row ask for opposite things of one address rule. A cold process has only its cluster file, so the file must say which copy it means.
+
+## Decision
+
+`porthold new-incarnation` writes an incarnation to the cluster file: 16 bits that count restores, and 48 random ones. `mark-restored` writes it to
+each manifest. Every call presents the file's value. The log's `READ_IDENTITY` call, the manifest's list of addresses, the client's search for a
+confirmed restore and the embedded library's comparisons of addresses are gone.
+
+| Part | Fixes by itself |
+|---|---|
+| The check in every call | The first row, and the two scripts about proxies |
+| `restore_lsns` in the cluster file | The second row |
+| A disk of another incarnation counts as lost, and is not read | The third row |
+| SQLite compares leaders instead of addresses | `old_file_misses_moved_cluster`, while `unmarked_copy_shares_compute` still passes |
+
+A prototype passed nine of the ten scripts, in a patch of +115 and -969 lines that also had the SQLite fixes. Its first version made three mistakes.
+
+1. `mark-restored` created the incarnation. It runs on each machine separately, so each disk got another. Hence the separate command.
+2. Incarnations were only equal or unequal. Two old directories then ignored the third node and resumed the lost history
+   (`old_directories_resume_lost_history`). Hence the order.
+3. SQLite shared a compute whenever the ids were equal, so a `DELETE` through an unmarked copy's file emptied the original's table.
+
+## Choices
+
+**A later peer stops a recovering node only if no peer of its own incarnation is running.** An unconditional refusal would let a copy that reuses
+one address keep the original from restarting a node (`marked_copy_at_the_address_of_a_stopped_node_counts_as_down`). No node runs through a restore,
+so a running peer shows that the later node is of a copy. Equal counts have no order, and such a peer only counts as down.
+
+**A foreign disk is renamed, and only while both peers are running with the file's incarnation.** The prototype renamed it at start, so a stale file
+removed a good disk. Peers that merely answer are not enough either: during a restore they have their marks first, and the third disk may be the longest.
+The node never loads the disk, so its term, observation and epochs reach no peer or client.
+
+**`--above` moved to `new-incarnation`, which reads one disk.** The file has to bound the LSNs of the last restore, and `mark-restored` may not write it.
+A bound that is relative to the copy's end would need no disk, but fails if two copies end on different sides of an import's gap.
+
+**The incarnation is in each call's first message, not in every fragment.** A recovering node can then still read the observation of a refused compute,
+which raises the end of a gap that `--above` made too short.
+
+**Page and compute directories have no incarnation.** They rightly survive a restore, and their epoch ids already prove each position (invariant 12).
+A page node that refused to start under a stale file would also withhold the observation that exposes old log disks.
+
+**SQLite asks which process leads each log.** A status carries a random id of the leader's process and term. Equal ids are one log, through any alias.
+The prototype refused a second open at other addresses, which an alias needs. Comparing the addresses that nodes advertise mistakes an unmarked copy
+behind forwarded ports for its original.
+
+**Marks are still compared between log nodes.** Every restore by an earlier release is incarnation 0, and marked disks can be copied again.
+
+## Recovery as one function
+
+The rules were predicates between I/O calls in four files. `decide_recovery` now takes the summaries, the restart record and the reports, and returns
+`Wait`, `SetDiskAside` or `Join`. Its test runs 4,500 combinations of one disk, its restart record, two peers and the page nodes' reports against
+15 rules, with no process and no clock.
+
+## Three smaller fixes
+
+- Recovery removes the ids inside marked gaps, which [0.3.0 could leave](../bugs/restores/restored-ids-confirm-lost-commit.md).
+- Disks of 0.1.0 and 0.2.0 have no start id, so two copies of one counted as a majority and confirmed its tail. They now count once. A checksum of the
+  manifest would tell most disks apart, but not two copies of one disk from different times.
+- `check_token` trusted a compute that was shut down, which hears of no later restore. It now fails.
+
+## What has no fix
+
+- [Old log disks](../bugs/restores/old-log-disks-start-new-history.md), while every witness is down, are a cluster that lost power before the commit.
+- A log node that [resumes from a memory snapshot](../bugs/restores/memory-snapshot-is-trusted.md) can be the only node in two quorums.
+- A repeated restore that rolls the cluster file back starts from the same bytes as the first (`rolled_back_cluster_file_reuses_lsns`). One that skips
+  `new-incarnation` does too, since `mark-restored` cannot know that the file's incarnation has been used with other disks.
