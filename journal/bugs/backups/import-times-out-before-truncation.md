@@ -9,5 +9,5 @@
   `CommitWriter::commit_batch` has the same timeout for raw pages.
 - **Fix:** Both wait for `log_retention` plus 60 s while the log is overloaded. Other failures keep 60 s.
 - **Cost:** An import into a log that stays full fails that much later.
-- **Tests:** `append_waits_for_a_full_log_beyond_log_retention`, and `tests/bugs/manual/import_times_out_before_truncation.py`, which takes minutes.
-  Only the script, with `RAW=1`, covers raw pages.
+- **Tests:** `append_waits_for_a_full_log_beyond_log_retention`, and `tests/bugs/fixed/raw_import_times_out_before_truncation.py`, which takes minutes.
+  Only the script covers raw pages.

@@ -8,4 +8,4 @@
   about equally hot, `select_folds` keeps none: the index took 18.0 bytes a change. A patch with two ranges has a span that newer
   patches seldom cover, so `fold_steps` skips nothing. A read then takes every change that its page has in the whole lag.
 - **Fix:** The budget was undone.
-- **Test:** `tests/bugs/manual/hot_pages_time_out_under_lag.py`. Its result depends on the speed of the machine. It passed on the build before the budget, and with `--control`.
+- **Test:** `tests/bugs/fixed/hot_pages_time_out_under_lag.py`. Its result depends on the speed of the machine. It passed on the build before the budget, and with `--control`.

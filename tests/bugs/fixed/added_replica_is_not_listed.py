@@ -2,12 +2,13 @@
 
 import sys
 
-from local_cluster import Cluster, Connection, get_binary
+from cluster import Cluster
 
-with Cluster(get_binary(), "--replicas", "1") as cluster:
-    connection, counts = Connection(cluster.addresses["primary"]), []
+counts = []
+with Cluster("--replicas", 1, is_supervised=True) as nodes:
+    connection = nodes.connect("primary", 3)
     for command in (["add-replica"], ["remove-replica", "replica-0"]):
-        cluster.run_command(*command)
-        counts.append(len(connection.call("CLUSTER.NODES")))
+        nodes.check_command(*command)
+        counts.append(len(connection.check_call("CLUSTER.NODES")))
 print(f"expected [3, 2] computes; actual {counts}")
 sys.exit(counts != [3, 2])

@@ -8,9 +8,8 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 
-from clients_support import build_driver, parse_calls
+from clients_support import get_driver, parse_calls
 from cluster import Cluster, find_base_port, wait_until
 
 
@@ -24,8 +23,8 @@ def move_node(nodes, name):
         file.write(text)
 
 
-with tempfile.TemporaryDirectory() as directory, Cluster("--replicas", 2) as nodes:
-    driver = build_driver(directory)
+with Cluster("--replicas", 2) as nodes:
+    driver = get_driver("clients_driver")
     nodes.create()
     command = [driver, nodes.file, "1000", "stream", "20000", "200"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:

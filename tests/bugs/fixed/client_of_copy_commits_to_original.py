@@ -8,9 +8,8 @@ import random
 import shutil
 import subprocess
 import sys
-import tempfile
 
-from clients_support import build_driver, parse_calls
+from clients_support import get_driver, parse_calls
 from cluster import Cluster, create_uuid7, wait_until
 from support import mark_restored
 
@@ -43,8 +42,8 @@ def start_primary(cluster):
 
 
 is_control = "--control" in sys.argv
-with tempfile.TemporaryDirectory() as directory, Cluster(*OPTIONS) as original:
-    driver = build_driver(directory)
+with Cluster(*OPTIONS) as original:
+    driver = get_driver("clients_driver")
     original.create()
     lsn = original.connect("primary").call("TXN.COMMIT", create_uuid7(random), "ADD", 2, 0, 1)
     assert isinstance(lsn, int), lsn

@@ -5,15 +5,14 @@ That leaves the marker `creating`, and an empty `data/temporary` in place of eac
 """
 
 import shutil
-import subprocess
 import sys
 from pathlib import Path
 
-from local_cluster import Cluster, get_binary
+from cluster import Cluster
 
-with Cluster(get_binary(), "--replicas", "0") as cluster:
-    cluster.run_command("down")
-    directory = Path(cluster.directory)
+with Cluster("--replicas", 0, is_supervised=True) as nodes:
+    nodes.check_command("down")
+    directory = Path(nodes.directory)
     (directory / "creating").touch()
     shutil.rmtree(directory / "primary")
     for path in directory.glob("*/data"):
@@ -21,10 +20,6 @@ with Cluster(get_binary(), "--replicas", "0") as cluster:
         path.mkdir()
         if path.parent.name.startswith("log-") and "--control" not in sys.argv:
             (path / "temporary").touch()
-    command = [cluster.binary, "up", "--detach", "--dir", directory]
-    try:
-        status = subprocess.run(command, capture_output=True, timeout=30, check=False).returncode
-    except subprocess.TimeoutExpired:
-        status = None
+    status, _ = nodes.run_command("up", "--detach", timeout=30)
 print(f"expected status 0 from up within 30 s; actual {status=}")
 sys.exit(status != 0)

@@ -6,14 +6,15 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from local_cluster import exit_with_result, get_binary
+from cluster import BINARY
+from support import exit_with_result
 
 failures = []
 with tempfile.TemporaryDirectory() as directory:
     path = Path(directory, "cluster.toml")
 
     def run_command(*arguments):
-        return subprocess.run([get_binary(), *arguments], capture_output=True, text=True)
+        return subprocess.run([BINARY, *arguments], capture_output=True, text=True)
 
     run_command("init", "--cluster", path, "--retention", "5M")
     if path.exists() and "months" in path.read_text():

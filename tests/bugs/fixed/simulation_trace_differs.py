@@ -9,13 +9,13 @@ import sys
 import tempfile
 from pathlib import Path
 
-from local_cluster import get_binary
+from cluster import BINARY
 
 # The fields are uptime, three load averages and totalram.
 fields = struct.pack("5Q", 1, 0, 0, 0, 1 << 30).hex()
 calls = "1+" if "--control" in sys.argv else "2+2"
 injection = f"--inject=sysinfo:poke_exit=@arg1={fields}:when={calls}"
-simulator = [Path(get_binary()).with_name("porthold-sim"), "--seeds", "1", "--threads", "1"]
+simulator = [Path(BINARY).with_name("porthold-sim"), "--seeds", "1", "--threads", "1"]
 outputs = []
 for seed in (23472, *range(0, 128, 16)):
     with tempfile.NamedTemporaryFile("r") as trace:

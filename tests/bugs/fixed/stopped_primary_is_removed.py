@@ -1,14 +1,12 @@
 """`remove-replica` must refuse a promoted replica that is stopped, since nothing would replace it."""
 
-import subprocess
 import sys
 
-from local_cluster import Cluster, get_binary
+from cluster import Cluster
 
-with Cluster(get_binary(), "--replicas", "1") as cluster:
-    cluster.run_command("promote", "replica-0")
-    cluster.run_command("fault", "kill", "replica-0")
-    command = [cluster.binary, "remove-replica", "replica-0", "--dir", cluster.directory]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-print(f"expected status=2; actual status={result.returncode} {result.stderr.strip()}")
-sys.exit(result.returncode != 2)
+with Cluster("--replicas", 1, is_supervised=True) as nodes:
+    nodes.check_command("promote", "replica-0")
+    nodes.check_command("fault", "kill", "replica-0")
+    status, output = nodes.run_command("remove-replica", "replica-0", timeout=120)
+print(f"expected status=2; actual {status=} {output}")
+sys.exit(status != 2)

@@ -3,22 +3,18 @@
 With --control, the promoted replica is the one that remains.
 """
 
-import subprocess
 import sys
 
-from local_cluster import Cluster, Connection, get_binary, read_integer
+from cluster import Cluster
 
-with Cluster(get_binary(), "--replicas", "2") as cluster:
-    Connection(cluster.addresses["primary"]).call("TXN.COMMIT", "first", "ADD", 1, 0, 100)
-    cluster.run_command("promote", "replica-0" if "--control" in sys.argv else "replica-1")
-    cluster.run_command("down")
-    command = [cluster.binary, "up", "--detach", "--dir", cluster.directory, "--replicas", "1"]
-    try:
-        result = subprocess.run(command, capture_output=True, text=True, timeout=20, check=False)
-        status = result.returncode
-    except subprocess.TimeoutExpired:
-        status = None
+with Cluster("--replicas", 2, is_supervised=True) as nodes:
+    nodes.connect("primary", 3).check_call("TXN.COMMIT", "first", "ADD", 1, 0, 100)
+    nodes.check_command("promote", "replica-0" if "--control" in sys.argv else "replica-1")
+    nodes.check_command("down")
+    status, _ = nodes.run_command("up", "--detach", "--replicas", 1, timeout=20)
     if status == 0:
-        assert read_integer(cluster.addresses["primary"], 1) == 100
+        connection = nodes.connect("primary", 3)
+        reply = connection.check_call("PAGE.READ", "LATEST", "FORMAT", "I64", 1, 0, 8)
+        assert int(reply[1][1]) == 100, reply
 print(f"expected status 0 or 2 from up within 20 s; actual status={status}")
 sys.exit(status not in (0, 2))

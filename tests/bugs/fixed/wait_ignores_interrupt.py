@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """sqlite3_interrupt does not end porthold_wait. Exits 1 while the fault exists."""
 
 import contextlib
@@ -7,10 +6,12 @@ import sys
 import threading
 import time
 
-from sql_support import open_connection, start_cluster
+from sqlite_support import connect_database, start_services
+from support import load_extension
 
-with start_cluster() as directory:
-    connection = open_connection(directory)
+load_extension()
+with start_services() as nodes:
+    connection = connect_database(nodes.file)
     threading.Timer(0.2, connection.interrupt).start()
     start = time.time()
     with contextlib.suppress(sqlite3.Error):

@@ -5,10 +5,10 @@
 import subprocess
 import sys
 
+from clients_support import get_driver
 from cluster import Cluster
 from overload_support import (
     IS_CONTROL,
-    build_driver,
     get_option,
     get_received_bytes,
     set_ingress_rate,
@@ -23,7 +23,7 @@ RATE, BURST_RATE, BURST_SECONDS = (
 with Cluster(
     "--replicas", 1, "--shards", 1, "--fill-seed", 1, "--cache-size", "64MiB", has_network=True
 ) as nodes:
-    driver = get_option("driver", "") or build_driver(nodes.directory)
+    driver = get_option("driver", "") or get_driver("overload_driver")
     nodes.create()
     set_ingress_rate(nodes, "primary", get_option("kbit", 16_000))
     arguments = [

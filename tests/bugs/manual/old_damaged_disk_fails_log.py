@@ -1,6 +1,6 @@
-"""As damaged_restore_disk_fails_log, for a disk that 0.3.0 wrote last, whose manifest names no restore (L2).
+"""A damaged disk of an abandoned restore fails the running log if 0.3.0 wrote it last (L2).
 
-OLD_PORTHOLD_BIN must name a build of 0.3.0. With --control, the disk is intact.
+Its manifest names no restore. OLD_PORTHOLD_BIN must name a build of 0.3.0. With --control, the disk is intact.
 """
 
 import os

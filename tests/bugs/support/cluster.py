@@ -1,7 +1,9 @@
-"""A RESP client and a process manager for Porthold clusters on loopback or in private namespaces. Standard library only."""
+"""The cluster fixture of every bug script, and its RESP client. Standard library only."""
 
 import collections
+import contextlib
 import glob
+import json
 import os
 import random
 import re
@@ -16,6 +18,8 @@ import time
 import tomllib
 import urllib.request
 import uuid
+from pathlib import Path
+
 from network import Network, get_host
 
 BINARY = os.environ["PORTHOLD_BIN"]
@@ -91,6 +95,12 @@ class Connection:
         self.send_commands([arguments])
         return self.read_reply()
 
+    def check_call(self, *arguments):
+        """Like `call`, but raises for an error reply."""
+        reply = self.call(*arguments)
+        assert not isinstance(reply, ReplyError), f"command={arguments[0]} {reply=}"
+        return reply
+
     def close(self):
         self.input.close()
         self.socket.close()
@@ -134,78 +144,87 @@ def pause_process(process):
     assert wait_until(has_stopped, 60, 0.001) is not None, f"pid={process.pid} did not stop"
 
 
+def create_host_options(options):
+    """Returns the options of `porthold init` that give each node of `options` its own host."""
+    host_counts = {
+        "--primary-host": 1,
+        "--replica-hosts": options[options.index("--replicas") + 1],
+        "--log-hosts": 3,
+        "--page-hosts": 2 * options[options.index("--shards") + 1],
+    }
+    hosts = map(get_host, range(250))
+    host_options = []
+    for name, host_count in host_counts.items():
+        if host_count:
+            host_options += [name, ",".join(next(hosts) for _ in range(host_count))]
+    return host_options
+
+
 class Cluster:
-    def __init__(self, *options, all_candidates=False, keep_logs=None, has_network=False):
-        """With `has_network`, each node runs in its own namespace, and `options` must include --replicas and --shards."""
+    """A cluster in a temporary directory, which the end of a `with` block stops and deletes.
+
+    By default `options` go to `porthold init`, and no node runs until `create` or `start_node`.
+    With `has_network`, each node gets its own network namespace, and `options` must include
+    --replicas and --shards. With `is_supervised`, `options` go to `porthold up`, whose supervisor
+    runs the nodes at once: stop and start those with the `fault` command.
+    """
+
+    def __init__(
+        self, *options, all_candidates=False, keep_logs=None, has_network=False, is_supervised=False
+    ):
         self.directory = tempfile.mkdtemp(prefix="cluster-", dir=os.environ.get("STRESS_DIRECTORY"))
         self.file = f"{self.directory}/cluster.toml"
         self.keep_logs = keep_logs
-        if has_network:
-            replica_count, shard_count = (
-                options[options.index(name) + 1] for name in ("--replicas", "--shards")
-            )
-            hosts = map(get_host, range(250))
-            for name, count in (
-                ("--primary-host", 1),
-                ("--replica-hosts", replica_count),
-                ("--log-hosts", 3),
-                ("--page-hosts", 2 * shard_count),
-            ):
-                options += (name, ",".join(next(hosts) for _ in range(count))) if count else ()
-        subprocess.run(
-            [
-                BINARY,
-                "init",
-                "--cluster",
-                self.file,
-                "--base-port",
-                str(find_base_port()),
-                *map(str, options),
-            ],
-            check=True,
-            stdout=subprocess.DEVNULL,
-        )
-        if all_candidates:
-            text = (
-                open(self.file)
-                .read()
-                .replace('role = "primary"', 'role = "primary"\ncandidate = true')
-            )
-            open(self.file, "w").write(text)
-        self.config = tomllib.load(open(self.file, "rb"))
-        self.nodes = {node["name"]: node for node in self.config["node"]}
-        self.ports = {
-            name: int(node["address"].rsplit(":")[1]) for name, node in self.nodes.items()
-        }
-        self.computes = [name for name in self.nodes if name[:3] in ("pri", "rep")]
-        self.logs = [name for name in self.nodes if name.startswith("log")]
-        self.pages = [name for name in self.nodes if name.startswith("page")]
+        self.is_supervised = is_supervised
         self.processes = {}
-        self.prefixes, self.network, self.token = {}, None, None
-        self.full_text, self.members, self.membership_lock = (
-            open(self.file).read(),
-            list(self.nodes),
-            threading.Lock(),
-        )
-        hosts = {name: node["address"].rsplit(":")[0] for name, node in self.nodes.items()}
+        self.prefixes = {}
+        self.network = None
+        self.membership_lock = threading.Lock()
         if has_network:
+            options = (*options, *create_host_options(options))
+        if is_supervised:
+            self.check_command("up", "--detach", *options)
+        else:
+            self.check_command("init", "--base-port", find_base_port(), *options)
+        if all_candidates:
+            text = Path(self.file).read_text()
+            candidate_role = 'role = "primary"\ncandidate = true'
+            Path(self.file).write_text(text.replace('role = "primary"', candidate_role))
+        if "credentials" in tomllib.loads(Path(self.file).read_text()):
+            self.check_command("credentials")
+        self.load_file()
+        if has_network:
+            hosts = {name: endpoint.host for name, endpoint in self.endpoints.items()}
             self.network = Network(hosts)
             self.prefixes = self.network.prefixes
-            self.run_command("credentials")
-            self.token = open(f"{self.directory}/credentials/read-write.token").read().strip()
-        self.tls_context = (
-            ssl.create_default_context(cafile=f"{self.directory}/credentials/ca.crt")
-            if has_network and self.config.get("tls", True)
-            else None
-        )
-        self.http = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}),
-            *[urllib.request.HTTPSHandler(context=self.tls_context)] * bool(self.tls_context),
-        )
-        self.endpoints = {
-            name: Endpoint(hosts[name], port, self.token, self.tls_context)
-            for name, port in self.ports.items()
-        }
+
+    def load_file(self):
+        """Reads the nodes and the credentials from the cluster file. Call it after changing that."""
+        self.full_text = Path(self.file).read_text()
+        self.config = tomllib.loads(self.full_text)
+        self.nodes = {node["name"]: node for node in self.config["node"]}
+        self.members = list(self.nodes)
+        self.computes = [name for name in self.nodes if name.startswith(("primary", "replica"))]
+        self.logs = [name for name in self.nodes if name.startswith("log")]
+        self.pages = [name for name in self.nodes if name.startswith("page")]
+        self.token = None
+        self.tls_context = None
+        if "credentials" in self.config:
+            credentials_directory = Path(self.directory, self.config["credentials"])
+            self.token = (credentials_directory / "read-write.token").read_text().strip()
+            if self.config.get("tls", True):
+                authority_path = credentials_directory / "ca.crt"
+                self.tls_context = ssl.create_default_context(cafile=authority_path)
+        handlers = [urllib.request.ProxyHandler({})]
+        if self.tls_context:
+            handlers.append(urllib.request.HTTPSHandler(context=self.tls_context))
+        self.http = urllib.request.build_opener(*handlers)
+        self.ports = {}
+        self.endpoints = {}
+        for name, node in self.nodes.items():
+            host, port = node["address"].rsplit(":", 1)
+            self.ports[name] = int(port)
+            self.endpoints[name] = Endpoint(host, int(port), self.token, self.tls_context)
 
     def __enter__(self):
         return self
@@ -234,34 +253,11 @@ class Cluster:
                 )
             os.rename(f"{self.file}.new", self.file)
 
-    def compute_parents(self):
-        """Returns the parent of each compute below level 0 of the relay tree, for the current cluster file."""
-        order = sorted(
-            (name for name in self.members if name in self.computes),
-            key=lambda name: (name == "primary", self.nodes[name].get("candidate", False)),
-        )
-        parents, level, order = {}, order[:3], order[3:]
-        while order:
-            children, order = order[: 4 * len(level)], order[4 * len(level) :]
-            parents.update(
-                (child, level[index % len(level)]) for index, child in enumerate(children)
-            )
-            level = children
-        return parents
-
-    def start_node(self, name, *options):
+    def start_node(self, name, *options, cluster_file=None):
+        command = [BINARY, "node", "--cluster", cluster_file or self.file, name, "--allow-faults"]
         with open(f"{self.directory}/{name}.log", "ab") as log:
             self.processes[name] = subprocess.Popen(
-                [
-                    *self.prefixes.get(name, []),
-                    BINARY,
-                    "node",
-                    "--cluster",
-                    self.file,
-                    name,
-                    "--allow-faults",
-                    *options,
-                ],
+                [*self.prefixes.get(name, []), *command, *options],
                 stdout=log,
                 stderr=log,
                 stdin=subprocess.DEVNULL,
@@ -322,17 +318,39 @@ class Cluster:
     def connect(self, name, timeout=15):
         return Connection(self.endpoints[name], timeout)
 
-    def run_command(self, *arguments, timeout=30):
+    def try_call(self, name, *arguments, timeout=10):
+        """Sends one command on a new connection. A connection error is a reply of kind CONNECTION."""
         try:
-            result = subprocess.run(
-                [BINARY, *map(str, arguments), "--cluster", self.file],
-                capture_output=True,
-                text=True,
-                timeout=timeout,
-            )
+            with contextlib.closing(self.connect(name, timeout)) as connection:
+                return connection.call(*arguments)
+        except OSError as error:
+            return ReplyError(f"CONNECTION {error}")
+
+    def run_binary(self, arguments, timeout):
+        location = ["--dir", self.directory] if self.is_supervised else ["--cluster", self.file]
+        command = [BINARY, *map(str, arguments), *location]
+        return subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+
+    def run_command(self, *arguments, timeout=30):
+        """Returns the exit status of a `porthold` command, or None after `timeout`, and its output."""
+        try:
+            result = self.run_binary(arguments, timeout)
             return result.returncode, (result.stdout + result.stderr).strip()
         except subprocess.TimeoutExpired:
             return None, f"no exit after timeout={timeout}"
+
+    def check_command(self, *arguments, timeout=120):
+        """Like `run_command`, but raises unless the command succeeds."""
+        status, output = self.run_command(*arguments, timeout=timeout)
+        assert status == 0, f"{arguments=} {status=}: {output}"
+
+    def get_states(self):
+        """Returns the state that `porthold status` shows for each node."""
+        statuses = json.loads(self.run_binary(["status", "--json"], 60).stdout)["nodes"]
+        return {status["name"]: status["state"] for status in statuses}
+
+    def is_running(self):
+        return set(self.get_states().values()) == {"running"}
 
     def list_shared_files(self, name="*"):
         return glob.glob(f"/dev/shm/porthold-{self.config['database']}-*-{name}")
@@ -346,6 +364,8 @@ class Cluster:
         ]
 
     def destroy(self):
+        if self.is_supervised:
+            self.check_command("down")
         for name in list(self.processes):
             self.kill_node(name)
         for path in self.list_shared_files():

@@ -1,9 +1,7 @@
-"""An open-loop RESP load, link faults, and the build of overload_driver.rs."""
+"""An open-loop RESP load, and link faults."""
 
 import collections
-import os
 import random
-import shutil
 import subprocess
 import sys
 import threading
@@ -24,30 +22,6 @@ def get_option(name, default):
         ),
         default,
     )
-
-
-def build_driver(directory, name="overload_driver"):
-    """Returns the program's path. Set CARGO_TARGET_DIR to reuse an earlier build."""
-    source, package = os.path.abspath(os.environ["PORTHOLD_SOURCE"]), os.path.join(directory, name)
-    os.makedirs(f"{package}/src")
-    shutil.copy(
-        os.path.join(os.path.dirname(os.path.abspath(__file__)), f"{name}.rs"),
-        f"{package}/src/main.rs",
-    )
-    shutil.copy(f"{source}/Cargo.lock", package)
-    with open(f"{package}/Cargo.toml", "w") as file:
-        file.write(
-            f'[package]\nname = "{name}"\nversion = "0.0.0"\nedition = "2024"\n[workspace]\n[dependencies]\n'
-            f'porthold-client = {{ path = "{source}/crates/porthold-client" }}\n'
-            'tokio = { version = "1", features = ["macros", "rt", "time"] }\n'
-        )
-    target = os.environ.get("CARGO_TARGET_DIR", f"{package}/target")
-    subprocess.run(
-        ["cargo", "build", "--quiet", "--release", "-j", "4", "--target-dir", target],
-        cwd=package,
-        check=True,
-    )
-    return shutil.copy(f"{target}/release/{name}", f"{package}/program")
 
 
 def set_ingress_rate(nodes, name, kilobits_per_second, queue_ms=50):

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import sqlite3
-import subprocess
 import sys
 import time
 import traceback
@@ -73,34 +72,3 @@ def run_main(main):
         status = 2
     sys.stdout.flush()
     os._exit(status)
-
-
-def build_embedded_program(source_name, directory):
-    """Builds the Rust file `source_name` against PORTHOLD_SOURCE, and returns the program's path."""
-    checkout = os.path.abspath(os.environ["PORTHOLD_SOURCE"])
-    source = os.path.join(os.path.dirname(os.path.abspath(__file__)), source_name)
-    name = os.path.basename(source).removesuffix(".rs")
-    with open(os.path.join(directory, "Cargo.toml"), "w") as manifest:
-        manifest.write(
-            f'[package]\nname = "{name}"\nedition = "2024"\n[workspace]\n'
-            f'[[bin]]\nname = "{name}"\npath = "{source}"\n[profile.dev]\ndebug = false\n'
-            f'[dependencies]\nporthold-embed = {{ path = "{checkout}/crates/porthold-embed" }}\n'
-        )
-    shutil.copy(os.path.join(checkout, "Cargo.lock"), directory)
-    target = os.environ.get("CARGO_TARGET_DIR", os.path.join(directory, "target"))
-    subprocess.run(
-        [
-            "cargo",
-            "build",
-            "--quiet",
-            "-j",
-            "4",
-            "--target-dir",
-            target,
-            "--manifest-path",
-            os.path.join(directory, "Cargo.toml"),
-        ],
-        check=True,
-        cwd=checkout,
-    )
-    return os.path.join(target, "debug", name)

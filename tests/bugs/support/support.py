@@ -62,6 +62,40 @@ def call_with_retry(nodes, name, *arguments, timeout=30):
         time.sleep(0.05)
 
 
+def exit_with_result(has_passed, message):
+    print(message)
+    sys.exit(0 if has_passed else 1)
+
+
+def run_shell(command):
+    subprocess.run(command, shell=True, check=True)
+
+
+def replace_file(target, directory, text):
+    """Bind-mounts a new file with `text` over `target`, in the script's mount namespace."""
+    source = Path(directory, Path(target).name)
+    source.write_text(text)
+    subprocess.run(["mount", "--bind", source, target], check=True)
+    return source
+
+
+def try_commit(nodes, page=7):
+    """Adds 1 to the i64 at offset 0 of `page`, with no resend. Returns whether that succeeded."""
+    reply = nodes.try_call("primary", "TXN.COMMIT", uuid.uuid4().hex, "ADD", page, 0, 1)
+    return isinstance(reply, int)
+
+
+def write_random_pages(nodes, page_count):
+    """Fills pages 0 to `page_count` with random bytes, 128 in each commit. Returns the last LSN."""
+    connection = nodes.connect("primary", 40)
+    for first_page in range(0, page_count, 128):
+        command = ["TXN.COMMIT", uuid.uuid4().hex, "TIMEOUT", 30000]
+        for page in range(first_page, first_page + 128):
+            command += ["WRITE", page, 0, os.urandom(cluster.PAGE_SIZE)]
+        lsn = connection.check_call(*command)
+    return lsn
+
+
 def read_number(nodes, name, page, *position):
     """Returns the i64 at offset 0 of `page`, or the error reply."""
     reply = call_with_retry(nodes, name, "PAGE.READ", *position, "FORMAT", "I64", page, 0, 8)

@@ -4,8 +4,7 @@ import json
 import os
 import subprocess
 import sys
-import tomllib
-from cluster import Cluster, Endpoint, wait_until
+from cluster import Cluster, wait_until
 
 
 def require(condition, message):
@@ -35,12 +34,6 @@ def open_fixture(archive):
     path = f"{os.environ['PORTHOLD_SOURCE']}/crates/porthold/tests/fixtures/{archive}"
     command = ["tar", "-xf", path, "--transform", "s,^porthold-data,.,"]
     subprocess.run(command, cwd=nodes.directory, check=True)
-    with open(nodes.file, "rb") as file:
-        nodes.config = tomllib.load(file)
-    nodes.nodes = {node["name"]: node for node in nodes.config["node"]}
-    nodes.endpoints = {
-        name: Endpoint(*node["address"].split(":"), None, None)
-        for name, node in nodes.nodes.items()
-    }
+    nodes.load_file()
     with open(f"{nodes.directory}/expected.json") as file:
         return nodes, json.load(file)
