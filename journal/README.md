@@ -135,6 +135,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [capacity-simulation](design/capacity-simulation.md): Simulating whole computes against links of limited capacity.
 - [chaos](design/chaos.md): Faults under load at 30,000 commits/s.
 - [deliberate-breaks](design/deliberate-breaks.md): Which test catches each deliberate break of an invariant.
+- [ci-time](design/ci-time.md): Running every check concurrently, and which bug scripts are kept.
 - [changed-tests](design/changed-tests.md): Every test that was changed after it failed, and why.
 - [assumptions](design/assumptions.md): What the code assumes of RESP clients, Raft, gRPC and fsync.
 - [independent-check](design/independent-check.md): A client and checker that share no code with the product.
